@@ -1,0 +1,65 @@
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Invalid,
+    Denied,
+    NotFound,
+    Exists,
+    Conflict,
+    Insufficient,
+    Expired,
+    Limit,
+    ScriptError,
+    Overloaded,
+    Refused,
+    Stale,
+    Timeout,
+}
+
+impl Code {
+    const NAMES: [(Code, &str); 13] = [
+        (Code::Invalid, "invalid"),
+        (Code::Denied, "denied"),
+        (Code::NotFound, "not_found"),
+        (Code::Exists, "exists"),
+        (Code::Conflict, "conflict"),
+        (Code::Insufficient, "insufficient"),
+        (Code::Expired, "expired"),
+        (Code::Limit, "limit"),
+        (Code::ScriptError, "script_error"),
+        (Code::Overloaded, "overloaded"),
+        (Code::Refused, "refused"),
+        (Code::Stale, "stale"),
+        (Code::Timeout, "timeout"),
+    ];
+
+    pub fn as_str(self) -> &'static str {
+        Self::NAMES[self as usize].1
+    }
+
+    pub fn parse(name: &str) -> Option<Code> {
+        Self::NAMES.iter().find(|(_, text)| *text == name).map(|(code, _)| *code)
+    }
+
+    /// An error of this kind.
+    pub fn because(self, message: impl Into<Box<str>>) -> Error {
+        Error { code: self, message: message.into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    pub code: Code,
+    pub message: Box<str>,
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.code.as_str(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}

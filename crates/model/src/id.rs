@@ -1,0 +1,95 @@
+//! Names of objects, nodes, shards and token holders.
+//!
+//! Ids that start with `$` belong to the runtime. No client can make one, because `check_id` refuses the sign.
+
+use crate::{Code, Error, limits};
+use serde::{Deserialize, Serialize};
+
+/// Short text that is cheap to clone: an object id, or the name of a handler, item, script or creator.
+pub type Name = smol_str::SmolStr;
+pub use smol_str::format_smolstr as format_name;
+
+pub type NodeId = u32;
+pub type ShardId = u32;
+/// A region's place on the hash line that shards divide between them.
+pub type Slot = u32;
+/// One unbroken spell of one node owning one shard. A later spell has a larger number, and none is 0.
+pub type Reign = u64;
+
+/// The creator name that all operators share.
+pub const OPERATOR: &str = "operator";
+
+pub fn region_of(id: &str) -> &str {
+    id.bytes().position(|byte| byte == b':').map_or(id, |colon| &id[..colon])
+}
+
+pub fn slot_of(id: &str) -> Slot {
+    (xxhash_rust::xxh3::xxh3_64(region_of(id).as_bytes()) >> 32) as Slot
+}
+
+/// The object that holds a creator's script.
+pub fn script_object_id(creator: &str, script: &str) -> Name {
+    format_name!("$script/{creator}/{script}")
+}
+
+fn is_name(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-'))
+}
+
+/// Checks the name of a script, handler, item or creator. `what` says which, for the message.
+pub fn check_name(what: &str, name: &str) -> Result<(), Error> {
+    if name.len() > limits::NAME_BYTES {
+        return Err(Code::Limit.because(format!("{what} name is longer than {} bytes", limits::NAME_BYTES)));
+    }
+    if !is_name(name) {
+        return Err(Code::Invalid.because(format!("{what} name {name:?} must be letters, digits and _ . -")));
+    }
+    Ok(())
+}
+
+pub fn check_id(id: &str) -> Result<(), Error> {
+    if id.len() > limits::ID_BYTES {
+        return Err(Code::Limit.because(format!("object id is longer than {} bytes", limits::ID_BYTES)));
+    }
+    let region = region_of(id);
+    if !is_name(region) || (region.len() < id.len() && !is_name(&id[region.len() + 1..])) {
+        return Err(Code::Invalid
+            .because(format!("object id {id:?} must be `region:name` or `name`, in letters, digits and _ . -")));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Operator,
+    Game,
+    Creator,
+}
+
+/// The holder of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Principal {
+    pub role: Role,
+    pub name: Name,
+}
+
+impl Principal {
+    pub fn operator() -> Principal {
+        Principal { role: Role::Operator, name: Name::new_static(OPERATOR) }
+    }
+
+    /// The name under which this holder's scripts and objects are kept. Game servers have none.
+    pub fn creator(&self) -> Option<&str> {
+        match self.role {
+            Role::Operator => Some(OPERATOR),
+            Role::Creator => Some(&self.name),
+            Role::Game => None,
+        }
+    }
+
+    /// Whether this holder may delete `creator`'s objects and see their private fields.
+    pub fn controls(&self, creator: &str) -> bool {
+        self.role == Role::Operator || self.creator() == Some(creator)
+    }
+}

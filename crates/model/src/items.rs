@@ -1,0 +1,89 @@
+use crate::{Code, Error, Packed, Value, check_name, limits};
+use serde::{Deserialize, Serialize};
+
+/// Item names with whole counts: an inventory, or one side of a trade. The default is empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Items(pub Packed);
+
+fn count_in(bytes: &[u8]) -> u64 {
+    match Value::read(bytes) {
+        Value::Number(count) => count as u64,
+        _ => 0,
+    }
+}
+
+impl Items {
+    pub const NONE: Items = Items(Packed::EMPTY_MAP);
+
+    pub fn of<'a>(counts: impl IntoIterator<Item = (&'a str, u64)>) -> Items {
+        Items(Packed::map(counts.into_iter().map(|(item, count)| (item, Packed::number(count as f64)))))
+    }
+
+    pub fn count(&self, item: &[u8]) -> u64 {
+        count_in(self.0.field(item))
+    }
+
+    /// The items whose count is above zero.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        self.0.fields().map(|(item, count)| (item, count_in(count))).filter(|(_, count)| *count > 0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    pub fn covers(&self, other: &Items) -> bool {
+        other.iter().all(|(item, count)| self.count(item) >= count)
+    }
+
+    pub fn plus(&self, other: &Items) -> Items {
+        self.combine(other, u64::saturating_add)
+    }
+
+    /// Counts stop at zero, and an item with none left is removed.
+    pub fn minus(&self, other: &Items) -> Items {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    fn combine(&self, other: &Items, operation: impl Fn(u64, u64) -> u64) -> Items {
+        if !other.0.has_fields() {
+            return self.clone();
+        }
+        Items(self.0.merge(&other.0, |_, old, new, writer| match operation(count_in(old), count_in(new)) {
+            0 => {}
+            count => writer.number(count as f64),
+        }))
+    }
+
+    /// Checks untrusted items. `what` names them in the message.
+    pub fn check(&self, what: &str) -> Result<(), Error> {
+        self.0.check_map(what)?;
+        for (index, (item, count)) in self.0.fields().enumerate() {
+            if index >= limits::ITEM_KINDS {
+                return Err(Code::Limit.because(format!("{what} has more than {} kinds of item", limits::ITEM_KINDS)));
+            }
+            let item = str::from_utf8(item).unwrap_or_default();
+            check_name("item", item)?;
+            let range = 0.0..limits::COUNT_END as f64;
+            if !matches!(Value::read(count), Value::Number(count) if count.fract() == 0.0 && range.contains(&count)) {
+                return Err(Code::Invalid.because(format!("{what}.{item} must be a whole number from 0 to 2^53 - 1")));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Default for Items {
+    fn default() -> Items {
+        Items::NONE
+    }
+}
+
+/// Consent to one trade that takes at most `give` and hands over at least `want`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Offer {
+    pub give: Items,
+    pub want: Items,
+}

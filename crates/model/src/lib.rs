@@ -1,0 +1,28 @@
+//! What every part of Lanternfall agrees on: ids, values, errors, limits, the shard map and the client protocol.
+
+mod error;
+mod id;
+mod items;
+mod json;
+pub mod limits;
+mod map;
+pub mod packed;
+pub mod protocol;
+mod routes;
+pub mod wire;
+
+pub use error::{Code, Error};
+pub use id::*;
+pub use items::{Items, Offer};
+pub use map::{NodeInfo, ShardInfo, ShardMap, VOTERS};
+pub use packed::{Packed, Value};
+pub use routes::{Route, Routes};
+
+/// Hash maps with a fixed seed, so that a simulated run repeats exactly.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// A reading of one machine's monotonic clock, or a span of it, in microseconds.
+pub type Micros = u64;
+pub const MS: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;

@@ -1,0 +1,80 @@
+//! The shard map: which nodes there are, and which four of them keep each stretch of the hash line.
+
+use crate::{NodeId, ShardId, Slot, slot_of};
+use serde::{Deserialize, Serialize};
+
+pub const VOTERS: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    /// `host:port` of the binary protocol, for peers and clients.
+    pub address: String,
+    /// Base URL of the HTTP API.
+    pub http: String,
+    pub machine: String,
+    pub zone: String,
+    pub cell: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardInfo {
+    pub id: ShardId,
+    /// The shard holds the slots from this one up to the next shard's first.
+    pub first_slot: Slot,
+    /// The voters, with the preferred owner first. Who owns the shard now is not in the map.
+    pub members: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    pub version: u64,
+    /// In order of id.
+    pub nodes: Vec<NodeInfo>,
+    /// In order of first slot. The first starts at 0.
+    pub shards: Vec<ShardInfo>,
+}
+
+impl ShardMap {
+    /// The map of a new cluster. Every founder computes the same one from the same list.
+    ///
+    /// A node's shards are backed by the next nodes in the list, so the list should put neighbours on different
+    /// machines and zones. Its shards name those backups in different orders, so its load spreads when it fails.
+    pub fn founding(nodes: Vec<NodeInfo>, shards_per_node: usize) -> ShardMap {
+        assert!(nodes.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes");
+        let count = nodes.len() * shards_per_node;
+        let shards = (0..count)
+            .map(|index| {
+                let (owner, round) = (index % nodes.len(), index / nodes.len());
+                let backups = (0..VOTERS - 1).map(|rank| owner + 1 + (rank + round) % (VOTERS - 1));
+                ShardInfo {
+                    id: index as ShardId,
+                    first_slot: (((index as u64) << 32) / count as u64) as Slot,
+                    members: [owner].into_iter().chain(backups).map(|at| nodes[at % nodes.len()].id).collect(),
+                }
+            })
+            .collect();
+        ShardMap { version: 1, nodes, shards }
+    }
+
+    fn position(&self, slot: Slot) -> usize {
+        self.shards.partition_point(|shard| shard.first_slot <= slot) - 1
+    }
+
+    pub fn shard_at(&self, slot: Slot) -> &ShardInfo {
+        &self.shards[self.position(slot)]
+    }
+
+    pub fn shard_of(&self, id: &str) -> &ShardInfo {
+        self.shard_at(slot_of(id))
+    }
+
+    /// The last slot of the shard that holds `slot`.
+    pub fn last_slot(&self, slot: Slot) -> Slot {
+        self.shards.get(self.position(slot) + 1).map_or(Slot::MAX, |next| next.first_slot - 1)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
+        self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|at| &self.nodes[at])
+    }
+}

@@ -1,0 +1,431 @@
+//! JSON-like values in the form in which they are stored, logged and sent.
+//!
+//! An idle object is only these bytes, and one field can be read or replaced without decoding the others.
+//!
+//! ```text
+//! value  = (nothing: nil) | FALSE | TRUE | INTEGER zigzag-varint | FLOAT 8-bytes | TEXT utf-8
+//!        | LIST chunk(value)* | MAP (chunk(key) chunk(value))*      keys in ascending byte order
+//! chunk  = varint-length bytes
+//! ```
+//!
+//! Readers never panic on malformed bytes. Bytes from a client must still pass [`Packed::check`] before use.
+
+use crate::{Code, Error, limits};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::{cmp::Ordering, fmt, sync::Arc};
+
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const INTEGER: u8 = 3;
+const FLOAT: u8 = 4;
+const TEXT: u8 = 5;
+const LIST: u8 = 6;
+const MAP: u8 = 7;
+
+const INLINE_BYTES: usize = 22;
+
+/// An encoded value that is cheap to clone. The default is nil.
+#[derive(Clone)]
+pub struct Packed(Storage);
+
+#[derive(Clone)]
+enum Storage {
+    Inline(u8, [u8; INLINE_BYTES]),
+    Shared(Arc<[u8]>),
+}
+
+/// One level of a value, decoded. Text and keys are UTF-8 in any value that passed `check`.
+#[derive(Clone, Copy, Debug)]
+pub enum Value<'a> {
+    Nil,
+    Bool(bool),
+    Number(f64),
+    Text(&'a [u8]),
+    List(Elements<'a>),
+    Map(Fields<'a>),
+}
+
+/// The encoded elements of a list.
+#[derive(Clone, Copy, Debug)]
+pub struct Elements<'a>(&'a [u8]);
+
+/// The keys and encoded values of a map, in key order.
+#[derive(Clone, Copy, Debug)]
+pub struct Fields<'a>(&'a [u8]);
+
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let (&byte, rest) = bytes.split_first()?;
+        *bytes = rest;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[inline]
+fn put_varint(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+fn take_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = *bytes;
+    let length = take_varint(&mut rest)?;
+    let (chunk, rest) = rest.split_at_checked(length as usize)?;
+    *bytes = rest;
+    Some(chunk)
+}
+
+impl<'a> Iterator for Elements<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        take_chunk(&mut self.0)
+    }
+}
+
+impl<'a> Iterator for Fields<'a> {
+    type Item = (&'a [u8], &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut rest = self.0;
+        let field = (take_chunk(&mut rest)?, take_chunk(&mut rest)?);
+        self.0 = rest;
+        Some(field)
+    }
+}
+
+impl<'a> Value<'a> {
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Value<'a> {
+        Self::try_read(bytes).unwrap_or(Value::Nil)
+    }
+
+    #[inline]
+    fn try_read(bytes: &'a [u8]) -> Option<Value<'a>> {
+        let Some((&tag, mut body)) = bytes.split_first() else { return Some(Value::Nil) };
+        Some(match tag {
+            FALSE | TRUE if body.is_empty() => Value::Bool(tag == TRUE),
+            INTEGER => {
+                let zigzag = take_varint(&mut body).filter(|_| body.is_empty())?;
+                Value::Number(((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)) as f64)
+            }
+            FLOAT => Value::Number(f64::from_le_bytes(body.try_into().ok()?)),
+            TEXT => Value::Text(body),
+            LIST => Value::List(Elements(body)),
+            MAP => Value::Map(Fields(body)),
+            _ => return None,
+        })
+    }
+}
+
+/// Builds one encoded value. After `list` or `map`, each element or field's value goes between `open` and `close`.
+#[derive(Default)]
+pub struct Writer(Vec<u8>);
+
+/// Where an open element's length belongs.
+#[must_use]
+pub struct Opened(usize);
+
+impl Writer {
+    pub fn bool(&mut self, value: bool) {
+        self.0.push(if value { TRUE } else { FALSE });
+    }
+
+    pub fn number(&mut self, value: f64) {
+        let whole = value as i64;
+        if whole as f64 == value && whole.unsigned_abs() <= limits::COUNT_END {
+            self.0.push(INTEGER);
+            put_varint(&mut self.0, ((whole << 1) ^ (whole >> 63)) as u64);
+        } else {
+            self.0.push(FLOAT);
+            self.0.extend_from_slice(&value.to_le_bytes());
+        }
+    }
+
+    pub fn text(&mut self, value: &[u8]) {
+        self.0.push(TEXT);
+        self.0.extend_from_slice(value);
+    }
+
+    pub fn list(&mut self) {
+        self.0.push(LIST);
+    }
+
+    pub fn map(&mut self) {
+        self.0.push(MAP);
+    }
+
+    /// Adds a length-prefixed piece: a map's key, or an element or value that is already encoded.
+    pub fn chunk(&mut self, bytes: &[u8]) {
+        put_varint(&mut self.0, bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
+    pub fn open(&mut self) -> Opened {
+        self.0.push(0);
+        Opened(self.0.len() - 1)
+    }
+
+    pub fn close(&mut self, Opened(at): Opened) {
+        let length = self.0.len() - at - 1;
+        if length < 0x80 {
+            self.0[at] = length as u8;
+        } else {
+            let mut prefix = Vec::new();
+            put_varint(&mut prefix, length as u64);
+            self.0.splice(at..=at, prefix);
+        }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Takes the value and leaves the writer empty, with its buffer kept for the next one.
+    pub fn finish(&mut self) -> Packed {
+        let packed = Packed::from_bytes(&self.0);
+        self.0.clear();
+        packed
+    }
+}
+
+thread_local! {
+    static SCRATCH: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) };
+}
+
+impl Packed {
+    pub const NIL: Packed = Packed(Storage::Inline(0, [0; INLINE_BYTES]));
+    pub const EMPTY_MAP: Packed = Packed(Storage::Inline(1, [MAP; INLINE_BYTES]));
+
+    #[inline]
+    pub fn from_bytes(bytes: &[u8]) -> Packed {
+        if bytes.len() > INLINE_BYTES {
+            return Packed(Storage::Shared(bytes.into()));
+        }
+        let mut inline = [0; INLINE_BYTES];
+        inline[..bytes.len()].copy_from_slice(bytes);
+        Packed(Storage::Inline(bytes.len() as u8, inline))
+    }
+
+    /// Builds a value in a reused buffer.
+    #[inline]
+    pub fn build(write: impl FnOnce(&mut Writer)) -> Packed {
+        let mut writer = Writer(SCRATCH.take());
+        write(&mut writer);
+        let packed = writer.finish();
+        SCRATCH.set(writer.0);
+        packed
+    }
+
+    pub fn number(value: f64) -> Packed {
+        Packed::build(|writer| writer.number(value))
+    }
+
+    pub fn text(value: &str) -> Packed {
+        Packed::build(|writer| writer.text(value.as_bytes()))
+    }
+
+    /// A map of these fields, which may come in any order but must not repeat.
+    pub fn map<'a>(fields: impl IntoIterator<Item = (&'a str, Packed)>) -> Packed {
+        let mut fields: Vec<_> = fields.into_iter().collect();
+        fields.sort_by_key(|(key, _)| *key);
+        Packed::build(|writer| {
+            writer.map();
+            for (key, value) in fields {
+                writer.chunk(key.as_bytes());
+                writer.chunk(value.bytes());
+            }
+        })
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        match &self.0 {
+            Storage::Inline(length, bytes) => &bytes[..*length as usize],
+            Storage::Shared(bytes) => bytes,
+        }
+    }
+
+    #[inline]
+    pub fn value(&self) -> Value<'_> {
+        Value::read(self.bytes())
+    }
+
+    pub fn is_nil(&self) -> bool {
+        self.bytes().is_empty()
+    }
+
+    /// This map's fields. Any other value has none.
+    #[inline]
+    pub fn fields(&self) -> Fields<'_> {
+        match self.bytes() {
+            [MAP, fields @ ..] => Fields(fields),
+            _ => Fields(&[]),
+        }
+    }
+
+    #[inline]
+    pub fn has_fields(&self) -> bool {
+        !self.fields().0.is_empty()
+    }
+
+    /// One field's encoded value, which is empty (nil) if the field is absent.
+    #[inline]
+    pub fn field(&self, key: &[u8]) -> &[u8] {
+        self.fields().find(|(name, _)| *name == key).map_or(&[], |(_, value)| value)
+    }
+
+    /// Combines two maps. `combine` gets each key of `other` with the old and the other's value, and writes the
+    /// new value; writing nothing removes the field.
+    pub fn merge(&self, other: &Packed, mut combine: impl FnMut(&[u8], &[u8], &[u8], &mut Writer)) -> Packed {
+        Packed::build(|writer| {
+            writer.map();
+            let mut kept = self.fields().peekable();
+            for (key, value) in other.fields() {
+                let mut old: &[u8] = &[];
+                while let Some(&(kept_key, kept_value)) = kept.peek() {
+                    match kept_key.cmp(key) {
+                        Ordering::Less => {
+                            writer.chunk(kept_key);
+                            writer.chunk(kept_value);
+                        }
+                        Ordering::Equal => old = kept_value,
+                        Ordering::Greater => break,
+                    }
+                    kept.next();
+                }
+                let start = writer.0.len();
+                writer.chunk(key);
+                let opened = writer.open();
+                combine(key, old, value, writer);
+                if writer.0.len() == opened.0 + 1 {
+                    writer.0.truncate(start);
+                } else {
+                    writer.close(opened);
+                }
+            }
+            for (key, value) in kept {
+                writer.chunk(key);
+                writer.chunk(value);
+            }
+        })
+    }
+
+    /// This map with the fields of `patch` set. A nil in the patch removes its field.
+    pub fn patched(&self, patch: &Packed) -> Packed {
+        self.merge(patch, |_, _, new, writer| writer.0.extend_from_slice(new))
+    }
+
+    /// This map without its private fields.
+    pub fn public(&self) -> Packed {
+        if !self.fields().any(|(key, _)| key.starts_with(b"_")) {
+            return self.clone();
+        }
+        Packed::build(|writer| {
+            writer.map();
+            for (key, value) in self.fields().filter(|(key, _)| !key.starts_with(b"_")) {
+                writer.chunk(key);
+                writer.chunk(value);
+            }
+        })
+    }
+
+    /// Checks that untrusted bytes are a value within the limits. `what` names it in the message.
+    pub fn check(&self, what: &str) -> Result<(), Error> {
+        if self.bytes().len() > limits::VALUE_BYTES {
+            return Err(Code::Limit.because(format!("{what} is larger than {} bytes", limits::VALUE_BYTES)));
+        }
+        check_value(self.bytes(), 0, what)
+    }
+
+    /// Like `check`, for a value that must be a map or nil.
+    pub fn check_map(&self, what: &str) -> Result<(), Error> {
+        match self.value() {
+            Value::Map(_) | Value::Nil => self.check(what),
+            _ => Err(Code::Invalid.because(format!("{what} must be a table of named fields"))),
+        }
+    }
+}
+
+fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
+    if depth > limits::VALUE_DEPTH {
+        return Err(Code::Limit.because(format!("{what} is nested deeper than {} levels", limits::VALUE_DEPTH)));
+    }
+    let sound = match Value::try_read(bytes) {
+        None => false,
+        Some(Value::Nil | Value::Bool(_)) => true,
+        Some(Value::Number(number)) => number.is_finite(),
+        Some(Value::Text(text)) => str::from_utf8(text).is_ok(),
+        Some(Value::List(mut elements)) => {
+            elements.try_for_each(|element| check_value(element, depth + 1, what))?;
+            elements.0.is_empty()
+        }
+        Some(Value::Map(mut fields)) => {
+            let (mut previous, mut ordered) = (None, true);
+            for (key, value) in &mut fields {
+                ordered &= previous.replace(key) < Some(key) && str::from_utf8(key).is_ok();
+                check_value(value, depth + 1, what)?;
+            }
+            ordered && fields.0.is_empty()
+        }
+    };
+    if sound { Ok(()) } else { Err(Code::Invalid.because(format!("{what} is not a well-formed value"))) }
+}
+
+impl Default for Packed {
+    fn default() -> Packed {
+        Packed::NIL
+    }
+}
+
+impl PartialEq for Packed {
+    fn eq(&self, other: &Packed) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for Packed {}
+
+impl fmt::Debug for Packed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.check("value") {
+            Ok(()) => write!(f, "{}", self.to_json()),
+            Err(_) => write!(f, "Packed({} bytes)", self.bytes().len()),
+        }
+    }
+}
+
+/// JSON gets the value itself, and binary formats get the encoded bytes.
+impl Serialize for Packed {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            self.value().serialize(serializer)
+        } else {
+            serializer.serialize_bytes(self.bytes())
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Packed {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed, D::Error> {
+        if deserializer.is_human_readable() {
+            serde_json::Value::deserialize(deserializer).map(|json| Packed::from_json(&json))
+        } else {
+            <&[u8]>::deserialize(deserializer).map(Packed::from_bytes)
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! What clients and nodes say to each other, once the transport has checked the client's token.
+//!
+//! Frames may be lost, repeated or reordered. A client keeps these rules, and then each request applies once and one
+//! session's requests to an object start in order:
+//!
+//! 1. A session has a random id, and numbers its requests upwards from 1, across all shards.
+//! 2. A batch names the owner's reign, and no other reign takes it. After resending a request to a newer reign, the
+//!    client ignores answers from older ones: they may be outcomes that were never logged.
+//! 3. A request's `born` is the shard's clock as the client knew it at the first sending, and never changes.
+//! 4. `after` names the request before the batch that is still unanswered in that shard. An owner that has not seen
+//!    it answers `Gap`, and the client resends all that is unanswered there, in order.
+//! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
+
+use crate::{Error, Items, Name, NodeId, Offer, Packed, Principal, Reign, ShardId, ShardMap};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToNode {
+    Batch(Batch),
+    /// Asks who owns a shard. The answer is `Owner` or `NotOwner`.
+    Locate {
+        shard: ShardId,
+    },
+    WantMap,
+    /// Asks an owner for the objects' views, now and as they change, and for their emits. Following ends with the
+    /// reign or the connection. The answer is a `View` for each, or as for `Locate` if the reign is wrong.
+    Follow {
+        shard: ShardId,
+        reign: Reign,
+        ids: Vec<Name>,
+    },
+    Unfollow {
+        shard: ShardId,
+        ids: Vec<Name>,
+    },
+    /// Tells a region's owner that its scripts will soon read these objects. There is no answer.
+    Announce {
+        ids: Vec<Name>,
+    },
+    /// Reads through this node's replica, whoever owns the object. The answer is `Peeked`.
+    Peek {
+        number: u64,
+        id: Name,
+        max_age_ms: u32,
+        min_version: u64,
+        timeout_ms: u32,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToClient {
+    Answers {
+        shard: ShardId,
+        reign: Reign,
+        clock_ms: u64,
+        answers: Vec<(u64, Outcome)>,
+    },
+    /// The sender owns the shard. Also the answer to a batch for another reign, of which nothing was run.
+    Owner {
+        shard: ShardId,
+        reign: Reign,
+        clock_ms: u64,
+        map_version: u64,
+    },
+    /// The sender does not serve the shard, or not all of the batch's objects are in it.
+    NotOwner {
+        shard: ShardId,
+        hint: Option<NodeId>,
+        map_version: u64,
+    },
+    Gap {
+        shard: ShardId,
+        reign: Reign,
+    },
+    Map(Arc<ShardMap>),
+    /// `object` is `None` if there is no such object as of `version`.
+    View {
+        id: Name,
+        version: u64,
+        object: Option<Box<ObjectView>>,
+    },
+    Emit {
+        id: Name,
+        name: Name,
+        data: Packed,
+    },
+    Peeked {
+        number: u64,
+        outcome: Outcome,
+    },
+}
+
+/// Requests of one session to one shard, in order. An empty batch only reports `heard`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub session: u64,
+    pub shard: ShardId,
+    pub reign: Reign,
+    pub heard: u64,
+    /// 0 if nothing earlier is unanswered.
+    pub after: u64,
+    pub requests: Vec<Request>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub seq: u64,
+    pub born_ms: u64,
+    pub object: Name,
+    pub op: Op,
+    pub extra: Option<Box<Extra>>,
+}
+
+/// The parts of a request that game servers rarely need.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extra {
+    pub key: Option<Key>,
+    /// Whose request this is. Only an operator's connection, such as a node's HTTP gateway, may say.
+    pub acting_for: Option<Principal>,
+    /// How long a transfer may wait for its other side. The default is `limits::DEFAULT_TIMEOUT_MS`.
+    pub timeout_ms: Option<u32>,
+}
+
+/// Makes requests from any session with the same key, holder and object apply once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Key {
+    Caller(String),
+    /// Made by a node, at this time on the shard's clock.
+    Made {
+        born_ms: u64,
+        nonce: u128,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    /// Answered with `Reply::Result`.
+    Event {
+        name: Name,
+        args: Packed,
+        avatar: Option<Name>,
+        offer: Option<Offer>,
+    },
+    /// Answered with `Reply::Version`, as are `Supply`, `Create` and `Delete`.
+    Write(Write),
+    /// A write that also mints and burns.
+    Supply(Box<Supply>),
+    Create(Box<Create>),
+    Delete,
+    /// A fresh read, answered with `Reply::Object`. Without `items` it waits for no undecided transfer.
+    Get {
+        items: bool,
+    },
+    /// Moves `give` from the object to `to`, and `take` back. Answered with `Reply::Transferred`.
+    Transfer(Box<Transfer>),
+    /// The object is `script_object_id(creator, name)`. Answered with `Reply::Deployed`, as is `Rollback`.
+    Deploy {
+        source: String,
+    },
+    /// Makes the script's previous source the current one.
+    Rollback,
+    /// The script's current source, as text in `Reply::Result`.
+    Source,
+    /// The ids in the request's region, in order, from the one past `after`. Answered with `Reply::Ids`.
+    List {
+        after: Name,
+        limit: u32,
+    },
+    /// The object's recent transfers, newest first. Answered with `Reply::Transfers`.
+    Transfers {
+        limit: u32,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Write {
+    pub set: Packed,
+    pub add: Packed,
+    pub if_version: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Supply {
+    pub write: Write,
+    pub mint: Items,
+    pub burn: Items,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Create {
+    pub script: Option<Name>,
+    pub state: Packed,
+    pub items: Items,
+    pub creator: Option<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    pub to: Name,
+    pub give: Items,
+    pub take: Items,
+}
+
+pub type Outcome = Result<Reply, Error>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Result { result: Packed, version: u64 },
+    Version(u64),
+    Object(Box<ObjectView>),
+    Transferred { from_version: u64, to_version: u64 },
+    Deployed { hash: Name },
+    Ids(Vec<Name>),
+    Transfers(Vec<TransferRecord>),
+}
+
+/// An object as a client sees it. The private fields are there only if the connection's holder controls it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectView {
+    pub id: Name,
+    pub script: Option<Name>,
+    pub creator: Name,
+    pub state: Packed,
+    pub items: Items,
+    pub version: u64,
+    pub age_ms: u32,
+}
+
+/// One finished transfer, from one side.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransferRecord {
+    pub with: Name,
+    pub gave: Items,
+    pub got: Items,
+    pub version: u64,
+    pub unix_ms: u64,
+}

@@ -1,0 +1,197 @@
+//! What passes between the engine and its host.
+//!
+//! The engine checks and decodes a script's arguments, so every id, name, value and count in a [`Call`] is valid and
+//! within `limits`. The host decides what a call does, and keeps a turn's actions until the turn has ended well.
+
+use bytes::Bytes;
+use lanternfall_model::protocol::Write;
+use lanternfall_model::{Error, Items, Name, Offer, Packed};
+use serde::{Deserialize, Serialize};
+
+/// A vetted script. Only `compile` makes one, so its bytecode can be trusted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Script {
+    pub name: Name,
+    /// Of the name and the source. Collision-resistant, because creators share the engine's cache.
+    pub hash: u128,
+    pub source: Bytes,
+    pub bytecode: Bytes,
+    pub handlers: Vec<Name>,
+    pub max_age_ms: u32,
+}
+
+/// What starts a handler: `self.id` and the fields of `event`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Invocation {
+    pub object: Name,
+    pub name: Name,
+    pub args: Packed,
+    pub avatar: Option<Name>,
+    pub offer: Option<Offer>,
+    /// The sending object and its creator.
+    pub from: Option<Box<(Name, Name)>>,
+    pub view: Option<Box<View>>,
+}
+
+/// Another object as a script sees it. The host has removed what the script may not see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    pub id: Name,
+    pub state: Packed,
+    pub version: u64,
+    pub age_ms: u32,
+}
+
+/// Names one call of one handler. Tickets count up from 0, and replay gives the same ones.
+pub type Ticket = u32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered with `Answered::View`.
+    State(Name),
+    /// Answered with `Answered::Views`.
+    States(Vec<Name>),
+    /// An object and an item. Answered with `Answered::Count`.
+    Count(Name, Name),
+    /// Answered with `Answered::Items`.
+    Items(Name),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// `max_age_ms` is the call's bound or else the script's, and `None` for a fresh read.
+    Read {
+        query: Query,
+        max_age_ms: Option<u32>,
+        timeout_ms: u32,
+    },
+    /// Answered with `Answered::Value` of the new version.
+    Write {
+        id: Name,
+        write: Write,
+        key: Option<Name>,
+        timeout_ms: u32,
+    },
+    Call {
+        id: Name,
+        name: Name,
+        args: Packed,
+        offer: Option<Box<Offer>>,
+        key: Option<Name>,
+        timeout_ms: u32,
+    },
+    Trade {
+        with: Name,
+        give: Items,
+        take: Items,
+        timeout_ms: u32,
+    },
+    Lock {
+        name: Name,
+    },
+    Sleep {
+        ms: u64,
+    },
+    // The calls below never wait.
+    Send {
+        id: Name,
+        name: Name,
+        args: Packed,
+    },
+    Watch {
+        id: Name,
+        name: Name,
+        max_age_ms: u32,
+        max_hz: Option<f64>,
+    },
+    Unwatch {
+        id: Name,
+    },
+    Timer {
+        name: Name,
+        ms: u64,
+        repeats: bool,
+        args: Packed,
+    },
+    Cancel {
+        name: Name,
+    },
+    Emit {
+        name: Name,
+        data: Packed,
+    },
+    /// Answered with `Answered::Value` of the new id.
+    Spawn {
+        name: Name,
+        script: Option<Name>,
+        state: Packed,
+    },
+    Destroy,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answered {
+    /// Nil for a call that returns nothing.
+    Value(Packed),
+    View(View),
+    Views(Vec<View>),
+    Count {
+        count: u64,
+        version: u64,
+        age_ms: u32,
+    },
+    Items {
+        items: Items,
+        version: u64,
+        age_ms: u32,
+    },
+}
+
+/// An error is raised in the script as `{ code, message }`.
+pub type Answer = Result<Answered, Error>;
+
+pub trait Host {
+    /// The object's state and version at the start of the turn.
+    fn object(&self) -> (&Packed, u64);
+    /// Returns `None` to suspend the calling branch until `Engine::resume` answers `ticket`.
+    fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer>;
+    /// Whether an earlier turn of this handler did anything that another could see.
+    fn has_had_effect(&self) -> bool;
+    /// Says that the handler will probably read these objects soon.
+    fn prefetch(&mut self, ids: &[Name]);
+    fn print(&mut self, line: &str);
+    fn unix_ms(&mut self) -> u64;
+    /// Seeds `math.random`, at the handler's first use of it.
+    fn random_seed(&mut self) -> u64;
+}
+
+pub struct Turn {
+    pub end: TurnEnd,
+    /// The work done in this slice, in units of about a nanosecond. It is counted, not timed.
+    pub cost: u64,
+}
+
+/// A `patch` holds the top-level fields whose values the turn changed, with nil for those it removed. It has no
+/// fields if the turn changed none. The host checks the size of the patched state.
+pub enum TurnEnd {
+    Finished {
+        result: Packed,
+        patch: Packed,
+    },
+    /// Every live branch waits on a ticket.
+    Suspended {
+        handler: crate::Handler,
+        patch: Packed,
+    },
+    /// The turn has used its slice and is not over. The object's state must stay as it is until it ends.
+    Preempted {
+        handler: crate::Handler,
+    },
+    /// The handler is over, and this turn's actions must be dropped. `place` is `script:line`, for the creator's log.
+    Failed {
+        error: Error,
+        place: Option<String>,
+    },
+    /// The handler would lose an update and has had no effect: drop this turn's actions, and start it again.
+    Restart,
+}

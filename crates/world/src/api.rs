@@ -1,0 +1,133 @@
+//! What passes between the core and its driver.
+
+use crate::Ledger;
+use lanternfall_log::GroupStatus;
+use lanternfall_model::{Name, NodeId, ShardId, ShardMap};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+pub type DiskJob = lanternfall_log::DiskJob<Ledger>;
+pub type DiskDone = lanternfall_log::DiskDone<Ledger>;
+
+/// Names a client's connection. The driver never reuses one.
+pub type ClientId = u64;
+
+#[derive(Clone)]
+pub struct Config {
+    pub node: NodeId,
+    /// Random, and different at every start. It seeds all of the core's randomness.
+    pub boot: u64,
+    /// The map that the cluster was founded with.
+    pub founding: Arc<ShardMap>,
+    pub snapshot_after_bytes: u64,
+    /// See `Engine::new`.
+    pub watchdog: Option<fn() -> u64>,
+}
+
+pub enum Output {
+    /// A transport may drop a frame that it has no room for.
+    Peer {
+        to: NodeId,
+        frame: Vec<u8>,
+    },
+    /// A transport with no room for a frame closes the connection.
+    Client {
+        to: ClientId,
+        frame: Vec<u8>,
+    },
+    Disk(DiskJob),
+    /// Run `lanternfall_script::compile` away from the core, and answer with `handle_compiled`.
+    Compile {
+        job: u64,
+        name: Name,
+        source: String,
+    },
+    Log(LogLine),
+    /// The shard map has changed.
+    Map(Arc<ShardMap>),
+}
+
+/// A line for a creator's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogLine {
+    pub unix_ms: u64,
+    pub creator: Name,
+    pub script: Name,
+    pub object: Name,
+    pub is_error: bool,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub node: NodeId,
+    /// Whether every group that this node belongs to has an owner, and this node's copies have caught up.
+    pub ready: bool,
+    pub groups: Vec<GroupStatus>,
+    pub owned: Vec<OwnedShard>,
+    pub counters: Counters,
+    pub gauges: Gauges,
+    pub scripts: Vec<ScriptUse>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwnedShard {
+    pub shard: ShardId,
+    pub objects: u64,
+    /// Requests admitted in this reign.
+    pub requests: u64,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub requests: u64,
+    pub overloaded: u64,
+    pub handlers_run: u64,
+    /// Messages to other nodes. A frame holds many.
+    pub messages_sent: u64,
+    pub frames_sent: u64,
+    /// Scripts' reads of other shards' objects that did not wait, and that did.
+    pub replica_hits: u64,
+    pub replica_misses: u64,
+    pub fetches: u64,
+    pub prefetches: u64,
+    /// Prefetched replicas that lapsed unread.
+    pub prefetches_wasted: u64,
+    /// Views streamed to subscribers.
+    pub updates_sent: u64,
+    pub trades_committed: u64,
+    pub takeovers: u64,
+    pub depositions: u64,
+    /// Ages of the replicas that scripts and watches got. Bucket `i` counts those from `10 * i` ms; the last has no end.
+    pub ages: [u64; 32],
+}
+
+/// What the node holds now. All but the last five return to zero in a world at rest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Gauges {
+    pub queued_tasks: u64,
+    pub suspended_handlers: u64,
+    pub gated_outputs: u64,
+    pub queued_messages: u64,
+    /// Live trades, logged reservations and undelivered verdicts.
+    pub open_trades: u64,
+    pub locks: u64,
+    pub unheard_outcomes: u64,
+    pub timers: u64,
+    pub watches: u64,
+    pub replicas: u64,
+    pub subscriptions_served: u64,
+    pub script_heap_bytes: u64,
+}
+
+/// What one script has used on this node since it started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScriptUse {
+    pub creator: Name,
+    pub script: Name,
+    pub handlers: u64,
+    pub suspensions: u64,
+    pub errors: u64,
+    pub cpu_ns: u64,
+}
