@@ -1,0 +1,86 @@
+-- Types of the Lanternfall script API, for luau-lsp. Times are in milliseconds.
+
+export type Items = { [string]: number }
+export type State = { [string]: any }
+
+export type ErrorCode =
+    "invalid" | "denied" | "not_found" | "exists" | "conflict" | "insufficient" | "expired"
+    | "limit" | "script_error" | "overloaded" | "refused" | "stale" | "timeout"
+
+--- What a failed call raises.
+export type WorldError = { code: ErrorCode, message: string }
+
+--- Consent to one trade that takes at most `give` and hands over at least `want`.
+export type Offer = { give: Items?, want: Items? }
+
+--- Another object, as it was at most `age_ms` ago.
+export type View = { id: string, state: State, version: number, age_ms: number }
+
+--- A handler's first argument.
+export type Self = { id: string, version: number, state: State }
+
+--- A handler's second argument.
+export type Event = {
+    name: string,
+    args: any,
+    offer: Offer?,
+    avatar: string?,
+    from: string?,
+    from_creator: string?,
+    view: View?,
+}
+
+export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boolean? }
+export type Change = { set: State?, add: { [string]: number }?, if_version: number? }
+
+declare world: {
+    read: (id: string, opts: ReadOptions?) -> View,
+    read_all: (ids: { string }, opts: ReadOptions?) -> { View },
+    count: (id: string, item: string, opts: ReadOptions?) -> (number, number, number),
+    items: (id: string, opts: ReadOptions?) -> (Items, number, number),
+    all: (branches: { () -> ...any }) -> { any },
+    write: (id: string, change: Change, opts: { timeout_ms: number?, key: string? }?) -> number,
+    call: (id: string, name: string, args: any?, opts: { timeout_ms: number?, key: string?, offer: Offer? }?) -> any,
+    send: (id: string, name: string, args: any?) -> (),
+    trade: (trade: { with: string, give: Items?, take: Items? }, opts: { timeout_ms: number? }?) -> (),
+    watch: (id: string, name: string, opts: { max_age_ms: number?, max_hz: number? }?) -> (),
+    unwatch: (id: string) -> (),
+    after: (ms: number, name: string, args: any?) -> (),
+    every: (ms: number, name: string, args: any?) -> (),
+    cancel: (name: string) -> (),
+    lock: (name: string) -> (),
+    sleep: (ms: number) -> (),
+    now: () -> number,
+    emit: (name: string, data: any?) -> (),
+    spawn: (object: { name: string, script: string?, state: State? }) -> string,
+    destroy: () -> (),
+}
+
+-- The rest exists only in files that `lanternfall test` runs.
+
+export type SimObject = { id: string, script: string?, creator: string, state: State, items: Items, version: number }
+export type SimEvent = { avatar: string?, args: any?, offer: Offer? }
+export type SimPending = { ticket: number }
+
+declare function test(name: string, body: () -> ()): ()
+declare function expect(actual: any, expected: any): ()
+declare function expect_error(codes: ErrorCode | { ErrorCode }, body: (...any) -> ...any, ...: any): WorldError
+
+declare sim: {
+    deploy: (name: string, source: string?) -> (),
+    spawn: (id: string, object: { script: string?, state: State?, items: Items?, creator: string? }?) -> (),
+    send: (id: string, name: string, event: SimEvent?) -> any,
+    start: (id: string, name: string, event: SimEvent?) -> SimPending,
+    wait: (pending: SimPending) -> any,
+    get: (id: string) -> SimObject,
+    write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
+    transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
+    emits: (id: string) -> { { name: string, data: any } },
+    logs: () -> { { object: string, text: string, is_error: boolean } },
+    advance: (ms: number) -> (),
+    now: () -> number,
+    slow: (id: string, ms: number) -> (),
+    cut: (id: string) -> (),
+    crash: (id: string) -> (),
+    heal: () -> (),
+}

@@ -1,0 +1,14 @@
+local scoreboard = { max_age_ms = 1000 }
+
+function scoreboard.top(self)
+    local rows = {}
+    for _, player in world.read_all(self.state.players) do
+        table.insert(rows, { player = player.id, score = player.state.score or 0 })
+    end
+    table.sort(rows, function(a, b)
+        return a.score > b.score
+    end)
+    return { rows[1], rows[2], rows[3] }
+end
+
+return scoreboard
