@@ -1,0 +1,43 @@
+//! `cluster.json`: how to reach a cluster. `lanternfall up` writes it, and clients read it.
+
+use lanternfall_model::{Code, Error, NodeId};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub token: String,
+    /// Any of the cluster's nodes. A client learns the rest from the first that answers.
+    pub nodes: Vec<ClusterNode>,
+    /// The certificate of the cluster's authority, in PEM. With it, every connection uses TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterNode {
+    pub id: NodeId,
+    pub pid: u32,
+    /// Base URL of the HTTP API.
+    pub http: String,
+    /// `host:port` of the binary protocol.
+    pub address: String,
+    pub dir: PathBuf,
+    /// The arguments that start this node again, the program first.
+    pub command: Vec<String>,
+}
+
+impl ClusterFile {
+    pub fn read(path: impl AsRef<Path>) -> Result<ClusterFile, Error> {
+        let path = path.as_ref();
+        let invalid = |cause: String| Code::Invalid.because(format!("cluster file {}: {cause}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|cause| invalid(cause.to_string()))?;
+        serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|cause| invalid(cause.to_string()))
+    }
+
+    /// The same cluster, for the holder of another token.
+    pub fn with_token(&self, token: impl Into<String>) -> ClusterFile {
+        ClusterFile { token: token.into(), ..self.clone() }
+    }
+}

@@ -1,0 +1,17 @@
+//! The client library for game servers.
+//!
+//! [`Client`] is what programs use. It drives a [`Session`], which holds all of the protocol's logic and does no I/O,
+//! so the simulator runs the same code.
+
+#[expect(dead_code)]
+mod call;
+mod client;
+mod cluster_file;
+pub mod session;
+pub mod transport;
+
+pub use call::{Call, Peek};
+pub use client::*;
+pub use cluster_file::{ClusterFile, ClusterNode};
+pub use lanternfall_model as model;
+pub use session::Session;

@@ -1,0 +1,139 @@
+//! How the binary protocol rides on TCP, for clients and between nodes.
+//!
+//! A connection, inside TLS if the cluster has an authority, carries frames: a little-endian `u32` length and that
+//! many bytes. The caller's first frame is a [`Hello`]. The node's first frame is a [`Welcome`], or an error after
+//! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
+
+use lanternfall_model::{Code, Error, NodeId, Principal, ShardMap, wire};
+use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{io, sync::Arc};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub const MAGIC: [u8; 4] = *b"LNTF";
+pub const HEADER_BYTES: usize = 4;
+/// The most that a node reads before it knows who is calling.
+pub const HELLO_BYTES: usize = 4 << 10;
+/// The largest frame that a client takes from a node.
+pub const NODE_FRAME_BYTES: usize = 256 << 20;
+/// The name in every node's certificate, so that nodes can change address.
+pub const SERVER_NAME: &str = "node.lanternfall";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Hello {
+    Client { token: String },
+    Peer { node: NodeId, token: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Welcome {
+    Client { node: NodeId, holder: Principal, map: Arc<ShardMap> },
+    Peer { node: NodeId },
+}
+
+/// Appends `frame` to a stream of bytes, with its length.
+pub fn put_frame(stream: &mut Vec<u8>, frame: &[u8]) {
+    stream.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+    stream.extend_from_slice(frame);
+}
+
+/// Takes the next frame off the front of `stream`, if all of it has arrived.
+pub fn take_frame<'a>(stream: &mut &'a [u8], bytes_max: usize) -> Result<Option<&'a [u8]>, Error> {
+    let Some((header, rest)) = stream.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    if length > bytes_max {
+        return Err(Code::Limit.because(format!("a frame of {length} bytes is larger than {bytes_max}")));
+    }
+    Ok(rest.split_at_checked(length).map(|(frame, rest)| {
+        *stream = rest;
+        frame
+    }))
+}
+
+/// The frame, without its length, for a `Hello` or a `Result<Welcome, Error>`.
+pub fn encode_opening(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = [&MAGIC[..], &wire::VERSION.to_le_bytes()].concat();
+    wire::put(&mut frame, message);
+    frame
+}
+
+pub fn decode_opening<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Error> {
+    let Some((version, message)) = frame.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk) else {
+        return Err(Code::Invalid.because("the other side does not speak Lanternfall's binary protocol"));
+    };
+    match u16::from_le_bytes(*version) {
+        wire::VERSION => wire::decode(message),
+        other => Err(Code::Invalid
+            .because(format!("the other side speaks protocol version {other}, and this side {}", wire::VERSION))),
+    }
+}
+
+pub fn server_name() -> ServerName<'static> {
+    ServerName::try_from(SERVER_NAME).expect("the name is well formed")
+}
+
+/// The authorities in a PEM text.
+pub fn trust_roots(ca_pem: &str) -> Result<rustls::RootCertStore, Error> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem.as_bytes()).flatten());
+    if roots.is_empty() {
+        return Err(Code::Invalid.because("the cluster's `ca` holds no PEM certificate"));
+    }
+    Ok(roots)
+}
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Opens connections to a cluster's nodes.
+#[derive(Clone)]
+pub struct Dialer(Option<tokio_rustls::TlsConnector>);
+
+impl Dialer {
+    /// With an authority, connections use TLS and trust only that authority.
+    pub fn new(ca_pem: Option<&str>) -> Result<Dialer, Error> {
+        let Some(ca_pem) = ca_pem else { return Ok(Dialer(None)) };
+        let config = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions")
+            .with_root_certificates(trust_roots(ca_pem)?)
+            .with_no_client_auth();
+        Ok(Dialer(Some(Arc::new(config).into())))
+    }
+
+    pub async fn dial(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let socket = tokio::net::TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        Ok(match &self.0 {
+            Some(tls) => Box::new(tls.connect(server_name(), socket).await?),
+            None => Box::new(socket),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_taken_only_when_whole_and_within_the_limit() {
+        let mut bytes = Vec::new();
+        put_frame(&mut bytes, b"hello");
+        for cut in 0..bytes.len() {
+            assert_eq!(take_frame(&mut &bytes[..cut], 5), Ok(None));
+        }
+        assert_eq!(take_frame(&mut &bytes[..], 5), Ok(Some(&b"hello"[..])));
+        assert_eq!(take_frame(&mut &bytes[..HEADER_BYTES], 4).unwrap_err().code, Code::Limit);
+    }
+
+    #[test]
+    fn another_version_is_named() {
+        let hello = Hello::Client { token: "t".into() };
+        let mut frame = encode_opening(&hello);
+        assert_eq!(decode_opening(&frame), Ok(hello));
+        frame[MAGIC.len()] = 99;
+        assert!(decode_opening::<Hello>(&frame).unwrap_err().message.contains("version 99"));
+        assert!(decode_opening::<Hello>(b"GET / HTTP/1.1").is_err());
+    }
+}

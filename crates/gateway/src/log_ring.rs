@@ -1,0 +1,8 @@
+use lanternfall_world::LogLine;
+
+#[derive(Default)]
+pub struct LogRing {}
+
+impl LogRing {
+    pub fn push(&self, _line: LogLine) {}
+}
