@@ -21,8 +21,15 @@ pub const SERVER_NAME: &str = "node.lanternfall";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Hello {
-    Client { token: String },
-    Peer { node: NodeId, token: String },
+    Client {
+        token: String,
+    },
+    /// `layout` is a hash of the founding map, so that nodes founded from different lists refuse each other.
+    Peer {
+        node: NodeId,
+        token: String,
+        layout: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +75,12 @@ pub fn decode_opening<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Error> {
     }
 }
 
+/// The cryptography under every TLS connection, on both sides.
+#[allow(deprecated, reason = "rustls marks ring for its lack of post-quantum key exchange")]
+pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 pub fn server_name() -> ServerName<'static> {
     ServerName::try_from(SERVER_NAME).expect("the name is well formed")
 }
@@ -94,7 +107,7 @@ impl Dialer {
     /// With an authority, connections use TLS and trust only that authority.
     pub fn new(ca_pem: Option<&str>) -> Result<Dialer, Error> {
         let Some(ca_pem) = ca_pem else { return Ok(Dialer(None)) };
-        let config = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        let config = rustls::ClientConfig::builder_with_provider(crypto())
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
             .with_root_certificates(trust_roots(ca_pem)?)
