@@ -1,0 +1,82 @@
+//! One machine's clocks, as functions of true time.
+
+use lanternfall_model::{MS, Micros};
+
+/// Wall clocks are wrong by whole multiples of this, about 70 minutes. A script's `world.now()` therefore tells a
+/// checker the true time, while a node that trusts it is off by hours.
+pub const WALL_STEP_MS: u64 = 1 << 22;
+/// A day in January 2027.
+const WALL_STEPS_AT_START: i64 = 428_950;
+const MILLION: u64 = 1_000_000;
+
+/// The true time at which a script read `unix_ms`, rounded down to a millisecond.
+pub fn true_time_of(unix_ms: u64) -> Micros {
+    unix_ms % WALL_STEP_MS * MS
+}
+
+#[derive(Clone, Debug)]
+pub struct Clock {
+    /// The true time of the last change, and the reading then.
+    changed_at: Micros,
+    reading_then: Micros,
+    ticks_per_million: u64,
+    wall_error_steps: i64,
+}
+
+impl Clock {
+    pub fn new(reading: Micros) -> Clock {
+        Clock { changed_at: 0, reading_then: reading, ticks_per_million: MILLION, wall_error_steps: 0 }
+    }
+
+    pub fn monotonic(&self, now: Micros) -> Micros {
+        self.reading_then + (now - self.changed_at) * self.ticks_per_million / MILLION
+    }
+
+    pub fn unix_ms(&self, now: Micros) -> u64 {
+        (WALL_STEPS_AT_START + self.wall_error_steps) as u64 * WALL_STEP_MS + now / MS
+    }
+
+    /// The first true time at which the monotonic clock shows `reading`, or a far one for "never".
+    pub fn when(&self, reading: Micros) -> Micros {
+        let ticks = reading.saturating_sub(self.reading_then).min(1 << 42);
+        self.changed_at + (ticks * MILLION).div_ceil(self.ticks_per_million)
+    }
+
+    pub fn set_drift(&mut self, now: Micros, parts_per_million: i64) {
+        self.reboot(now, self.monotonic(now));
+        self.ticks_per_million = MILLION.strict_add_signed(parts_per_million);
+    }
+
+    pub fn set_wall_error(&mut self, steps: i64) {
+        self.wall_error_steps = steps;
+    }
+
+    /// A machine's monotonic clock starts anywhere after a reboot.
+    pub fn reboot(&mut self, now: Micros, reading: Micros) {
+        (self.changed_at, self.reading_then) = (now, reading);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn when_inverts_a_drifting_clock() {
+        for drift in [-10_000, -1, 0, 7_777] {
+            let mut clock = Clock::new(500);
+            clock.set_drift(1_000, drift);
+            for reading in (2_000..9_000_000).step_by(99_991) {
+                let at = clock.when(reading);
+                assert!(clock.monotonic(at) >= reading && clock.monotonic(at - 1) < reading);
+            }
+        }
+    }
+
+    #[test]
+    fn a_wrong_wall_clock_still_gives_the_true_time() {
+        let mut clock = Clock::new(0);
+        clock.set_wall_error(-31);
+        assert_eq!(true_time_of(clock.unix_ms(12_345_678)), 12_345_000);
+    }
+}
