@@ -3,7 +3,6 @@
 //! [`Client`] is what programs use. It drives a [`Session`], which holds all of the protocol's logic and does no I/O,
 //! so the simulator runs the same code.
 
-#[expect(dead_code)]
 mod call;
 mod client;
 mod cluster_file;

@@ -1,9 +1,33 @@
-//! One client's side of the protocol, with no I/O.
+//! One client's side of the protocol in `lanternfall_model::protocol`, with no I/O and no clock.
+//!
+//! Work is kept by shard, in a `Lane`, so that a shard without an owner fills and delays only its own queue.
+
+mod follows;
+mod lane;
+mod outbox;
+mod peeks;
+mod queue;
+mod reads;
+mod receive;
 
 use crate::{Call, Peek};
-use lanternfall_model::protocol::{Key, ObjectView, Outcome};
+use follows::Followed;
+use lane::{Context, Lane};
+use lanternfall_model::protocol::{Key, ObjectView, Op, Outcome, Reply, Request, ToNode};
 use lanternfall_model::*;
-use std::sync::Arc;
+use outbox::{IDS_PER_MESSAGE, Outbox, REQUEST_BYTES};
+use peeks::Peeks;
+use queue::Pending;
+use reads::{Marks, Overlaps, Wanted};
+use std::{collections::VecDeque, sync::Arc};
+
+const UNSTAMPED: u64 = u64::MAX;
+const IN_FLIGHT_BYTES_PER_SHARD: usize = 32 << 20;
+/// Timers of different lanes share a pass if they are this close.
+const TIMER_GRAIN: Micros = 2 * MS;
+const WANT_MAP_INTERVAL: Micros = 200 * MS;
+/// A shard that is silent for this long may have moved to nodes that the map does not name.
+const SUSPECT_MAP_AFTER: Micros = SECOND;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -24,82 +48,286 @@ impl Default for Options {
 #[derive(Debug)]
 pub enum Event {
     /// Every `submit` and `peek` gets exactly one.
-    Done {
-        tag: u64,
-        outcome: Outcome,
-    },
+    Done { tag: u64, outcome: Outcome },
     /// A call with an `unstamped_key` is being sent under this key.
-    KeyMade {
-        tag: u64,
-        key: Key,
-    },
+    KeyMade { tag: u64, key: Key },
     /// A newer view of a followed object. `object` is `None` if it does not exist.
-    View {
-        id: Name,
-        version: u64,
-        object: Option<Box<ObjectView>>,
-    },
-    Emit {
-        id: Name,
-        name: Name,
-        data: Packed,
-    },
+    View { id: Name, version: u64, object: Option<Box<ObjectView>> },
+    /// A followed object's script called `world.emit`.
+    Emit { id: Name, name: Name, data: Packed },
     /// Following broke off and is being resumed. Views catch up, but emits may have been missed.
-    Interrupted {
-        id: Name,
-    },
+    Interrupted { id: Name },
 }
 
 /// A made key whose time the session fills in when it first sends the call.
 pub fn unstamped_key(nonce: u128) -> Key {
-    Key::Made { born_ms: u64::MAX, nonce }
+    Key::Made { born_ms: UNSTAMPED, nonce }
+}
+
+/// Requests up to `last_seq` that a new map moved between shards.
+struct Moved {
+    from: ShardId,
+    to: ShardId,
+    last_seq: u64,
 }
 
 /// Hand over calls and frames, call `step`, and drain `poll_frame` and `poll_event`.
-pub struct Session;
+pub struct Session {
+    id: u64,
+    options: Options,
+    next_seq: u64,
+    routes: Routes,
+    /// By shard id.
+    lanes: Vec<Lane>,
+    /// The lanes that the next step must serve, and those with timers.
+    dirty: Vec<ShardId>,
+    active: Vec<ShardId>,
+    next_timer: Micros,
+    moved: Vec<Moved>,
+    next_want_map: Micros,
+    follow_count: usize,
+    peeks: Peeks,
+    marks: Marks,
+    overlaps: Overlaps,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+}
 
 impl Session {
     /// `id` must be random.
-    pub fn new(_id: u64, _map: Arc<ShardMap>, _options: Options) -> Session {
-        todo!()
+    pub fn new(id: u64, map: Arc<ShardMap>, options: Options) -> Session {
+        let home = options.home.unwrap_or(map.nodes[(id % map.nodes.len() as u64) as usize].id);
+        let mut session = Session {
+            id,
+            peeks: Peeks::new(home, options.home.is_some()),
+            options,
+            next_seq: 1,
+            routes: Routes::new(map),
+            lanes: Vec::new(),
+            dirty: Vec::new(),
+            active: Vec::new(),
+            next_timer: Micros::MAX,
+            moved: Vec::new(),
+            next_want_map: 0,
+            follow_count: 0,
+            marks: Marks::default(),
+            overlaps: Overlaps::default(),
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+        };
+        session.add_lanes();
+        session
     }
-    pub fn submit(&mut self, _now: Micros, _tag: u64, _call: Call) {
-        todo!()
+
+    pub fn map(&self) -> &Arc<ShardMap> {
+        self.routes.map()
     }
-    pub fn peek(&mut self, _now: Micros, _tag: u64, _peek: Peek) {
-        todo!()
+
+    pub fn submit(&mut self, now: Micros, tag: u64, call: Call) {
+        // A view without items, or one cut down for another holder, cannot stand in for a full one.
+        let is_own = call.extra.as_ref().is_none_or(|extra| extra.acting_for.is_none());
+        let wanted = (matches!(call.op, Op::Get { items: true }) && is_own).then_some(Wanted::ANY);
+        self.enqueue(now, tag, call, wanted);
     }
-    pub fn follow(&mut self, _now: Micros, _id: Name) -> Result<(), Error> {
-        todo!()
+
+    fn enqueue(&mut self, now: Micros, tag: u64, call: Call, wanted: Option<Wanted>) {
+        let (shard, weight) = (self.routes.shard_of(&call.object), call.weight());
+        let queue = &self.lanes[shard as usize].queue;
+        if weight > REQUEST_BYTES {
+            return self.refuse(tag, Code::Limit.because(format!("the request is larger than {REQUEST_BYTES} bytes")));
+        }
+        if queue.len() >= self.options.in_flight_per_shard || queue.weight() >= IN_FLIGHT_BYTES_PER_SHARD {
+            return self
+                .refuse(tag, Code::Overloaded.because("this client has too many requests waiting for one shard"));
+        }
+        if wanted.is_some() {
+            self.overlaps.begin(&call.object);
+        }
+        let request = Request { seq: self.next_seq, born_ms: 0, object: call.object, op: call.op, extra: call.extra };
+        self.next_seq += 1;
+        let deadline = now + u64::from(call.timeout_ms.min(limits::TIMEOUT_MS)) * MS;
+        let lane = self.touch(shard);
+        lane.wake(now);
+        lane.push(Pending { tag, request, weight, deadline, first_sent: None, last_sent: 0, wanted });
     }
-    pub fn unfollow(&mut self, _id: &str) {
-        todo!()
+
+    pub fn peek(&mut self, now: Micros, tag: u64, mut peek: Peek) {
+        if let Err(error) = check_id(&peek.id) {
+            return self.refuse(tag, error);
+        }
+        if self.peeks.len() >= self.options.in_flight_per_shard {
+            return self.refuse(tag, Code::Overloaded.because("this client has too many peeks waiting"));
+        }
+        let Some(floor) = self.marks.floor(now, &peek.id, peek.max_age_ms) else {
+            let wanted = Wanted { max_age_ms: peek.max_age_ms, min_version: peek.min_version };
+            let fresh = Call::new(peek.id, Op::Get { items: true }).timeout_ms(peek.timeout_ms);
+            return self.enqueue(now, tag, fresh, Some(wanted));
+        };
+        peek.min_version = peek.min_version.max(floor);
+        peek.timeout_ms = peek.timeout_ms.min(limits::TIMEOUT_MS);
+        self.overlaps.begin(&peek.id);
+        self.peeks.ask(now, tag, peek, &mut self.outbox);
     }
-    pub fn announce(&mut self, _region: &str, _ids: Vec<Name>) {
-        todo!()
+
+    /// Starts `View` and `Emit` events for an object, beginning with its current view.
+    pub fn follow(&mut self, now: Micros, id: Name) -> Result<(), Error> {
+        check_id(&id)?;
+        let is_full = self.follow_count >= limits::FOLLOWS_PER_CONNECTION;
+        let lane = self.touch(self.routes.shard_of(&id));
+        if lane.follows.get_mut(&id).is_some() {
+            return Ok(());
+        }
+        if is_full {
+            let most = limits::FOLLOWS_PER_CONNECTION;
+            return Err(Code::Limit.because(format!("a client can follow at most {most} objects")));
+        }
+        if !lane.is_waiting() {
+            lane.wake(now);
+        }
+        lane.follows.insert(id, Followed::default());
+        self.follow_count += 1;
+        Ok(())
     }
-    /// On an error, close the connection.
-    pub fn handle_frame(&mut self, _now: Micros, _from: NodeId, _frame: &[u8]) -> Result<(), Error> {
-        todo!()
+
+    pub fn unfollow(&mut self, id: &str) {
+        let shard = self.routes.shard_of(id);
+        if self.lanes[shard as usize].follows.remove(id) {
+            self.follow_count -= 1;
+            self.outbox.put(self.routes.route(shard).node, &ToNode::Unfollow { shard, ids: vec![id.into()] });
+        }
     }
-    /// The connection to `node` closed, or could not be opened.
-    pub fn handle_disconnected(&mut self, _now: Micros, _node: NodeId) {
-        todo!()
+
+    /// Hints that `region`'s scripts will soon read these objects. Malformed ids are left out.
+    pub fn announce(&mut self, region: &str, mut ids: Vec<Name>) {
+        ids.retain(|id| check_id(id).is_ok());
+        let owner = self.routes.route(self.routes.shard_of(region)).node;
+        for ids in ids.chunks(IDS_PER_MESSAGE) {
+            self.outbox.put(owner, &ToNode::Announce { ids: ids.to_vec() });
+        }
     }
-    pub fn step(&mut self, _now: Micros) {
-        todo!()
+
+    pub fn step(&mut self, now: Micros) {
+        for asked in self.peeks.sweep(now, self.routes.map(), &mut self.outbox) {
+            let error = Code::Timeout.because(format!("no replica of {} answered in time", asked.peek.id));
+            self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, Err(error));
+        }
+        if now >= self.next_timer {
+            self.next_timer = Micros::MAX;
+            for shard in std::mem::take(&mut self.active) {
+                self.touch(shard).is_active = false;
+            }
+        }
+        while let Some(shard) = self.dirty.pop() {
+            let next = self.serve(now, shard);
+            let lane = &mut self.lanes[shard as usize];
+            lane.is_dirty = false;
+            if next != Micros::MAX && !std::mem::replace(&mut lane.is_active, true) {
+                self.active.push(shard);
+            }
+            self.next_timer = self.next_timer.min(next.max(now + TIMER_GRAIN));
+        }
     }
+
     pub fn poll_frame(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        todo!()
+        self.outbox.pop()
     }
+
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.events.pop_front()
     }
+
     /// When `step` is next needed if nothing arrives; `Micros::MAX` at rest.
     pub fn deadline(&self) -> Micros {
-        todo!()
+        if self.dirty.is_empty() { self.next_timer.min(self.peeks.deadline()) } else { 0 }
     }
-    pub fn map(&self) -> &Arc<ShardMap> {
-        todo!()
+
+    fn add_lanes(&mut self) {
+        let end = self.routes.map().shards.iter().map(|shard| shard.id + 1).max().unwrap_or(0);
+        self.lanes.extend((self.lanes.len() as ShardId..end).map(Lane::new));
+    }
+
+    /// The shard's lane, which the next step will serve.
+    fn touch(&mut self, shard: ShardId) -> &mut Lane {
+        let lane = &mut self.lanes[shard as usize];
+        if !std::mem::replace(&mut lane.is_dirty, true) {
+            self.dirty.push(shard);
+        }
+        lane
+    }
+
+    fn serve(&mut self, now: Micros, shard: ShardId) -> Micros {
+        for pending in self.lanes[shard as usize].expire(now) {
+            let id = &pending.request.object;
+            let error = match pending.first_sent {
+                Some(_) => Code::Timeout.because(format!("the owner of {id} did not answer in time")),
+                None => Code::Refused.because(format!("the owner of {id} could not be reached, and nothing was sent")),
+            };
+            self.finish(now, pending, Err(error));
+        }
+        let lane = &self.lanes[shard as usize];
+        if lane.is_waiting() && now >= lane.quiet_since() + SUSPECT_MAP_AFTER {
+            let nodes = &self.routes.map().nodes;
+            let anyone = nodes[(self.id.wrapping_add(now / SECOND) % nodes.len() as u64) as usize].id;
+            self.want_map(now, anyone, SECOND);
+        }
+        let heard = self.heard(shard);
+        let Session { id: session, routes, outbox, events, .. } = self;
+        let mut context = Context { now, session: *session, lossy: self.options.lossy, heard, routes, outbox, events };
+        self.lanes[shard as usize].serve(&mut context)
+    }
+
+    /// The first request that may still be sent to the shard. Requests that have moved away still count, because
+    /// their outcomes, and this mark with them, may not have left yet.
+    fn heard(&mut self, shard: ShardId) -> u64 {
+        let first_of = |shard: ShardId| self.lanes[shard as usize].queue.first_seq().unwrap_or(self.next_seq);
+        self.moved.retain(|moved| first_of(moved.to) <= moved.last_seq);
+        let elsewhere = self.moved.iter().filter(|moved| moved.from == shard).map(|moved| first_of(moved.to));
+        elsewhere.fold(first_of(shard), u64::min)
+    }
+
+    fn want_map(&mut self, now: Micros, node: NodeId, interval: Micros) {
+        if now >= self.next_want_map {
+            self.next_want_map = now + interval;
+            self.outbox.put(node, &ToNode::WantMap);
+        }
+    }
+
+    fn refuse(&mut self, tag: u64, error: Error) {
+        self.events.push_back(Event::Done { tag, outcome: Err(error) });
+    }
+
+    fn finish(&mut self, now: Micros, pending: Pending, outcome: Outcome) {
+        let Request { object, op, .. } = &pending.request;
+        if let Some(wanted) = pending.wanted {
+            return self.finish_read(now, pending.tag, object, wanted, outcome);
+        }
+        if let (Op::Transfer(transfer), Ok(Reply::Transferred { to_version, .. })) = (op, &outcome) {
+            self.marks.note(now, &transfer.to, *to_version);
+        }
+        self.note_version(now, object, &outcome);
+        self.events.push_back(Event::Done { tag: pending.tag, outcome });
+    }
+
+    fn finish_read(&mut self, now: Micros, tag: u64, id: &Name, wanted: Wanted, outcome: Outcome) {
+        let outcome = self.overlaps.end(id, wanted, outcome);
+        self.note_version(now, id, &outcome);
+        // A follower must not be shown less than this read shows, so it is shown this.
+        if let Ok(Reply::Object(view)) = &outcome
+            && let Some(followed) = self.lanes[self.routes.shard_of(id) as usize].follows.get_mut(id)
+            && followed.advance(view.version, true)
+        {
+            self.events.push_back(Event::View { id: id.clone(), version: view.version, object: Some(view.clone()) });
+        }
+        self.events.push_back(Event::Done { tag, outcome });
+    }
+
+    fn note_version(&mut self, now: Micros, id: &str, outcome: &Outcome) {
+        match outcome {
+            Ok(Reply::Result { version, .. } | Reply::Version(version))
+            | Ok(Reply::Transferred { from_version: version, .. }) => self.marks.note(now, id, *version),
+            Ok(Reply::Object(view)) => self.marks.note(now, id, view.version),
+            Err(Error { code: Code::NotFound, .. }) => self.marks.note_unknown(now, id),
+            _ => {}
+        }
     }
 }

@@ -1,0 +1,208 @@
+//! Streams of views and emits. A slow reader costs bounded memory and delays no one.
+
+use super::Client;
+use super::driver::Command;
+use crate::Session;
+use lanternfall_model::protocol::ObjectView;
+use lanternfall_model::{Error, Map, Micros, Name, Packed, Set};
+use std::collections::{BTreeMap, hash_map::Entry};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+/// The memory that one stream's unread emits may take.
+const EMIT_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Update {
+    /// The object's newest view, or `None` if it does not exist. Versions may be skipped, and never go back.
+    View { id: Name, version: u64, object: Option<Arc<ObjectView>> },
+    /// The object's script called `world.emit`.
+    Emit { id: Name, name: Name, data: Packed },
+    /// Some of this object's emits may have been missed, because the reader was slow or the owner changed.
+    Missed { id: Name },
+}
+
+impl Update {
+    fn id(&self) -> &Name {
+        let (Update::View { id, .. } | Update::Emit { id, .. } | Update::Missed { id }) = self;
+        id
+    }
+}
+
+#[derive(Default)]
+struct Unread {
+    /// By order of arrival.
+    updates: BTreeMap<u64, Result<Update, Error>>,
+    arrivals: u64,
+    /// Where each object's one unread view is.
+    views: Map<Name, u64>,
+    missed: Set<Name>,
+    emit_bytes: usize,
+}
+
+fn emit_weight(data: &Packed) -> usize {
+    size_of::<Update>() + data.bytes().len()
+}
+
+impl Unread {
+    fn push(&mut self, update: Result<Update, Error>) {
+        self.arrivals += 1;
+        let mut place = self.arrivals;
+        match &update {
+            // A newer view takes the older one's place in line, so that a busy object is not put off for ever.
+            Ok(Update::View { id, .. }) => place = *self.views.entry(id.clone()).or_insert(place),
+            Ok(Update::Emit { id, data, .. }) if self.emit_bytes + emit_weight(data) > EMIT_BYTES => {
+                return self.push(Ok(Update::Missed { id: id.clone() }));
+            }
+            Ok(Update::Emit { data, .. }) => self.emit_bytes += emit_weight(data),
+            Ok(Update::Missed { id }) if !self.missed.insert(id.clone()) => return,
+            _ => {}
+        }
+        self.updates.insert(place, update);
+    }
+
+    fn pop(&mut self) -> Option<Result<Update, Error>> {
+        let (_, update) = self.updates.pop_first()?;
+        match &update {
+            Ok(Update::View { id, .. }) => _ = self.views.remove(id),
+            Ok(Update::Emit { data, .. }) => self.emit_bytes -= emit_weight(data),
+            Ok(Update::Missed { id }) => _ = self.missed.remove(id),
+            Err(_) => {}
+        }
+        Some(update)
+    }
+}
+
+#[derive(Default)]
+pub struct Feed {
+    unread: Mutex<Unread>,
+    arrived: Notify,
+}
+
+impl Feed {
+    fn unread(&self) -> MutexGuard<'_, Unread> {
+        self.unread.lock().expect("no holder of the lock panics")
+    }
+
+    fn push(&self, update: Result<Update, Error>) {
+        self.unread().push(update);
+        self.arrived.notify_one();
+    }
+}
+
+/// The updates of any number of objects. Each object starts with its current view. Dropping it stops following.
+pub struct Following {
+    client: Client,
+    feed: Arc<Feed>,
+    ids: Mutex<Set<Name>>,
+}
+
+impl Following {
+    pub(super) fn new(client: Client) -> Following {
+        Following { client, feed: Arc::default(), ids: Mutex::default() }
+    }
+
+    pub fn add(&self, id: &str) {
+        let mut ids = self.ids.lock().expect("no holder of the lock panics");
+        if ids.insert(id.into()) {
+            self.client.shared.mailbox.post(Command::Follow(id.into(), self.feed.clone()));
+        }
+    }
+
+    /// Updates of the object that have already arrived are still delivered.
+    pub fn remove(&self, id: &str) {
+        let mut ids = self.ids.lock().expect("no holder of the lock panics");
+        if ids.remove(id) {
+            self.client.shared.mailbox.post(Command::Unfollow(id.into(), self.feed.clone()));
+        }
+    }
+
+    /// An error means that an object could not be followed; the others go on. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Update, Error> {
+        loop {
+            if let Some(update) = self.try_next() {
+                return update;
+            }
+            self.feed.arrived.notified().await;
+        }
+    }
+
+    /// Like `next`, without waiting.
+    pub fn try_next(&mut self) -> Option<Result<Update, Error>> {
+        self.feed.unread().pop()
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        for id in self.ids.get_mut().expect("no holder of the lock panics").drain() {
+            self.client.shared.mailbox.post(Command::Unfollow(id, self.feed.clone()));
+        }
+    }
+}
+
+#[derive(Default)]
+struct Audience {
+    feeds: Vec<Arc<Feed>>,
+    view: Option<Update>,
+}
+
+/// Shares the session's one follow of each object between the streams that want it.
+#[derive(Default)]
+pub struct Audiences(Map<Name, Audience>);
+
+impl Audiences {
+    pub fn join(&mut self, now: Micros, session: &mut Session, id: Name, feed: Arc<Feed>) {
+        if let Err(error) = session.follow(now, id.clone()) {
+            return feed.push(Err(error));
+        }
+        let audience = self.0.entry(id).or_default();
+        if let Some(view) = &audience.view {
+            feed.push(Ok(view.clone()));
+        }
+        audience.feeds.push(feed);
+    }
+
+    pub fn leave(&mut self, session: &mut Session, id: Name, feed: &Arc<Feed>) {
+        if let Entry::Occupied(mut audience) = self.0.entry(id) {
+            audience.get_mut().feeds.retain(|other| !Arc::ptr_eq(other, feed));
+            if audience.get().feeds.is_empty() {
+                session.unfollow(&audience.remove_entry().0);
+            }
+        }
+    }
+
+    pub fn tell(&mut self, update: Update) {
+        if let Some(audience) = self.0.get_mut(update.id()) {
+            audience.feeds.iter().for_each(|feed| feed.push(Ok(update.clone())));
+            if let Update::View { .. } = update {
+                audience.view = Some(update);
+            }
+        }
+    }
+
+    pub fn fail(&self, error: &Error) {
+        self.0.values().flat_map(|audience| &audience.feeds).for_each(|feed| feed.push(Err(error.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_reader_gets_the_newest_view_and_word_of_lost_emits() {
+        let view = |version| Update::View { id: "a".into(), version, object: None };
+        let emit = Update::Emit { id: "a".into(), name: "aim".into(), data: Packed::text(&"x".repeat(1_000)) };
+        let mut unread = Unread::default();
+        for version in 1..=10_000 {
+            unread.push(Ok(view(version)));
+            unread.push(Ok(emit.clone()));
+        }
+        let read: Vec<Update> = std::iter::from_fn(|| unread.pop()).flatten().collect();
+        let [first, emits @ .., last] = &read[..] else { panic!("too few updates") };
+        assert_eq!((first, last), (&view(10_000), &Update::Missed { id: "a".into() }));
+        assert!(emits.len() > 1_000 && emits.len() < 5_000 && emits.iter().all(|update| *update == emit));
+        assert_eq!(unread.emit_bytes, 0);
+    }
+}

@@ -1,0 +1,249 @@
+//! The tokio client: cheap handles, one task that drives the session, and one task for each connection.
+
+mod driver;
+mod following;
+mod link;
+mod pipeline;
+
+pub use following::{Following, Update};
+pub use pipeline::Pipeline;
+
+use crate::transport::Dialer;
+use crate::{Call, ClusterFile, Peek, Session, session};
+use driver::{Command, Driver, Mailbox, Waiter};
+use lanternfall_model::protocol::*;
+use lanternfall_model::*;
+use link::Network;
+use std::task::{Context, Poll};
+use std::{pin::Pin, sync::Arc, time::Duration};
+use tokio::sync::{oneshot, watch};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The least time between two sendings. Under load, calls then share frames; a lone call is not delayed.
+    pub linger: Duration,
+    /// Unanswered requests in one shard. Past it, calls to that shard get `overloaded`.
+    pub in_flight_per_shard: usize,
+    /// The node that serves peeks, such as one on this machine. Without one, the client picks a live node.
+    pub home: Option<NodeId>,
+    /// Addresses to dial in place of those in the cluster's map, for tunnels and address translation.
+    pub via: Map<String, String>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        let in_flight_per_shard = session::Options::default().in_flight_per_shard;
+        Options { linger: Duration::ZERO, in_flight_per_shard, home: None, via: Map::default() }
+    }
+}
+
+/// What a handler gets in its `event`.
+#[derive(Clone, Debug, Default)]
+pub struct Event {
+    pub args: Packed,
+    pub avatar: Option<Name>,
+    pub offer: Option<Offer>,
+}
+
+impl Event {
+    pub fn by(avatar: &str) -> Event {
+        Event { avatar: Some(avatar.into()), ..Event::default() }
+    }
+
+    pub fn args(self, args: &serde_json::Value) -> Event {
+        Event { args: Packed::from_json(args), ..self }
+    }
+
+    pub fn offer(self, give: Items, want: Items) -> Event {
+        Event { offer: Some(Offer { give, want }), ..self }
+    }
+}
+
+/// What a handler returned, and its object's version afterwards.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Handled {
+    pub result: Packed,
+    pub version: u64,
+}
+
+/// The outcome of a call that is already on its way. Dropping it does not take the call back.
+pub struct Answer<T> {
+    outcome: oneshot::Receiver<Outcome>,
+    pick: fn(Reply) -> Option<T>,
+}
+
+impl<T> Future for Answer<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.outcome).poll(context).map(|outcome| {
+            let reply =
+                outcome.map_err(|_| Code::Timeout.because("the client's runtime stopped before the answer"))??;
+            (self.pick)(reply).ok_or_else(|| Code::Invalid.because("the node answered with another kind of reply"))
+        })
+    }
+}
+
+/// Makes the function that picks one kind of reply.
+macro_rules! pick {
+    ($pattern:pat => $value:expr) => {
+        |reply| if let $pattern = reply { Some($value) } else { None }
+    };
+}
+
+struct Shared {
+    mailbox: Arc<Mailbox<Command>>,
+    holder: Principal,
+    map: watch::Receiver<Arc<ShardMap>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.mailbox.post(Command::Finish);
+    }
+}
+
+/// One session with a cluster. Clones share it.
+///
+/// A method queues its request when it is called, not when it is awaited, and requests to one object start in that
+/// order. The client finds owners and resends by itself, and nothing that it resends applies twice.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout_ms: u32,
+}
+
+impl Client {
+    /// Connects through whichever of the file's nodes answers. The client's tasks run on the current runtime.
+    pub async fn connect(cluster: &ClusterFile) -> Result<Client, Error> {
+        Client::connect_with(cluster, Options::default()).await
+    }
+
+    pub async fn connect_with(cluster: &ClusterFile, options: Options) -> Result<Client, Error> {
+        let Options { linger, in_flight_per_shard, home, via } = options;
+        let network =
+            Arc::new(Network { dialer: Dialer::new(cluster.ca.as_deref())?, token: cluster.token.clone(), via });
+        let id = getrandom::u64().expect("the system has randomness");
+        let first = network.open_any(&cluster.nodes, id).await?;
+        let session = Session::new(id, first.map.clone(), session::Options { in_flight_per_shard, lossy: false, home });
+        let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
+        let (map_sender, map) = watch::channel(first.map.clone());
+        tokio::spawn(Driver::new(session, network, mailbox.clone(), map_sender, linger).run(first));
+        Ok(Client { shared: Arc::new(Shared { mailbox, holder, map }), timeout_ms: limits::DEFAULT_TIMEOUT_MS })
+    }
+
+    /// The same session, with another deadline for calls made through the result.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { shared: self.shared.clone(), timeout_ms: timeout.as_millis().min(limits::TIMEOUT_MS.into()) as u32 }
+    }
+
+    pub fn map(&self) -> Arc<ShardMap> {
+        self.shared.map.borrow().clone()
+    }
+
+    pub fn holder(&self) -> &Principal {
+        &self.shared.holder
+    }
+
+    /// Any request, with its own key and deadline.
+    pub fn request(&self, call: Call) -> Answer<Reply> {
+        self.ask(Some, |waiter| Command::Call(call, waiter))
+    }
+
+    /// Like `request`, under a key made for the purpose. The key comes once the call is sent, or not at all. With it,
+    /// another client can repeat the call for a few minutes and learn its outcome.
+    pub fn request_with_made_key(&self, call: Call) -> (Answer<Reply>, oneshot::Receiver<Key>) {
+        let mut nonce = [0; 16];
+        getrandom::fill(&mut nonce).expect("the system has randomness");
+        let call = call.key(session::unstamped_key(u128::from_le_bytes(nonce)));
+        let (sender, key) = oneshot::channel();
+        (self.ask(Some, |waiter| Command::CallWithMadeKey(call, waiter, sender)), key)
+    }
+
+    pub fn event(&self, id: &str, name: &str, Event { args, avatar, offer }: Event) -> Answer<Handled> {
+        let op = Op::Event { name: name.into(), args, avatar, offer };
+        self.call(id, op, pick!(Reply::Result { result, version } => Handled { result, version }))
+    }
+
+    /// Answers with the new version, as do `create` and `delete`.
+    pub fn write(&self, id: &str, write: Write) -> Answer<u64> {
+        self.call(id, Op::Write(write), pick!(Reply::Version(version) => version))
+    }
+
+    pub fn create(&self, id: &str, create: Create) -> Answer<u64> {
+        self.call(id, Op::Create(Box::new(create)), pick!(Reply::Version(version) => version))
+    }
+
+    pub fn delete(&self, id: &str) -> Answer<u64> {
+        self.call(id, Op::Delete, pick!(Reply::Version(version) => version))
+    }
+
+    /// A fresh read from the owner.
+    pub fn get(&self, id: &str) -> Answer<ObjectView> {
+        self.call(id, Op::Get { items: true }, pick!(Reply::Object(view) => *view))
+    }
+
+    /// A read through one node's replica.
+    pub fn peek(&self, peek: Peek) -> Answer<ObjectView> {
+        self.ask(pick!(Reply::Object(view) => *view), |waiter| Command::Peek(peek, waiter))
+    }
+
+    /// Moves `give` from one object to the other and `take` back. Answers with the new versions of `from` and `to`.
+    pub fn transfer(&self, from: &str, to: &str, give: Items, take: Items) -> Answer<(u64, u64)> {
+        let mut call = Call::new(from, Op::Transfer(Box::new(Transfer { to: to.into(), give, take })));
+        call.timeout_ms = self.timeout_ms;
+        call.extra.get_or_insert_default().timeout_ms = Some(self.timeout_ms);
+        let pick = pick!(Reply::Transferred { from_version, to_version } => (from_version, to_version));
+        self.ask(pick, |waiter| Command::Call(call, waiter))
+    }
+
+    /// Answers with the source's hash, as does `rollback`.
+    pub fn deploy(&self, script: &str, source: &str) -> Answer<Name> {
+        let op = Op::Deploy { source: source.into() };
+        self.call(&self.script_id(script), op, pick!(Reply::Deployed { hash } => hash))
+    }
+
+    pub fn rollback(&self, script: &str) -> Answer<Name> {
+        self.call(&self.script_id(script), Op::Rollback, pick!(Reply::Deployed { hash } => hash))
+    }
+
+    /// The region's ids in order, from the one past `after`, which is empty for the first page.
+    pub fn list(&self, region: &str, after: &str, limit: u32) -> Answer<Vec<Name>> {
+        self.call(region, Op::List { after: after.into(), limit }, pick!(Reply::Ids(ids) => ids))
+    }
+
+    /// The object's recent transfers, newest first.
+    pub fn transfers(&self, id: &str, limit: u32) -> Answer<Vec<TransferRecord>> {
+        self.call(id, Op::Transfers { limit }, pick!(Reply::Transfers(records) => records))
+    }
+
+    /// Hints that `region`'s scripts will soon read these objects, as when avatars enter it.
+    pub fn announce(&self, region: &str, ids: Vec<Name>) {
+        self.shared.mailbox.post(Command::Announce(region.into(), ids));
+    }
+
+    /// The object's views and emits. More objects can be added to the same stream.
+    pub fn follow(&self, id: &str) -> Following {
+        let following = Following::new(self.clone());
+        following.add(id);
+        following
+    }
+
+    pub fn pipeline(&self) -> Pipeline {
+        Pipeline::new(self.clone())
+    }
+
+    fn script_id(&self, script: &str) -> Name {
+        script_object_id(self.holder().creator().unwrap_or(&self.holder().name), script)
+    }
+
+    fn call<T>(&self, id: &str, op: Op, pick: fn(Reply) -> Option<T>) -> Answer<T> {
+        self.ask(pick, |waiter| Command::Call(Call::new(id, op).timeout_ms(self.timeout_ms), waiter))
+    }
+
+    fn ask<T>(&self, pick: fn(Reply) -> Option<T>, command: impl FnOnce(Waiter) -> Command) -> Answer<T> {
+        let (sender, outcome) = oneshot::channel();
+        self.shared.mailbox.post(command(Waiter::One(sender)));
+        Answer { outcome, pick }
+    }
+}

@@ -1,0 +1,92 @@
+//! Reads through a node's replica. Any node can serve them, and they change nothing, so resending is free.
+
+use super::outbox::Outbox;
+use crate::Peek;
+use lanternfall_model::protocol::ToNode;
+use lanternfall_model::{MS, Micros, NodeId, ShardMap};
+use std::collections::BTreeMap;
+
+const RESEND_INTERVAL: Micros = 300 * MS;
+const SWEEP_INTERVAL: Micros = 5 * MS;
+
+pub struct Asked {
+    pub tag: u64,
+    pub peek: Peek,
+    deadline: Micros,
+    node: NodeId,
+    resend_at: Micros,
+}
+
+impl Asked {
+    fn send(&mut self, number: u64, now: Micros, outbox: &mut Outbox) {
+        let Peek { id, max_age_ms, min_version, .. } = self.peek.clone();
+        // The node gives up a little sooner, so that its reason arrives in time.
+        let timeout_ms = (self.deadline.saturating_sub(now) * 19 / 20 / MS).max(1) as u32;
+        outbox.put(self.node, &ToNode::Peek { number, id, max_age_ms, min_version, timeout_ms });
+        self.resend_at = now + RESEND_INTERVAL;
+    }
+}
+
+pub struct Peeks {
+    home: NodeId,
+    is_pinned: bool,
+    last_number: u64,
+    asked: BTreeMap<u64, Asked>,
+    next_sweep: Micros,
+}
+
+impl Peeks {
+    pub fn new(home: NodeId, is_pinned: bool) -> Peeks {
+        Peeks { home, is_pinned, last_number: 0, asked: BTreeMap::new(), next_sweep: Micros::MAX }
+    }
+
+    pub fn len(&self) -> usize {
+        self.asked.len()
+    }
+
+    pub fn deadline(&self) -> Micros {
+        if self.asked.is_empty() { Micros::MAX } else { self.next_sweep }
+    }
+
+    pub fn ask(&mut self, now: Micros, tag: u64, peek: Peek, outbox: &mut Outbox) {
+        self.last_number += 1;
+        let deadline = now + u64::from(peek.timeout_ms) * MS;
+        let mut asked = Asked { tag, peek, deadline, node: self.home, resend_at: 0 };
+        asked.send(self.last_number, now, outbox);
+        self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
+        self.asked.insert(self.last_number, asked);
+    }
+
+    /// Takes an answered peek. The node that could answer serves the next ones.
+    pub fn answer(&mut self, number: u64, from: NodeId, is_ok: bool) -> Option<Asked> {
+        let asked = self.asked.remove(&number)?;
+        if is_ok && !self.is_pinned {
+            self.home = from;
+        }
+        Some(asked)
+    }
+
+    pub fn handle_disconnected(&mut self, now: Micros, node: NodeId) {
+        for asked in self.asked.values_mut().filter(|asked| asked.node == node) {
+            asked.resend_at = asked.resend_at.min(now + 4 * SWEEP_INTERVAL);
+            self.next_sweep = self.next_sweep.min(asked.resend_at);
+        }
+    }
+
+    /// Tries overdue peeks on the next node, and removes those whose deadline has passed.
+    pub fn sweep(&mut self, now: Micros, map: &ShardMap, outbox: &mut Outbox) -> Vec<Asked> {
+        if now < self.deadline() {
+            return Vec::new();
+        }
+        let late = self.asked.extract_if(.., |_, asked| asked.deadline <= now).map(|(_, asked)| asked).collect();
+        for (number, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.resend_at <= now) {
+            if !self.is_pinned {
+                asked.node = map.nodes[map.nodes.partition_point(|node| node.id <= asked.node) % map.nodes.len()].id;
+            }
+            asked.send(*number, now, outbox);
+        }
+        let soonest = self.asked.values().map(|asked| asked.deadline.min(asked.resend_at)).min();
+        self.next_sweep = soonest.unwrap_or(Micros::MAX).max(now + SWEEP_INTERVAL);
+        late
+    }
+}

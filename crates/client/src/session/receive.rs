@@ -1,0 +1,145 @@
+//! What a session does with each thing that it hears.
+
+use super::reads::Wanted;
+use super::{Event, Moved, Session, WANT_MAP_INTERVAL};
+use lanternfall_model::protocol::{ObjectView, Outcome, ToClient, ToNode};
+use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, ShardMap, wire};
+use std::sync::Arc;
+
+impl Session {
+    /// On an error, close the connection.
+    pub fn handle_frame(&mut self, now: Micros, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
+        while !frame.is_empty() {
+            self.handle_message(now, from, wire::take(&mut frame)?);
+        }
+        Ok(())
+    }
+
+    /// The connection to `node` closed, or could not be opened.
+    pub fn handle_disconnected(&mut self, now: Micros, node: NodeId) {
+        self.peeks.handle_disconnected(now, node);
+        for shard in 0..self.lanes.len() as ShardId {
+            if self.routes.route(shard).node == node {
+                self.touch(shard).doubt(now);
+                self.lanes[shard as usize].follows.interrupt(&mut self.events);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, now: Micros, from: NodeId, message: ToClient) {
+        if let ToClient::Owner { map_version, .. } | ToClient::NotOwner { map_version, .. } = message
+            && map_version > self.map().version
+        {
+            self.want_map(now, from, WANT_MAP_INTERVAL);
+        }
+        match message {
+            ToClient::Answers { shard, reign, clock_ms, answers } if self.is_current(shard, reign) => {
+                self.handle_answers(now, shard, clock_ms, answers);
+            }
+            ToClient::Owner { shard, reign, clock_ms, .. } => {
+                let is_new_reign = self.routes.learn(shard, from, reign);
+                if is_new_reign {
+                    self.lanes[shard as usize].follows.interrupt(&mut self.events);
+                }
+                if self.is_current(shard, reign) {
+                    self.touch(shard).handle_owner(now, clock_ms, is_new_reign);
+                }
+            }
+            ToClient::NotOwner { shard, .. } if self.knows(shard) && self.routes.route(shard).node == from => {
+                self.touch(shard).doubt(now);
+            }
+            ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
+            ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
+            ToClient::Map(map) => self.handle_map(now, map),
+            ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
+            ToClient::Emit { id, name, data } => {
+                if self.lanes[self.routes.shard_of(&id) as usize].follows.get_mut(&id).is_some() {
+                    self.events.push_back(Event::Emit { id, name, data });
+                }
+            }
+            ToClient::Peeked { number, outcome } => {
+                if let Some(asked) = self.peeks.answer(number, from, outcome.is_ok()) {
+                    self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);
+                }
+            }
+        }
+    }
+
+    fn knows(&self, shard: ShardId) -> bool {
+        (shard as usize) < self.lanes.len()
+    }
+
+    fn is_current(&self, shard: ShardId, reign: Reign) -> bool {
+        self.knows(shard) && self.routes.route(shard).reign == reign
+    }
+
+    fn handle_answers(&mut self, now: Micros, shard: ShardId, clock_ms: u64, answers: Vec<(u64, Outcome)>) {
+        let lane = self.touch(shard);
+        lane.hear(now);
+        lane.report_soon(now);
+        for (seq, outcome) in answers {
+            let lane = &mut self.lanes[shard as usize];
+            if let Some(pending) = lane.queue.remove(seq) {
+                lane.set_clock(clock_ms, pending.first_sent.unwrap_or(0));
+                self.finish(now, pending, outcome);
+            }
+        }
+    }
+
+    fn handle_view(&mut self, now: Micros, from: NodeId, id: Name, version: u64, object: Option<Box<ObjectView>>) {
+        let shard = self.routes.shard_of(&id);
+        let lane = &mut self.lanes[shard as usize];
+        let is_from_owner = self.routes.route(shard).node == from;
+        if is_from_owner {
+            lane.hear(now);
+        }
+        let Some(followed) = lane.follows.get_mut(&id) else {
+            return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
+        };
+        followed.is_live |= is_from_owner;
+        if followed.advance(version, object.is_some()) {
+            match object {
+                Some(_) => self.marks.note(now, &id, version),
+                None => self.marks.note_unknown(now, &id),
+            }
+            self.overlaps.show(&id, version, object.as_deref());
+            self.events.push_back(Event::View { id, version, object });
+        }
+    }
+
+    /// Takes a newer map, and moves requests and follows to the shards that now hold their objects.
+    fn handle_map(&mut self, now: Micros, map: Arc<ShardMap>) {
+        if !self.routes.set_map(map) {
+            return;
+        }
+        self.add_lanes();
+        let mut requests = Vec::new();
+        for shard in 0..self.lanes.len() as ShardId {
+            requests.extend(self.lanes[shard as usize].queue.take_all().map(|pending| (shard, pending)));
+            let moved = self.lanes[shard as usize].follows.take_moved(|id| self.routes.shard_of(id) != shard);
+            for (id, mut followed) in moved {
+                if std::mem::take(&mut followed.is_live) {
+                    self.events.push_back(Event::Interrupted { id: id.clone() });
+                }
+                self.touch(self.routes.shard_of(&id)).follows.insert(id, followed);
+            }
+        }
+        requests.sort_by_key(|(_, pending)| pending.request.seq);
+        for (from, pending) in requests {
+            let (to, last_seq) = (self.routes.shard_of(&pending.request.object), pending.request.seq);
+            if to == from {
+                self.lanes[to as usize].queue.push(pending);
+                continue;
+            }
+            match self.moved.iter_mut().find(|moved| (moved.from, moved.to) == (from, to)) {
+                Some(moved) => moved.last_seq = last_seq,
+                None => self.moved.push(Moved { from, to, last_seq }),
+            }
+            // A batch that held a moved request was refused whole.
+            self.touch(from).handle_gap();
+            let lane = self.touch(to);
+            lane.wake(now);
+            lane.push(pending);
+        }
+    }
+}
