@@ -1,0 +1,206 @@
+// The cluster's nodes. Every node is one square of the map, and the table holds only the first rows of the chosen
+// order, so the page costs about the same at 2,000 nodes as at five.
+
+import { get, repeat } from "./api.js";
+import { card, clock, count, fill, h, input, note, problem, svg, table } from "./dom.js";
+
+/**
+ * What a node reports. Counts are totals since it started, and a node that is down has none.
+ * @typedef {{ id: number, up: boolean, ready?: boolean, http: string, zone: string } & Partial<Record<Figure, number>>} Report
+ * @typedef {"owned" | "objects" | "requests" | "handlers_run" | "takeovers" | "replica_hits" | "replica_misses" | "cpu_s" | "memory_bytes" | "p50_ms" | "p99_ms"} Figure
+ * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
+ */
+
+const TABLE_ROWS = 50;
+const HISTORY_POINTS = 60;
+const EVENT_LINES = 50;
+
+/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "http" | "zone">} Column */
+
+/** @type {[string, Column][]} */
+const COLUMNS = [
+  ["Shards", "owned"],
+  ["Objects", "objects"],
+  ["Requests/s", "requestRate"],
+  ["Handlers/s", "handlerRate"],
+  ["CPU %", "cpuPercent"],
+  ["Memory MB", "memoryMb"],
+  ["p50 ms", "p50_ms"],
+  ["p99 ms", "p99_ms"],
+  ["Takeovers", "takeovers"],
+];
+
+/**
+ * @param {Report} now
+ * @param {Report | undefined} before
+ * @param {number} seconds
+ * @returns {NodeRow}
+ */
+function withRates(now, before, seconds) {
+  /** @param {Figure} figure */
+  function rate(figure, scale = 1) {
+    const gain = (now[figure] ?? NaN) - (before?.[figure] ?? NaN);
+    return gain >= 0 ? (gain / seconds) * scale : undefined;
+  }
+  const memoryMb = now.memory_bytes && now.memory_bytes / 1e6;
+  return {
+    ...now,
+    memoryMb,
+    requestRate: rate("requests"),
+    handlerRate: rate("handlers_run"),
+    cpuPercent: rate("cpu_s", 100),
+  };
+}
+
+/** @param {Report} node */
+const health = (node) => (!node.up ? "down" : node.ready === false ? "starting" : "up");
+
+/**
+ * @param {Report} now
+ * @param {Report | undefined} before
+ * @returns {[tone: string, tag: string, text: string] | null}
+ */
+function change(now, before) {
+  if (!before) return null;
+  if (now.up !== before.up) return now.up ? ["good", "up", "answers again"] : ["bad", "down", "stopped answering"];
+  const taken = (now.takeovers ?? 0) - (before.takeovers ?? 0);
+  return taken > 0 ? ["warn", "failover", `took over ${taken} ${taken === 1 ? "shard" : "shards"}`] : null;
+}
+
+/** @param {number[]} points */
+function sparkline(points) {
+  const top = Math.max(...points, 1e-9) * 1.1;
+  const line = points.map((value, at) => `${HISTORY_POINTS - points.length + at + 1},${20 - (value / top) * 19}`);
+  const box = {
+    class: "spark",
+    viewBox: `0 0 ${HISTORY_POINTS} 21`,
+    preserveAspectRatio: "none",
+    "aria-hidden": "true",
+  };
+  return svg("svg", box, svg("polyline", { points: line.join(" ") }));
+}
+
+/** @param {AbortSignal} signal */
+export function clusterPage(signal) {
+  /** @type {Map<number, NodeRow>} */
+  let nodes = new Map();
+  /** @type {Map<string, number[]>} */
+  const history = new Map();
+  /** @type {Column} */
+  let order = "id";
+  let fetchedAt = 0;
+  const [banner, tiles, map] = [
+    h("div", { class: "banner" }),
+    h("div", { class: "tiles" }),
+    h("div", { class: "map" }),
+  ];
+  const [rows, events] = [h("div"), h("ol", { class: "feed log" })];
+  const calm = note("No node has failed or taken over a shard since this page opened.");
+  const filter = input("Filter nodes", "id, zone or address", { input: showRows });
+
+  /** @param {Column} key */
+  const total = (key) => [...nodes.values()].reduce((sum, node) => sum + (node[key] ?? 0), 0);
+
+  /**
+   * @param {string} title
+   * @param {string} value
+   * @param {number} [point] Adds to the tile's chart.
+   */
+  function tile(title, value, point) {
+    const points = point === undefined ? [] : [...(history.get(title) ?? []), point].slice(-HISTORY_POINTS);
+    history.set(title, points);
+    return h("div", { class: "card tile" }, note(title), h("b", {}, value), sparkline(points));
+  }
+
+  function showTiles() {
+    const all = [...nodes.values()];
+    const up = all.filter((node) => node.up).length;
+    const worst = Math.max(0, ...all.map((node) => node.p99_ms ?? 0));
+    const reads = total("replica_hits") + total("replica_misses");
+    fill(
+      tiles,
+      tile("Nodes up", `${count(up)} of ${count(all.length)}`, up),
+      tile("Objects", count(total("objects")), total("objects")),
+      tile("Requests a second", count(total("requestRate")), total("requestRate")),
+      tile("Handlers a second", count(total("handlerRate")), total("handlerRate")),
+      tile("Worst node's p99", `${count(worst)} ms`, worst),
+      tile("Replica hits", reads > 0 ? `${count((total("replica_hits") / reads) * 100)}%` : "no reads"),
+    );
+  }
+
+  function showMap() {
+    const squares = [...nodes.values()].map((node) => {
+      const title = `node ${node.id}: ${health(node)}, ${count(node.cpuPercent ?? 0)}% CPU`;
+      const square = h("i", { class: health(node), title, "data-node": node.id }, nodes.size <= 64 && String(node.id));
+      square.style.setProperty("--load", `${Math.min(100, node.cpuPercent ?? 0)}%`);
+      return square;
+    });
+    fill(map, ...squares).classList.toggle("dense", nodes.size > 64);
+  }
+
+  function showRows() {
+    const wanted = filter.value.trim();
+    /** @param {NodeRow} node */
+    const matches = (node) =>
+      /^\d+$/.test(wanted) ? node.id === Number(wanted) : `${node.zone} ${node.http}`.includes(wanted);
+    /** @param {NodeRow} node */
+    const rank = (node) => (order === "id" ? node.id : -(node[order] ?? 0));
+    const found = [...nodes.values()].filter(matches).sort((a, b) => Number(a.up) - Number(b.up) || rank(a) - rank(b));
+    /** @param {[string, Column]} column */
+    function heading([title, key]) {
+      const click = () => ((order = key), showRows());
+      return h("button", { class: "sort", "aria-pressed": String(order === key), click }, title);
+    }
+    const cells = found
+      .slice(0, TABLE_ROWS)
+      .map((node) => [
+        String(node.id),
+        h("span", { class: `tag ${health(node)}` }, health(node)),
+        node.http,
+        ...COLUMNS.map(([, key]) => node[key] ?? "–"),
+      ]);
+    const headings = [heading(["Node", "id"]), "State", "Address", ...COLUMNS.map(heading)];
+    const rest =
+      found.length > TABLE_ROWS &&
+      note(`The first ${TABLE_ROWS} of ${count(found.length)}. Sort or filter for others.`);
+    fill(rows, table(headings, cells, "No node matches."), rest);
+  }
+
+  async function refresh() {
+    /** @type {{ nodes: Report[] }} */
+    const cluster = await get("/v1/cluster");
+    const seconds = (performance.now() - fetchedAt) / 1000;
+    fetchedAt = performance.now();
+    for (const node of cluster.nodes) {
+      const [tone, tag, text] = change(node, nodes.get(node.id)) ?? [];
+      if (!tag) continue;
+      calm.remove();
+      events.prepend(
+        h(
+          "li",
+          {},
+          h("time", {}, clock(Date.now())),
+          h("span", { class: `tag ${tone}` }, tag),
+          `node ${node.id} ${text}`,
+        ),
+      );
+      events.children[EVENT_LINES]?.remove();
+    }
+    nodes = new Map(cluster.nodes.map((node) => [node.id, withRates(node, nodes.get(node.id), seconds)]));
+    fill(banner);
+    showTiles();
+    showMap();
+    showRows();
+    // The serving node asks every other, so a large cluster is asked less often.
+    return 1000 + 2 * nodes.size;
+  }
+
+  map.addEventListener("click", ({ target }) => {
+    filter.value = /** @type {HTMLElement} */ (target).dataset.node ?? "";
+    showRows();
+  });
+  void repeat(signal, refresh, (error) => fill(banner, problem(error)));
+  const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, calm, events)];
+  const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), card("Nodes", filter, rows)];
+  return h("div", {}, banner, h("div", { class: "stack" }, ...content));
+}

@@ -1,0 +1,119 @@
+// Builds elements. Text only ever becomes text nodes, so markup in a user's state or log is shown and never run.
+
+/** @typedef {Node | string | number | null | false} Child */
+/** @typedef {Record<string, string | number | boolean | EventListener>} Attributes */
+
+/**
+ * @template {Element} E
+ * @param {E} element
+ * @param {Attributes} attributes A function listens for the event of that name.
+ * @param {Child[]} children
+ */
+function build(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else if (value !== false) element.setAttribute(name, value === true ? "" : String(value));
+  }
+  return fill(element, ...children);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tag
+ * @param {Attributes} [attributes]
+ * @param {Child[]} children
+ */
+export function h(tag, attributes = {}, ...children) {
+  return build(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @template {keyof SVGElementTagNameMap} T
+ * @param {T} tag
+ * @param {Attributes} [attributes]
+ * @param {Child[]} children
+ */
+export function svg(tag, attributes = {}, ...children) {
+  return build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/**
+ * @template {Element} E
+ * @param {E} element
+ * @param {Child[]} children
+ */
+export function fill(element, ...children) {
+  const shown = children.filter((child) => child !== null && child !== false);
+  element.replaceChildren(...shown.map((child) => (typeof child === "number" ? count(child) : child)));
+  return element;
+}
+
+/**
+ * @param {Child} title
+ * @param {Child} aside
+ * @param {Child[]} children
+ */
+export function card(title, aside, ...children) {
+  return h("section", { class: "card" }, h("div", { class: "card-head" }, h("h2", {}, title), aside), ...children);
+}
+
+/**
+ * @param {Child[]} headings
+ * @param {Child[][]} rows
+ * @param {string} ifEmpty
+ */
+export function table(headings, rows, ifEmpty) {
+  if (rows.length === 0) return note(ifEmpty);
+  const head = h("tr", {}, ...headings.map((heading) => h("th", {}, heading)));
+  const body = rows.map((row) => h("tr", {}, ...row.map((cell) => h("td", {}, cell))));
+  return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, head), h("tbody", {}, ...body)));
+}
+
+/** @param {Child[]} children */
+export const note = (...children) => h("p", { class: "note" }, ...children);
+
+/** @param {unknown} error */
+export const problem = (error) =>
+  h("p", { class: "problem", role: "alert" }, error instanceof Error ? error.message : String(error));
+
+/**
+ * A form that shows what `submit` returns, or what it throws.
+ * @param {() => Promise<Child> | Child} submit
+ * @param {Child[]} children
+ */
+export function form(submit, ...children) {
+  const outcome = h("output");
+  /** @param {Event} event */
+  async function run(event) {
+    event.preventDefault();
+    try {
+      fill(outcome, await submit());
+    } catch (error) {
+      fill(outcome, problem(error));
+    }
+  }
+  return h("form", { submit: run }, ...children, outcome);
+}
+
+/**
+ * @param {string} label
+ * @param {string} placeholder
+ * @param {Attributes} [attributes]
+ */
+export const input = (label, placeholder, attributes = {}) =>
+  h("input", { "aria-label": label, placeholder, spellcheck: "false", autocomplete: "off", ...attributes });
+
+/** @param {string} id */
+export const objectLink = (id) => h("a", { href: `#/objects/${encodeURIComponent(id)}` }, id);
+
+/** @param {number} value */
+export const count = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
+
+/** @param {number} unixMs */
+export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+
+/** @param {Record<string, number>} items */
+export function itemChips(items) {
+  const chips = Object.entries(items).map(([item, n]) => h("span", { class: "chip" }, h("b", {}, n), ` ${item}`));
+  return h("span", { class: "chips" }, ...chips);
+}

@@ -1,0 +1,158 @@
+// The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
+
+import { ApiError, call, get, repeat, url, watch } from "./api.js";
+import { card, clock, count, fill, h, itemChips, note, objectLink, problem } from "./dom.js";
+import { drawDoor, drawStage, drawStall } from "./drawings.js";
+
+/** @import { Emit, WorldObject } from "./api.js" */
+
+const [DOOR, STALL, PERFORMER, KEY] = ["gate:door", "market:stall", "stage:performer", "brass-key"];
+const LIGHTS = ["left-rig:light", "mid-rig:light", "right-rig:light"];
+const AVATARS = ["ada", "bo"];
+const EVERYTHING = [DOOR, STALL, PERFORMER, ...LIGHTS, ...AVATARS];
+const FEED_LINES = 7;
+
+/** @param {AbortSignal} signal */
+export function worldPage(signal) {
+  /** @type {Map<string, WorldObject>} */
+  const objects = new Map();
+  const owners = new Map(EVERYTHING.map((id) => [id, h("span", { class: "node" }, "node ?")]));
+  const details = new Map(EVERYTHING.map((id) => [id, h("div", { class: "detail", "data-object": id })]));
+  const [stage, door, banner] = [drawStage(), drawDoor(), h("div", { class: "banner" })];
+  const invitation = h("li", { class: "note" }, "Touch the door or buy an apple, and see what each script read.");
+  const feed = h("ol", { class: "feed", "aria-live": "polite" }, invitation);
+
+  /** @param {string} id */
+  const label = (id) => h("span", { class: "label" }, objectLink(id), owners.get(id) ?? null);
+  /** @param {string} id */
+  const detail = (id) => /** @type {HTMLElement} */ (details.get(id));
+
+  /**
+   * @param {string} tone
+   * @param {string} tag
+   * @param {string} text
+   */
+  function tell(tone, tag, text) {
+    invitation.remove();
+    const parts = [h("time", {}, clock(Date.now())), h("span", { class: `tag ${tone}` }, tag), h("span", {}, text)];
+    feed.prepend(h("li", {}, ...parts));
+    feed.children[FEED_LINES]?.remove();
+  }
+
+  /**
+   * @param {string} caption
+   * @param {() => Promise<string>} act Returns the answer to show.
+   */
+  function action(caption, act) {
+    async function click() {
+      const started = performance.now();
+      try {
+        const answer = await act();
+        tell(answer === "locked" ? "warn" : "good", answer, `${caption}: ${count(performance.now() - started)} ms`);
+      } catch (error) {
+        tell(
+          "bad",
+          error instanceof ApiError ? error.code : "failed",
+          `${caption}: ${/** @type {Error} */ (error).message}`,
+        );
+      }
+    }
+    return h("button", { click }, caption);
+  }
+
+  /** @param {string} avatar */
+  const touch = async (avatar) => (await call("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
+
+  /** @param {string} avatar */
+  async function buy(avatar) {
+    const offer = { give: { coins: objects.get(STALL)?.state.price }, want: { apple: 1 } };
+    return (await call("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
+  }
+
+  async function handOverKey() {
+    const [from, to] = objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed();
+    await call("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } });
+    return `to ${to}`;
+  }
+
+  /**
+   * @param {string} id
+   * @param {WorldObject | null} object
+   */
+  function view(id, object) {
+    if (!object) {
+      const advice = [`There is no ${id} here. `, h("code", {}, "lanternfall demo"), " makes the demo world."];
+      return fill(banner, note(...advice));
+    }
+    objects.set(id, object);
+    if (objects.size === EVERYTHING.length) fill(banner);
+    const { state, items } = object;
+    const version = h("span", { class: "version" }, `v${object.version}`);
+    if (id === PERFORMER) {
+      stage.move(state.position);
+      fill(detail(id), version);
+    } else if (id === DOOR) {
+      door.classList.toggle("open", state.open === true);
+      fill(detail(id), h("b", {}, state.open ? "Open" : "Shut"), version);
+    } else if (id === STALL) {
+      fill(detail(id), h("b", {}, `${state.sold} sold at ${state.price} coins`), version, itemChips(items));
+    } else if (AVATARS.includes(id)) {
+      fill(detail(id), itemChips(items), version);
+    }
+  }
+
+  /** @param {Emit} emit */
+  function emit({ id, name, data }) {
+    const light = stage.lights[LIGHTS.indexOf(id)];
+    if (light && name === "aim") {
+      light.aim(data.position);
+      fill(detail(id), `read v${data.version}, `, h("b", {}, `${data.age_ms} ms old`));
+    } else if (light && name === "dim") {
+      light.aim(null);
+      fill(detail(id), "has lost the performer");
+    } else if (id === DOOR && name === "checked") {
+      tell(
+        "",
+        "read",
+        `The door counted ${data.keys} ${KEY} on ${data.avatar}: v${data.version}, ${data.age_ms} ms old`,
+      );
+    }
+  }
+
+  async function findOwners() {
+    for (const [id, badge] of owners) {
+      const { node } = await get(url`/v1/objects/${id}/owner`).catch(() => ({ node: "?" }));
+      fill(badge, `node ${node}`);
+    }
+    return 2000;
+  }
+
+  /** @param {unknown} error */
+  const showError = (error) => fill(banner, problem(error));
+  watch(EVERYTHING, signal, { view, emit, error: showError });
+  void repeat(signal, findOwners, showError);
+
+  /**
+   * @param {Element} picture
+   * @param {string} id
+   * @param {Element[]} buttons
+   */
+  const prop = (picture, id, buttons) =>
+    h("div", { class: "prop" }, picture, h("div", {}, detail(id), h("div", { class: "row" }, ...buttons)));
+  const legend = LIGHTS.map((id, index) => h("div", { class: `light-${index}` }, label(id), detail(id)));
+  const touches = AVATARS.map((avatar) => action(`${avatar} touches`, () => touch(avatar)));
+  const purchases = AVATARS.map((avatar) => action(`${avatar} buys`, () => buy(avatar)));
+  const avatars = AVATARS.map((id) => h("div", { class: "avatar" }, label(id), detail(id)));
+  const performer = h("div", { class: "row" }, detail(PERFORMER), label(PERFORMER));
+  const left = [
+    card("Stage", performer, stage.element, h("div", { class: "legend" }, ...legend)),
+    card("What happened", null, feed),
+  ];
+  const right = [
+    card("Door", label(DOOR), prop(door, DOOR, touches)),
+    card("Stall", label(STALL), prop(drawStall(), STALL, purchases)),
+    card("Avatars", action("Hand over the key", handOverKey), ...avatars),
+  ];
+  const columns = [left, right].map((cards) => h("div", { class: "stack" }, ...cards));
+  return h("div", {}, banner, h("div", { class: "columns wide-left" }, ...columns));
+}
