@@ -1,0 +1,168 @@
+"""One method for each route of the HTTP API."""
+
+import json
+import os
+import ssl
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import quote
+
+from .transport import Transport
+from .values import Emit, Items, Object, Offer, Reply, Transfer, View
+
+
+def _present(**values: Any) -> dict[str, Any]:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def _path(template: str, *names: str) -> str:
+    return template.format(*(quote(name, safe=":") for name in names))
+
+
+def _plain(value: object) -> dict[Any, Any]:
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a {type(value).__name__} has no JSON form")
+
+
+class Client:
+    """Talks to a cluster through any of `nodes`, which are base URLs. Threads may share one.
+
+    A change is resent under one idempotency key until it is answered or `timeout_s` has passed, so it applies at most
+    once. Pass your own `key` to extend that across calls and restarts, for 24 hours.
+    """
+
+    def __init__(
+        self, nodes: Sequence[str], token: str, *, timeout_s: float = 10.0, tls: ssl.SSLContext | None = None
+    ) -> None:
+        self._transport = Transport(nodes, token, tls)
+        self._timeout_s = timeout_s
+
+    @classmethod
+    def from_cluster_file(
+        cls,
+        path: str | os.PathLike[str] = ".lanternfall/cluster.json",
+        *,
+        token: str | None = None,
+        timeout_s: float = 10.0,
+    ) -> Self:
+        """Uses the nodes that `lanternfall up` listed, and the operator's token unless given another."""
+        cluster = json.loads(Path(path).read_bytes())
+        nodes = [node["http"] for node in cluster["nodes"]]
+        return cls(nodes, cluster["token"] if token is None else token, timeout_s=timeout_s)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def deploy(self, name: str, source: str, *, key: str | None = None) -> str:
+        """Makes `source` the script's current code, and returns its hash."""
+        return str(self._change("PUT", _path("/v1/scripts/{}", name), source.encode(), key)["hash"])
+
+    def create(
+        self,
+        id: str,
+        *,
+        script: str | None = None,
+        state: Mapping[str, Any] | None = None,
+        items: Items | None = None,
+        creator: str | None = None,
+        key: str | None = None,
+    ) -> int:
+        """Makes an object and returns its version."""
+        body = _present(script=script, state=state, items=items, creator=creator)
+        return int(self._change("PUT", _path("/v1/objects/{}", id), body, key)["version"])
+
+    def get(self, id: str, *, max_age_ms: int | None = None, min_version: int | None = None) -> Object:
+        """Reads the object afresh, or from a replica if `max_age_ms` is given."""
+        path = _path("/v1/objects/{}", id)
+        return Object.from_json(self._read(path, max_age_ms=max_age_ms, min_version=min_version))
+
+    def write(
+        self,
+        id: str,
+        *,
+        set: Mapping[str, Any] | None = None,
+        add: Mapping[str, float] | None = None,
+        if_version: int | None = None,
+        mint: Items | None = None,
+        burn: Items | None = None,
+        key: str | None = None,
+    ) -> int:
+        """Changes fields and returns the new version. Setting None removes a field. Only operators mint and burn."""
+        body = _present(set=set, add=add, if_version=if_version, mint=mint, burn=burn)
+        return int(self._change("PATCH", _path("/v1/objects/{}", id), body, key)["version"])
+
+    def delete(self, id: str, *, key: str | None = None) -> None:
+        self._change("DELETE", _path("/v1/objects/{}", id), None, key)
+
+    def send(
+        self,
+        id: str,
+        event: str,
+        args: Any = None,
+        *,
+        avatar: str | None = None,
+        offer: Offer | None = None,
+        key: str | None = None,
+    ) -> Reply:
+        """Runs one of the object's handlers."""
+        body = _present(args=args, avatar=avatar, offer=offer and {"give": offer.give, "want": offer.want})
+        return Reply.from_json(self._change("POST", _path("/v1/objects/{}/events/{}", id, event), body, key))
+
+    def transfer(
+        self, from_id: str, to_id: str, give: Items, *, take: Items | None = None, key: str | None = None
+    ) -> tuple[int, int]:
+        """Moves items, all or nothing, and returns both objects' new versions."""
+        body = {"from": from_id, "to": to_id, **_present(give=give, take=take)}
+        answer = self._change("POST", "/v1/transfers", body, key)
+        return answer["from_version"], answer["to_version"]
+
+    def transfers(self, id: str, *, limit: int | None = None) -> list[Transfer]:
+        """The object's recent transfers, newest first."""
+        records = self._read(_path("/v1/objects/{}/transfers", id), limit=limit)["transfers"]
+        return [Transfer(one["with"], one["gave"], one["got"], one["version"], one["unix_ms"]) for one in records]
+
+    def list_region(self, region: str) -> Iterator[str]:
+        """The ids of all the region's objects, in order."""
+        after = None
+        while ids := self._read(_path("/v1/regions/{}/objects", region), after=after)["ids"]:
+            yield from ids
+            after = ids[-1]
+
+    def owner(self, id: str) -> int:
+        """The id of the node that owns the object now."""
+        return int(self._read(_path("/v1/objects/{}/owner", id))["node"])
+
+    def make_token(self, role: str, name: str) -> str:
+        """For operators. `role` is `operator`, `game` or `creator`."""
+        return str(self._change("POST", "/v1/tokens", {"role": role, "name": name}, None)["token"])
+
+    def watch(self, id: str) -> Iterator[View | Emit]:
+        """Yields the current view, then newer views and emits, and reconnects by itself.
+
+        Versions may be skipped but never go back. Emits made while it reconnects are missed.
+        """
+        newest = -1
+        for kind, data in self._transport.events(_path("/v1/objects/{}/watch", id), self._timeout_s):
+            if kind == "emit":
+                yield Emit.from_json(data)
+            elif kind == "view" and data["version"] > newest:
+                newest = data["version"]
+                yield View(newest, Object.from_json(data) if "state" in data else None)
+
+    def _read(self, path: str, **query: Any) -> Any:
+        return self._transport.request("GET", path, _present(**query), None, None, self._timeout_s)
+
+    def _change(self, method: str, path: str, body: Mapping[str, Any] | bytes | None, key: str | None) -> Any:
+        if isinstance(body, Mapping):
+            body = json.dumps(body, allow_nan=False, default=_plain).encode()
+        key = uuid.uuid4().hex if key is None else key
+        return self._transport.request(method, path, {}, body, key, self._timeout_s)

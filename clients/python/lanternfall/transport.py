@@ -1,0 +1,158 @@
+"""Sends one request until some node answers it.
+
+Every node answers for every object, and a change that carries an `Idempotency-Key` applies once however often it is
+sent. So any attempt without a verdict can simply be made again, on the next node.
+"""
+
+import itertools
+import json
+import random
+import ssl
+import threading
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import Any
+from urllib.parse import urlencode, urlsplit
+
+from .values import LanternfallError
+
+# A node that is silent for this long has probably stopped. Later attempts wait longer, for slow handlers.
+FIRST_ATTEMPT_S = 2.0
+PAUSE_S_MIN = 0.02
+PAUSE_S_MAX = 0.5
+# How much longer than the node's own deadline the socket waits, so that the node's error arrives.
+SOCKET_GRACE_S = 0.25
+# Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
+STREAM_SILENCE_S = 35.0
+TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
+
+
+def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallError:
+    body = response.read()
+    try:
+        error = json.loads(body)["error"]
+        return LanternfallError(error["code"], error["message"], key)
+    except (ValueError, KeyError, TypeError):
+        # A proxy's answer says nothing about what the node did.
+        return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
+
+
+class Transport:
+    def __init__(self, nodes: Sequence[str], token: str, tls: ssl.SSLContext | None) -> None:
+        self._nodes = [urlsplit(node) for node in nodes]
+        if not self._nodes or any(node.scheme not in ("http", "https") for node in self._nodes):
+            raise ValueError("nodes must be one or more base URLs, such as http://127.0.0.1:7400")
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._tls = tls
+        self._preferred = random.randrange(len(self._nodes))
+        self._lock = threading.Lock()
+        self._idle: dict[int, list[HTTPConnection]] = {}
+
+    def close(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, {}
+        for connection in itertools.chain.from_iterable(idle.values()):
+            connection.close()
+
+    def request(
+        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str | None, timeout_s: float
+    ) -> Any:
+        headers = self._headers if key is None else {**self._headers, "Idempotency-Key": key}
+        deadline = time.monotonic() + timeout_s
+        attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
+        may_have_applied = False
+        while True:
+            node = self._preferred
+            wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
+            target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
+            try:
+                return self._attempt(node, method, target, body, headers, wait_s + SOCKET_GRACE_S)
+            except LanternfallError as error:
+                if error.code not in TRANSIENT:
+                    raise
+                failure = error
+            except ssl.SSLCertVerificationError:
+                raise
+            except ConnectionRefusedError:
+                failure = LanternfallError("refused", f"nothing listens at {self._nodes[node].geturl()}", key)
+            except (OSError, HTTPException) as error:
+                failure = LanternfallError("timeout", f"no answer from {self._nodes[node].geturl()}: {error}", key)
+            if failure.code == "timeout":
+                may_have_applied = key is not None
+                attempt_s *= 1.5
+            self._preferred = (node + 1) % len(self._nodes)
+            if time.monotonic() + pause_s >= deadline:
+                # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
+                raise LanternfallError("timeout", failure.message, key) if may_have_applied else failure
+            time.sleep(pause_s * random.uniform(0.5, 1))
+            pause_s = min(pause_s * 2, PAUSE_S_MAX)
+
+    def events(self, path: str, timeout_s: float) -> Iterator[tuple[str, Any]]:
+        """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node."""
+        failing_since = None
+        for node in itertools.count(self._preferred):
+            connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
+            problem = "the stream ended"
+            try:
+                connection.request("GET", path, headers=self._headers)
+                socket = connection.sock
+                response = connection.getresponse()
+                if response.status != 200:
+                    raise _read_error(response)
+                socket.settimeout(STREAM_SILENCE_S)
+                for event in _parse_events(response):
+                    failing_since = None
+                    yield event
+            except (LanternfallError, OSError, HTTPException) as error:
+                if isinstance(error, LanternfallError) and error.code not in TRANSIENT:
+                    raise
+                problem = str(error)
+            finally:
+                connection.close()
+            failing_since = failing_since or time.monotonic()
+            if time.monotonic() - failing_since > timeout_s:
+                raise LanternfallError("timeout", f"no node serves the stream: {problem}")
+            time.sleep(PAUSE_S_MIN * 5)
+
+    def _connect(self, node: int, timeout_s: float) -> HTTPConnection:
+        url = self._nodes[node]
+        if url.scheme == "https":
+            return HTTPSConnection(url.netloc, timeout=timeout_s, context=self._tls)
+        return HTTPConnection(url.netloc, timeout=timeout_s)
+
+    def _attempt(
+        self, node: int, method: str, target: str, body: bytes | None, headers: Mapping[str, str], timeout_s: float
+    ) -> Any:
+        with self._lock:
+            idle = self._idle.get(node)
+            connection = idle.pop() if idle else self._connect(node, timeout_s)
+        try:
+            connection.timeout = timeout_s
+            if connection.sock:
+                connection.sock.settimeout(timeout_s)
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            error = None if response.status < 300 else _read_error(response, headers.get("Idempotency-Key"))
+            answer = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            self._idle.setdefault(node, []).append(connection)
+        if error:
+            raise error
+        return json.loads(answer)
+
+
+def _parse_events(response: HTTPResponse) -> Iterator[tuple[str, Any]]:
+    kind, data = "", b""
+    for line in response:
+        name, _, value = line.rstrip(b"\r\n").partition(b":")
+        if name == b"event":
+            kind = value.decode().strip()
+        elif name == b"data":
+            data += value
+        elif data and not line.strip():
+            yield kind, json.loads(data)
+            kind, data = "", b""

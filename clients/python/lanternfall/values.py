@@ -1,0 +1,82 @@
+"""What the client takes, returns and raises."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from typing import Any, Self
+
+Items = Mapping[str, int]
+
+
+class LanternfallError(Exception):
+    """A request failed. After `timeout` a change may still apply, once: send it again with `key` to learn."""
+
+    def __init__(self, code: str, message: str, key: str | None = None) -> None:
+        super().__init__(code, message, key)
+        self.code = code
+        self.message = message
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+@dataclass(frozen=True)
+class _Answer:
+    @classmethod
+    def from_json(cls, answer: Mapping[str, Any]) -> Self:
+        """Ignores the fields that a newer server adds."""
+        return cls(**{known.name: answer.get(known.name) for known in fields(cls)})
+
+
+@dataclass(frozen=True)
+class Offer:
+    """Consent to one trade that takes at most `give` and hands over at least `want`."""
+
+    give: Items = field(default_factory=dict)
+    want: Items = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Object(_Answer):
+    id: str
+    script: str | None
+    creator: str
+    state: dict[str, Any]
+    items: dict[str, int]
+    version: int
+    age_ms: int
+
+
+@dataclass(frozen=True)
+class Reply(_Answer):
+    """What a handler returned, and its object's version afterwards."""
+
+    result: Any
+    version: int
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """One finished transfer, from one side. `other` is the object on the other side."""
+
+    other: str
+    gave: dict[str, int]
+    got: dict[str, int]
+    version: int
+    unix_ms: int
+
+
+@dataclass(frozen=True)
+class View:
+    """A watched object as of `version`. `object` is None if it does not exist."""
+
+    version: int
+    object: Object | None
+
+
+@dataclass(frozen=True)
+class Emit(_Answer):
+    """What a watched object's script passed to `world.emit`."""
+
+    name: str
+    data: Any

@@ -1,0 +1,119 @@
+import re
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from typing import ClassVar
+
+from lanternfall import Client, Emit, LanternfallError, Offer, View
+
+from .cluster import REPOSITORY, Cluster, answer_losing_proxy, running_cluster
+
+PRICE = Offer(give={"coins": 10}, want={"apple": 1})
+
+
+def open_market(client: Client, region: str) -> tuple[str, str]:
+    stall, buyer = f"{region}:stall", f"{region}-buyer"
+    client.deploy("stall", (REPOSITORY / "examples/stall.luau").read_text())
+    client.create(stall, script="stall", state={"price": 10, "sold": 0}, items={"apple": 1000})
+    client.create(buyer, items={"coins": 10_000})
+    return stall, buyer
+
+
+class HealthyCluster(unittest.TestCase):
+    cluster: ClassVar[Cluster]
+    client: ClassVar[Client]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(running_cluster())
+        cls.client = cls.enterClassContext(Client.from_cluster_file(cls.cluster.file, timeout_s=30))
+
+    def test_objects_are_made_changed_listed_and_deleted(self) -> None:
+        made = self.client.create("shed:lamp", state={"colour": "red", "old": 1})
+        self.client.create("shed:axe")
+        changed = self.client.write("shed:lamp", set={"old": None}, add={"uses": 2}, if_version=made)
+        lamp = self.client.get("shed:lamp", max_age_ms=1000, min_version=changed)
+        self.assertEqual((lamp.state, lamp.version), ({"colour": "red", "uses": 2}, changed))
+        with self.assertRaisesRegex(LanternfallError, "^conflict: "):
+            self.client.write("shed:lamp", add={"uses": 1}, if_version=made)
+        self.assertEqual(list(self.client.list_region("shed")), ["shed:axe", "shed:lamp"])
+        self.client.delete("shed:lamp")
+        with self.assertRaisesRegex(LanternfallError, "^not_found: "):
+            self.client.get("shed:lamp")
+
+    def test_an_id_cannot_change_the_route(self) -> None:
+        self.client.create("plain")
+        with self.assertRaisesRegex(LanternfallError, "^invalid: "):
+            self.client.get("plain/owner")
+
+    def test_a_transfer_shows_in_the_history(self) -> None:
+        self.client.create("giver", items={"coins": 5})
+        self.client.create("taker")
+        _, version = self.client.transfer("giver", "taker", {"coins": 3})
+        [record] = self.client.transfers("taker")
+        self.assertEqual((record.other, record.got, record.version), ("giver", {"coins": 3}, version))
+
+    def test_a_game_token_may_buy_but_not_mint(self) -> None:
+        stall, buyer = open_market(self.client, "roles")
+        with Client.from_cluster_file(self.cluster.file, token=self.client.make_token("game", "eu-1")) as game:
+            self.assertEqual(game.send(stall, "buy", avatar=buyer, offer=PRICE).result, "enjoy")
+            with self.assertRaisesRegex(LanternfallError, "^denied: "):
+                game.write(buyer, mint={"coins": 1})
+
+    def test_a_purchase_whose_answers_are_lost_charges_once(self) -> None:
+        stall, buyer = open_market(self.client, "lossy")
+        with (
+            answer_losing_proxy(self.cluster.nodes[0]["http"]) as (url, lost),
+            Client([url], self.cluster.token, timeout_s=3) as unlucky,
+            self.assertRaisesRegex(LanternfallError, "^timeout: ") as raised,
+        ):
+            unlucky.send(stall, "buy", avatar=buyer, offer=PRICE)
+        self.assertGreater(sum(answer.startswith(b"HTTP/1.1 200") for answer in lost), 1)
+        reply = self.client.send(stall, "buy", avatar=buyer, offer=PRICE, key=raised.exception.key)
+        self.assertEqual(reply.result, "enjoy")
+        self.assertEqual(self.client.get(buyer).items, {"coins": 9990, "apple": 1})
+
+    def test_a_watch_gives_views_and_emits(self) -> None:
+        self.client.deploy("bell", 'return { ring = function(self, event) world.emit("rang", event.args) end }')
+        self.client.create("tower:bell", script="bell")
+        updates = self.client.watch("tower:bell")
+        self.assertIsInstance(next(updates), View)
+        self.client.send("tower:bell", "ring", {"times": 3})
+        self.assertEqual(next(one for one in updates if isinstance(one, Emit)), Emit("rang", {"times": 3}))
+
+    def test_the_manuals_example_runs(self) -> None:
+        manual = (REPOSITORY / "docs/python-client.md").read_text()
+        code = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[0]
+        code = code.replace("from_cluster_file()", f"from_cluster_file({str(self.cluster.file)!r})")
+        code = code.replace('"examples/', f'"{REPOSITORY}/examples/')
+        run = subprocess.run([sys.executable, "-c", code], cwd=REPOSITORY / "clients/python", capture_output=True)
+        self.assertEqual(run.stdout.decode(), "enjoy\n{'apple': 1, 'coins': 40}\n", run.stderr.decode())
+
+
+class FailingCluster(unittest.TestCase):
+    def test_purchases_and_a_watch_come_through_the_owners_death(self) -> None:
+        with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
+            stall, buyer = open_market(client, "market")
+            owner = client.owner(stall)
+            # Start on the node that will die, so that the client too has to move.
+            client._transport._preferred = [node["id"] for node in cluster.nodes].index(owner)
+            updates = client.watch(stall)
+            next(updates)
+
+            def buy(number: int) -> object:
+                if number == 40:
+                    cluster.kill(owner)
+                return client.send(stall, "buy", avatar=buyer, offer=PRICE).result
+
+            with ThreadPoolExecutor(8) as pool:
+                self.assertEqual(list(pool.map(buy, range(100))), ["enjoy"] * 100)
+            self.assertEqual(client.get(buyer).items, {"coins": 9000, "apple": 100})
+
+            sold = 0
+            while sold < 100:
+                update = next(updates)
+                assert isinstance(update, View) and update.object
+                self.assertGreaterEqual(update.object.state["sold"], sold)
+                sold = update.object.state["sold"]
+            self.assertEqual(sold, 100)
