@@ -1,0 +1,224 @@
+//! A run's figures, as one JSON line or as a table.
+
+use crate::audit::Audit;
+use crate::meeting::Sums;
+use crate::metrics;
+use crate::run::Part;
+use crate::tally::{StreamTally, Tally};
+use crate::workload::Stream;
+use anyhow::{Context, Result, ensure};
+use indicatif::{HumanBytes, HumanCount};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::fmt;
+
+/// Joins the nodes' counters, so that every part knows how many handlers all the parts asked for.
+pub const EVENTS_HANDLED: &str = "events_handled";
+
+/// Only `tally` and `client_cpu_s` are a part's own. The rest is the same in every part of a run.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub(crate) run: u32,
+    pub(crate) part: Part,
+    pub(crate) workload: String,
+    pub(crate) objects: u64,
+    pub(crate) reused_objects: u64,
+    pub(crate) fill_s: f64,
+    pub(crate) rate: f64,
+    pub(crate) seconds: f64,
+    pub(crate) nodes: usize,
+    pub(crate) streams: Vec<Stream>,
+    pub(crate) tally: Tally,
+    pub(crate) servers: Sums,
+    pub(crate) client_cpu_s: f64,
+    pub(crate) audit: Audit,
+}
+
+fn rounded(number: f64) -> f64 {
+    (number * 1e4).round() / 1e4
+}
+
+impl Report {
+    /// Reads the JSON line of one part.
+    pub fn of_part(line: &str) -> Result<Report> {
+        let mut line: Json = serde_json::from_str(line)?;
+        Ok(serde_json::from_value(line.get_mut("raw").context("this line is not from a run with --part")?.take())?)
+    }
+
+    pub fn merge(mut parts: Vec<Report>) -> Result<Report> {
+        parts.sort_by_key(|report| report.part.index);
+        let found: Vec<_> = parts.iter().map(|report| report.part.index + 1).collect();
+        let mut parts = parts.into_iter();
+        let mut whole = parts.next().context("there is nothing to merge")?;
+        for part in parts {
+            ensure!(part.run == whole.run, "the parts are from different runs");
+            whole.tally.add(&part.tally);
+            whole.client_cpu_s += part.client_cpu_s;
+        }
+        let count = whole.part.count;
+        ensure!(found.iter().copied().eq(1..=count), "expected each of {count} parts once, but got {found:?}");
+        whole.part = Part { index: 0, count: 1 };
+        Ok(whole)
+    }
+
+    fn streams(&self) -> impl Iterator<Item = (&Stream, &StreamTally)> {
+        self.streams.iter().zip(&self.tally.streams)
+    }
+
+    fn total(&self) -> StreamTally {
+        let mut total = StreamTally::default();
+        self.streams().filter(|(stream, _)| stream.is_in_totals()).for_each(|(_, tally)| total.add(tally));
+        total.wrong = self.audit.wrong + self.tally.streams.iter().map(|tally| tally.wrong).sum::<u64>();
+        total
+    }
+
+    fn server(&self, sample: &str) -> f64 {
+        self.servers.get(sample).copied().unwrap_or(0.0)
+    }
+
+    fn counter(&self, name: &str) -> f64 {
+        self.server(&format!("lanternfall_{name}_total"))
+    }
+
+    fn per_node_s(&self, counter: &str) -> f64 {
+        self.counter(counter) / self.server(metrics::NODES_MEASURED) / self.seconds
+    }
+
+    fn handlers_per_s(&self, total: &StreamTally) -> f64 {
+        let unasked = (self.counter("handlers_run") - self.server(EVENTS_HANDLED)).max(0.0);
+        (total.answered as f64 + unasked / self.part.count as f64) / self.seconds
+    }
+
+    /// Unknown unless every node's CPU time and every part's answers are counted.
+    fn answered_per_core_s(&self, total: &StreamTally) -> Option<f64> {
+        let is_whole = self.part.count == 1 && self.server(metrics::NODES_MEASURED) == self.nodes as f64;
+        is_whole.then(|| total.answered as f64 / self.server(metrics::CPU))
+    }
+
+    fn replica_hit_rate(&self) -> Option<f64> {
+        let (hits, misses) = (self.counter("replica_hits"), self.counter("replica_misses"));
+        (hits + misses > 0.0).then(|| hits / (hits + misses))
+    }
+
+    /// The upper edge of the bucket that holds it.
+    fn replica_age_p99_ms(&self) -> Option<f64> {
+        let edge = |name: &str| name.strip_prefix(metrics::AGE_BUCKET)?.split('"').nth(1)?.parse::<f64>().ok();
+        let buckets = || self.servers.iter().filter_map(|(name, count)| Some((edge(name)?, *count)));
+        let all = buckets().map(|(_, count)| count).fold(0.0, f64::max);
+        buckets().filter(|(_, count)| all > 0.0 && *count >= 0.99 * all).map(|(edge, _)| edge).reduce(f64::min)
+    }
+
+    /// Everything that makes the run's figures worthless, each with an example.
+    pub fn problems(&self) -> Vec<String> {
+        let wrong = self.streams().filter_map(|(stream, tally)| {
+            Some(format!("{} wrong in {}, such as {}", tally.wrong, stream.name, tally.first_wrong.as_ref()?))
+        });
+        wrong.chain(self.audit.problems.iter().cloned()).collect()
+    }
+
+    fn figures(&self, tally: &StreamTally) -> Json {
+        json!({
+            "answered_per_s": rounded(tally.answered as f64 / self.seconds),
+            "p50_ms": tally.quantile_ms(0.5),
+            "p99_ms": tally.quantile_ms(0.99),
+            "p999_ms": tally.quantile_ms(0.999),
+            "max_ms": tally.max_ms(),
+            "errors": tally.errors,
+            "error_share": tally.error_share(),
+            "first_error": tally.first_error,
+            "wrong": tally.wrong,
+        })
+    }
+
+    pub fn to_json(&self) -> Json {
+        let total = self.total();
+        let mut line = json!({
+            "workload": self.workload,
+            "objects": self.objects,
+            "reused_objects": self.reused_objects,
+            "fill_s": rounded(self.fill_s),
+            "rate": self.rate,
+            "seconds": self.seconds,
+            "nodes": self.nodes,
+            "nodes_measured": self.server(metrics::NODES_MEASURED) as u64,
+            "handlers_per_s": rounded(self.handlers_per_s(&total)),
+            "conserved": self.audit.conserved,
+            "problems": self.problems(),
+            "server_cpu_s": rounded(self.server(metrics::CPU)),
+            "client_cpu_s": rounded(self.client_cpu_s),
+            "answered_per_core_s": self.answered_per_core_s(&total).map(f64::round),
+            "server_memory_bytes": self.server(metrics::MEMORY) as u64,
+            "replica_hit_rate": self.replica_hit_rate().map(rounded),
+            "replica_age_p99_ms": self.replica_age_p99_ms(),
+            "frames_per_node_s": self.per_node_s("frames_sent").round(),
+            "messages_per_node_s": self.per_node_s("messages_sent").round(),
+            "timeline": self.tally.timeline,
+            "streams": {},
+            "counters": {},
+        });
+        for (key, figure) in self.figures(&total).as_object().into_iter().flatten() {
+            line[key] = figure.clone();
+        }
+        for (stream, tally) in self.streams() {
+            line["streams"][&stream.name] = self.figures(tally);
+            line["streams"][&stream.name]["background"] = stream.background.into();
+        }
+        for (name, rise) in &self.servers {
+            if let Some(name) = name.strip_prefix("lanternfall_").and_then(|name| name.strip_suffix("_total")) {
+                line["counters"][name] = (*rise as u64).into();
+            }
+        }
+        if self.part.count > 1 {
+            line["raw"] = json!(self);
+        }
+        line
+    }
+
+    fn write_row(&self, out: &mut fmt::Formatter<'_>, name: &str, tally: &StreamTally) -> fmt::Result {
+        write!(out, "{name:<16}{:>12}", count(tally.answered as f64 / self.seconds))?;
+        for latency_ms in [0.5, 0.99, 0.999].map(|quantile| tally.quantile_ms(quantile)) {
+            write!(out, "{:>10}", latency_ms.map_or("-".into(), |ms| format!("{ms:.2}")))?;
+        }
+        let errors: Vec<_> = tally.errors.iter().map(|(code, count)| format!("{count} {code}")).collect();
+        let errors = if errors.is_empty() { "0".into() } else { errors.join(", ") };
+        writeln!(out, "{:>10.1}{:>7}  {errors}", tally.max_ms(), tally.wrong)
+    }
+}
+
+fn count(number: f64) -> String {
+    HumanCount(number.round() as u64).to_string()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Report { workload, nodes, seconds, fill_s, .. } = self;
+        let (objects, rate, total) = (HumanCount(self.objects), count(self.rate), self.total());
+        writeln!(out, "{workload}: {objects} objects on {nodes} nodes, {rate} requests/s for {seconds} s\n")?;
+        writeln!(out, "stream            answered/s    p50 ms    p99 ms  p99.9 ms    max ms  wrong  errors")?;
+        for (stream, tally) in self.streams() {
+            let name = if stream.is_in_totals() { stream.name.clone() } else { format!("({})", stream.name) };
+            self.write_row(out, &name, tally)?;
+        }
+        self.write_row(out, "all", &total)?;
+
+        let or_unknown = |figure: Option<String>| figure.unwrap_or("-".into());
+        let measured = self.server(metrics::NODES_MEASURED);
+        let conserved = self.audit.conserved.map(|conserved| if conserved { "yes" } else { "NO" }.into());
+        let figures = [
+            ("items conserved", or_unknown(conserved)),
+            ("answers per server core-second", or_unknown(self.answered_per_core_s(&total).map(count))),
+            ("handlers per second", count(self.handlers_per_s(&total))),
+            ("server cores", format!("{:.2} on {measured} nodes", self.server(metrics::CPU) / seconds)),
+            ("driver cores", format!("{:.2}", self.client_cpu_s / seconds)),
+            ("server memory", HumanBytes(self.server(metrics::MEMORY) as u64).to_string()),
+            ("replica hit rate", or_unknown(self.replica_hit_rate().map(|rate| format!("{:.1}%", rate * 100.0)))),
+            ("replica age, p99", or_unknown(self.replica_age_p99_ms().map(|ms| format!("at most {ms} ms")))),
+            ("peer frames per node-second", count(self.per_node_s("frames_sent"))),
+            ("fill", format!("{fill_s:.1} s, with {} objects already there", HumanCount(self.reused_objects))),
+        ];
+        for (name, figure) in figures {
+            write!(out, "\n{name:<32}{figure}")?;
+        }
+        total.first_error.map_or(Ok(()), |error| write!(out, "\n{:<32}{error}", "first error"))
+    }
+}

@@ -1,0 +1,176 @@
+//! One run from start to end: deploy, fill, warm up, measure, audit.
+
+use crate::audit::Auditor;
+use crate::census::{self, Census};
+use crate::drive::{Schedule, drive};
+use crate::lanes::{self, Lanes};
+use crate::meeting::{Meeting, Sums};
+use crate::metrics::Scraper;
+use crate::report::{EVENTS_HANDLED, Report};
+use crate::tally::Tally;
+use crate::workload::{self, Outline, Place};
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lanternfall_client::{Client, ClusterFile};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+use std::{path::PathBuf, str::FromStr};
+
+const DEFAULT_WARM_UP_S: f64 = 2.0;
+/// What one lane sends with room to spare.
+const RATE_PER_LANE: f64 = 150_000.0;
+/// A busy lane sends this often, and a quiet one sends each request when it is due.
+const BUSY_BATCH_MS: f64 = 5.0;
+const BUSY_RATE: f64 = 50_000.0;
+
+/// Which of several driver processes this is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// From 0.
+    pub index: usize,
+    pub count: usize,
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    /// `I/N`. Part 0 is part N, so that drivers may be numbered from either 0 or 1.
+    fn from_str(text: &str) -> Result<Part, Self::Err> {
+        match text.split_once('/').map(|(number, count)| (number.parse::<usize>(), count.parse())) {
+            Some((Ok(number), Ok(count @ 1..=10_000))) if number <= count => {
+                Ok(Part { index: (number + count - 1) % count, count })
+            }
+            _ => Err("expected I/N with I from 1 to N, such as 2/8"),
+        }
+    }
+}
+
+pub struct Settings {
+    pub folder: PathBuf,
+    pub cluster: ClusterFile,
+    pub objects: Option<u64>,
+    /// Of all parts together.
+    pub rate: f64,
+    pub seconds: f64,
+    pub warm_up_s: Option<f64>,
+    pub seed: u64,
+    pub part: Part,
+    pub threads: Option<usize>,
+    pub batch_ms: Option<f64>,
+    pub timeout_ms: u32,
+}
+
+impl Settings {
+    fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let needed = (self.rate / self.part.count as f64 / RATE_PER_LANE).ceil() as usize;
+        self.threads.unwrap_or(needed.clamp(1, cores))
+    }
+
+    fn schedule(&self, outline: &Outline) -> Schedule {
+        let warm_ms = self.warm_up_s.or(outline.warm_up_s).unwrap_or(DEFAULT_WARM_UP_S) * 1000.0;
+        let batch_ms = self.batch_ms.unwrap_or(BUSY_BATCH_MS * (self.rate / BUSY_RATE).min(1.0));
+        let end_ms = warm_ms + self.seconds * 1000.0;
+        Schedule { start: Instant::now(), warm_ms, end_ms, batch_ms, timeout_ms: self.timeout_ms }
+    }
+}
+
+pub fn run(settings: &Settings) -> Result<Report> {
+    lanes::runtime()?.block_on(conduct(settings))
+}
+
+async fn conduct(settings: &Settings) -> Result<Report> {
+    let Settings { folder, cluster, rate, part, seed, .. } = settings;
+    let outline = Outline::read(folder)?;
+    let name = folder.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let objects = settings.objects.or(outline.objects).context("this workload needs --objects")?;
+    let client = Client::connect(cluster).await?;
+    let map = client.map();
+
+    // Each part takes every Nth lane, so parts may have different numbers of threads.
+    let threads = settings.threads();
+    let places = (0..threads).map(|thread| {
+        let (lane, lanes) = (part.index + part.count * thread, part.count * threads);
+        Place { objects, rate: *rate, seed: *seed, lane, lanes, map: map.clone() }
+    });
+    let lanes = Lanes::start(folder, cluster, places).await?;
+    lanes.each(async |lane| lane.workload.setup()).await?;
+    if part.index == 0 {
+        deploy(&client, settings).await?;
+    }
+    let meeting = Meeting::join(&client, &name, *part).await?;
+
+    let (share, began) = (objects.div_ceil(part.count as u64), Instant::now());
+    let progress = progress_bar("filling", share, "objects");
+    let before = Census::sum(lanes.each(async move |lane| census::fill(lane, &progress).await).await?);
+    let filled = [("reused".into(), before.reused as f64), ("objects".into(), objects as f64)];
+    let filled = meeting.add_up("filled", filled.into()).await?;
+    ensure!(filled["objects"] == (objects * part.count as u64) as f64, "the parts were given different --objects");
+    let fill_s = began.elapsed().as_secs_f64();
+
+    let nodes = map.nodes.iter().skip(part.index).step_by(part.count).map(|node| node.http.as_str());
+    let scraper = Scraper::new(cluster, nodes)?;
+    let schedule = settings.schedule(&outline);
+    let driving = lanes.each(async move |lane| drive(lane, schedule).await);
+    let (tallies, (mut servers, client_cpu_s)) = tokio::try_join!(driving, observe(&scraper, schedule))?;
+    let mut tally = Tally::new(outline.streams.len(), settings.seconds);
+    tallies.iter().for_each(|lane| tally.add(lane));
+    servers.insert(EVENTS_HANDLED.into(), tally.events_handled as f64);
+    let servers = meeting.add_up("driven", servers).await?;
+
+    let (streams, progress) = (outline.streams, &progress_bar("auditing", share, "objects"));
+    let auditor =
+        Auditor { lanes: &lanes, meeting: &meeting, streams: &streams, before: &before, tally: &tally, progress };
+    let audit = auditor.audit().await;
+    Ok(Report {
+        run: meeting.run,
+        part: *part,
+        workload: name,
+        objects,
+        reused_objects: filled["reused"] as u64,
+        fill_s,
+        rate: *rate,
+        seconds: settings.seconds,
+        nodes: map.nodes.len(),
+        streams,
+        tally,
+        servers,
+        client_cpu_s,
+        audit,
+    })
+}
+
+async fn deploy(client: &Client, settings: &Settings) -> Result<()> {
+    let client = client.with_timeout(Duration::from_secs(30));
+    for (name, source) in workload::scripts(&settings.folder)? {
+        client.deploy(&name, &source).await.with_context(|| format!("cannot deploy {name}.luau"))?;
+    }
+    Ok(())
+}
+
+/// What the nodes did in the timed part, and this process's own CPU seconds.
+async fn observe(scraper: &Scraper, schedule: Schedule) -> Result<(Sums, f64)> {
+    let cpu_s = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).map(|used| used.as_secs_f64());
+    wait("warming up", schedule.start, 0.0, schedule.warm_ms).await;
+    let (cpu_before_s, before) = (cpu_s()?, scraper.read());
+    let (before, ()) = tokio::join!(before, wait("measuring", schedule.start, schedule.warm_ms, schedule.end_ms));
+    let client_cpu_s = cpu_s()? - cpu_before_s;
+    Ok((scraper.read().await.since(&before), client_cpu_s))
+}
+
+async fn wait(doing: &'static str, start: Instant, from_ms: f64, until_ms: f64) {
+    let progress = progress_bar(doing, ((until_ms - from_ms) / 1000.0).ceil() as u64, "s");
+    let until = start + Duration::from_secs_f64(until_ms / 1000.0);
+    while let Some(left) = until.checked_duration_since(Instant::now()) {
+        progress.set_position((start.elapsed().as_secs_f64() - from_ms / 1000.0) as u64);
+        tokio::time::sleep(left.min(Duration::from_millis(250))).await;
+    }
+}
+
+/// Shown only on a terminal, and gone when it is dropped.
+fn progress_bar(doing: &'static str, length: u64, unit: &str) -> ProgressBar {
+    let template = format!("{{msg:10}} {{bar:40}} {{human_pos}}/{{human_len}} {unit}");
+    let style = ProgressStyle::with_template(&template).expect("the template is fixed");
+    ProgressBar::new(length).with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,147 @@
+//! What happened to a run's requests, in a form that adds up across lanes and parts.
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Microseconds, to three significant digits.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Latencies(Histogram<u64>);
+
+impl Default for Latencies {
+    fn default() -> Latencies {
+        Latencies(Histogram::new(3).expect("three digits are allowed"))
+    }
+}
+
+impl Latencies {
+    pub fn record(&mut self, micros: u64, count: u64) {
+        self.0.record_n(micros, count).expect("the histogram grows to fit");
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(counts: Vec<(u64, u64)>) -> Latencies {
+        let mut latencies = Latencies::default();
+        counts.into_iter().for_each(|(micros, count)| latencies.record(micros, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StreamTally {
+    /// Right answers that arrived in the timed part, which is also when the servers' CPU time is measured.
+    pub answered: u64,
+    /// Of the requests that were due in the timed part, however late they ended.
+    pub latencies: Latencies,
+    pub errors: BTreeMap<String, u64>,
+    /// From here on, the warm-up counts too.
+    pub wrong: u64,
+    pub applied: u64,
+    pub perhaps_applied: u64,
+    pub first_wrong: Option<String>,
+    pub first_error: Option<String>,
+}
+
+impl StreamTally {
+    pub fn add(&mut self, other: &StreamTally) {
+        self.answered += other.answered;
+        self.latencies.0.add(&other.latencies.0).expect("the histogram grows to fit");
+        for (code, count) in &other.errors {
+            *self.errors.entry(code.clone()).or_default() += count;
+        }
+        self.wrong += other.wrong;
+        self.applied += other.applied;
+        self.perhaps_applied += other.perhaps_applied;
+        self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
+        self.first_error = self.first_error.take().or_else(|| other.first_error.clone());
+    }
+
+    pub fn judge(&mut self, verdict: Option<String>) -> bool {
+        let Some(wrong) = verdict else { return true };
+        self.wrong += 1;
+        self.first_wrong.get_or_insert(wrong);
+        false
+    }
+
+    fn error_count(&self) -> u64 {
+        self.errors.values().sum()
+    }
+
+    pub fn error_share(&self) -> f64 {
+        self.error_count() as f64 / (self.latencies.0.len() + self.error_count()).max(1) as f64
+    }
+
+    /// `None` if the quantile reaches the errors, which count as infinitely slow, or if nothing was due.
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let rank = (quantile * (self.latencies.0.len() + self.error_count()) as f64).ceil() as u64;
+        let mut passed = 0;
+        let step = self.latencies.0.iter_recorded().find(|step| {
+            passed += step.count_at_value();
+            passed >= rank
+        })?;
+        Some(step.value_iterated_to() as f64 / 1000.0)
+    }
+
+    /// Of the requests that got an answer.
+    pub fn max_ms(&self) -> f64 {
+        self.latencies.0.max() as f64 / 1000.0
+    }
+}
+
+/// The requests that were due in one second of the timed part.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub answered: u64,
+    pub errors: u64,
+    /// The longest wait, for an answer or an error.
+    pub max_ms: f64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub streams: Vec<StreamTally>,
+    pub timeline: Vec<Second>,
+    /// Events whose handlers ended in the timed part, to tell them from the handlers that no client asked for.
+    pub events_handled: u64,
+}
+
+impl Tally {
+    pub fn new(streams: usize, seconds: f64) -> Tally {
+        let timeline = vec![Second::default(); seconds.ceil() as usize];
+        Tally { streams: vec![StreamTally::default(); streams], timeline, events_handled: 0 }
+    }
+
+    pub fn add(&mut self, other: &Tally) {
+        self.streams.iter_mut().zip(&other.streams).for_each(|(stream, other)| stream.add(other));
+        for (second, other) in self.timeline.iter_mut().zip(&other.timeline) {
+            second.answered += other.answered;
+            second.errors += other.errors;
+            second.max_ms = second.max_ms.max(other.max_ms);
+        }
+        self.events_handled += other.events_handled;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errors_are_slower_than_any_answer_after_a_merge() {
+        let mut quick = StreamTally::default();
+        quick.latencies.record(1_000, 980);
+        let mut slow = StreamTally { errors: [("timeout".into(), 5)].into(), ..StreamTally::default() };
+        slow.latencies.record(2_000, 15);
+        quick.add(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());
+        assert_eq!([0.5, 0.99, 0.999].map(|quantile| quick.quantile_ms(quantile)), [Some(1.0), Some(2.0), None]);
+        assert_eq!(quick.error_share(), 0.005);
+    }
+}

@@ -1,0 +1,113 @@
+//! The shipped workloads' traffic, drawn without a cluster.
+
+use super::*;
+use lanternfall_model::{Map, NodeInfo, Set, region_of};
+
+fn load(name: &str, objects: u64, rate: f64) -> (Workload, Arc<ShardMap>) {
+    let node = |id| NodeInfo {
+        id,
+        address: String::new(),
+        http: String::new(),
+        machine: String::new(),
+        zone: String::new(),
+        cell: 0,
+    };
+    let map = Arc::new(ShardMap::founding((1..=5).map(node).collect(), 3));
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name);
+    let workload = Workload::load(&folder, Place { objects, rate, seed: 1, lane: 0, lanes: 1, map: map.clone() });
+    let workload = workload.unwrap();
+    workload.setup().unwrap();
+    (workload, map)
+}
+
+/// An event's object and avatar.
+fn draw(workload: &Workload, t_ms: f64) -> (Name, Name) {
+    match workload.request(0, 0, t_ms).unwrap() {
+        (to, Op::Event { avatar: Some(avatar), .. }) => (to, avatar),
+        other => panic!("not an avatar's event: {other:?}"),
+    }
+}
+
+#[test]
+fn every_request_goes_to_an_object_that_the_workload_made() {
+    for name in ["world", "market", "hot-stall", "concert", "cold", "key-check", "plain-loop", "hostile"] {
+        let (workload, _) = load(name, 2_000, 1_000.0);
+        let ids: Set<Name> = (1..=2_000).map(|number| workload.object(number).unwrap().0).collect();
+        assert_eq!(ids.len(), 2_000, "{name}");
+        let streams = workload.outline.streams.iter().enumerate();
+        for (stream, _) in streams.filter(|(_, stream)| stream.pace != Pace::Follow) {
+            for t_ms in 0..500 {
+                let (to, op) = workload.request(stream, 0, f64::from(t_ms) * 100.0).unwrap();
+                assert!(ids.contains(&to), "{name}: {to}");
+                if let Op::Event { avatar: Some(avatar), .. } = op {
+                    assert!(ids.contains(&avatar), "{name}: {avatar}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn avatars_are_never_on_their_objects_node() {
+    for name in ["world", "market", "hot-stall", "cold", "key-check", "hostile"] {
+        let (workload, map) = load(name, 5_000, 1_000.0);
+        for _ in 0..2_000 {
+            let (to, avatar) = draw(&workload, 0.0);
+            assert_ne!(map.shard_of(&to).members[0], map.shard_of(&avatar).members[0], "{name}");
+        }
+    }
+}
+
+#[test]
+fn the_world_has_the_standard_shares_and_crowds() {
+    let (workload, _) = load("world", 143_000, 200_000.0);
+    let shares: Vec<_> = workload.outline.streams.iter().map(|stream| stream.pace).collect();
+    assert_eq!(shares, [0.45, 0.15, 0.05, 0.20, 0.10, 0.03, 0.01, 0.01].map(Pace::Share));
+
+    let (draws, mut by_region, mut to_busiest_object) = (200_000, Map::<Name, u32>::default(), 0);
+    for drawn in 0..draws {
+        let (to, _) = draw(&workload, f64::from(drawn));
+        *by_region.entry(region_of(&to).into()).or_default() += 1;
+        to_busiest_object += u32::from(to.ends_with(":sensor-1"));
+    }
+    let mut loads: Vec<_> = by_region.into_values().collect();
+    loads.sort_unstable();
+    let busiest_over_mean = f64::from(loads.iter().rev().take(10).sum::<u32>()) / 10.0 / (f64::from(draws) / 1_001.0);
+    assert!((9.0..11.0).contains(&busiest_over_mean), "{busiest_over_mean}");
+    assert!((0.78..0.82).contains(&(f64::from(to_busiest_object) / f64::from(draws))));
+}
+
+#[test]
+fn avatars_move_on_every_twenty_seconds() {
+    let (workload, _) = load("world", 100_000, 10_000.0);
+    let places = |t_ms| -> Map<Name, Name> {
+        (0..20_000).map(|_| draw(&workload, t_ms)).map(|(to, avatar)| (avatar, region_of(&to).into())).collect()
+    };
+    let first = places(0.0);
+    let moved_share = |later: Map<Name, Name>| {
+        let moves: Vec<_> = later.iter().filter_map(|(avatar, region)| Some(first.get(avatar)? != region)).collect();
+        moves.iter().filter(|moved| **moved).count() as f64 / moves.len() as f64
+    };
+    assert!((0.4..0.6).contains(&moved_share(places(10_000.0))));
+    assert!(moved_share(places(20_000.0)) > 0.95);
+}
+
+#[test]
+fn a_read_that_misses_an_old_enough_move_is_wrong() {
+    let (workload, _) = load("world", 1_000, 0.0);
+    let (read, walk) = (0, 3);
+    for slot in 0..500 {
+        workload.request(walk, slot, 0.0).unwrap();
+        assert_eq!(workload.check(walk, slot, &Ok(Reply::Version(slot as u64 + 1))).unwrap(), None);
+    }
+    let badge: f64 = draw(&workload, 0.0).1.strip_prefix("walker-").unwrap().parse().unwrap();
+    let is_right = |badge: f64, step: f64, age_ms: f64| {
+        let result = Packed::from_json(&serde_json::json!([badge, step, age_ms]));
+        workload.check(read, 0, &Ok(Reply::Result { result, version: 1 })).unwrap().is_none()
+    };
+    assert!(!is_right(badge, 0.0, 0.0), "it claims to be fresh, yet shows no move");
+    assert!(!is_right(badge, 501.0, 0.0), "it shows a move that was never made");
+    assert!(!is_right(badge + 1.0, 0.0, 250.0), "it is of another avatar");
+    assert!(!is_right(badge, 0.0, 251.0), "it is past the bound");
+    assert!((1..500).any(|step| is_right(badge, f64::from(step), 0.0)));
+}

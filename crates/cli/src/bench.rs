@@ -1,0 +1,106 @@
+//! `lanternfall bench`: drives a cluster with a workload and reports how it went.
+
+use anyhow::{Context, Result};
+use lanternfall_bench::{Part, Report, Settings};
+use lanternfall_client::ClusterFile;
+use lanternfall_model::limits;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    merge: Option<Merge>,
+    /// A folder with workload.luau and its scripts
+    #[arg(value_name = "WORKLOAD_DIR", required = true)]
+    workload: Option<PathBuf>,
+    /// The cluster.json that `up` wrote, with an operator's token
+    #[arg(long, value_name = "FILE", env = "LANTERNFALL_CLUSTER", default_value = ".lanternfall/cluster.json")]
+    cluster: PathBuf,
+    /// How many objects the world has [default: the workload's own]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    objects: Option<u64>,
+    /// Requests a second, from all parts together
+    #[arg(long, value_name = "R", default_value_t = 10_000.0, value_parser = between(0.0, 1e9))]
+    rate: f64,
+    /// How long to measure
+    #[arg(long, value_name = "S", default_value_t = 10.0, value_parser = between(0.1, 1e6))]
+    seconds: f64,
+    /// Seconds of load before measuring [default: the workload's own, or 2]
+    #[arg(long, value_name = "S", value_parser = between(0.0, 1e6))]
+    warm_up: Option<f64>,
+    /// Seeds the workload's random draws
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    seed: u64,
+    /// Be one of N drivers, which start together. `bench merge` joins their --json lines
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    part: Part,
+    /// Driver threads [default: one for each 150,000 requests a second]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// How long requests wait to share frames. It counts as latency [default: 0 at light load, up to 5]
+    #[arg(long, value_name = "MS", value_parser = between(0.0, 50.0))]
+    batch_ms: Option<f64>,
+    /// Each request's deadline
+    #[arg(long, value_name = "MS", default_value_t = limits::DEFAULT_TIMEOUT_MS,
+        value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::TIMEOUT_MS)))]
+    timeout_ms: u32,
+    /// Print one JSON line instead of a table
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Merge {
+    /// Join the --json lines of a run's parts into one report
+    Merge {
+        /// Files that hold one or more of the lines
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+fn between(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| (least..=most).contains(number));
+        number.ok_or_else(|| format!("expected a number from {least} to {most}"))
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let report = match args.merge {
+        Some(Merge::Merge { files }) => merge(&files)?,
+        None => lanternfall_bench::run(&Settings {
+            folder: args.workload.expect("it is required without a subcommand"),
+            cluster: ClusterFile::read(args.cluster)?,
+            objects: args.objects,
+            rate: args.rate,
+            seconds: args.seconds,
+            warm_up_s: args.warm_up,
+            seed: args.seed,
+            part: args.part,
+            threads: args.threads.map(usize::from),
+            batch_ms: args.batch_ms,
+            timeout_ms: args.timeout_ms,
+        })?,
+    };
+    if args.json {
+        println!("{}", report.to_json());
+    } else {
+        println!("{report}");
+    }
+    report.problems().iter().for_each(|problem| eprintln!("problem: {problem}"));
+    Ok(())
+}
+
+fn merge(files: &[PathBuf]) -> Result<Report> {
+    let mut parts = Vec::new();
+    for file in files {
+        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        for (number, line) in lines.filter(|(_, line)| !line.trim().is_empty()) {
+            parts.push(Report::of_part(line).with_context(|| format!("{}, line {number}", file.display()))?);
+        }
+    }
+    Report::merge(parts)
+}

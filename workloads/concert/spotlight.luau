@@ -1,0 +1,17 @@
+local light = { max_age_ms = 200 }
+
+function light._init(self: any)
+    world.watch(self.state.performer, "_follow")
+end
+
+function light._follow(_self: any, event: any)
+    local view = event.view
+    world.emit("aim", { view.state.beat, view.age_ms })
+end
+
+function light.look(self: any): { number }
+    local view = world.read(self.state.performer)
+    return { view.state.beat, view.age_ms }
+end
+
+return light

@@ -1,0 +1,82 @@
+--!strict
+-- Who is where in the standard mix. docs/workloads.md gives the reason for each number.
+
+local common = require("./common")
+
+local GROUP = 5
+local STAY_MS = 20_000
+-- The world that Lanternfall is built for has 3 million avatars, 400 million objects and 20 million events a second.
+local AVATARS_PER_OBJECT = 3 / 400
+local AVATARS_PER_EVENT_S = 3 / 20
+local AVATAR_SHARE = 0.3
+
+local crowd = {
+    REGION_OBJECTS = 100,
+    -- This lane's avatars. Every GROUP in a row travel together.
+    badges = {} :: { number },
+    ids = {} :: { string },
+    -- Each region's id, with its colon.
+    regions = {} :: { string },
+}
+
+local homes: { number }, region_homes: { number } = {}, {}
+local group_region: { number }, group_leaves_ms: { number } = {}, {}
+
+function crowd.regions_of(n: number): number
+    return math.max(1, math.floor(n * (1 - AVATAR_SHARE) / crowd.REGION_OBJECTS))
+end
+
+-- One region in a hundred draws ten times the mean, nine draw three times, and the rest 0.7 times.
+local function draw_region(): number
+    local draw = math.random()
+    local quantile = if draw < 0.1
+        then draw / 10
+        elseif draw < 0.37 then 0.01 + (draw - 0.1) / 3
+        else 0.1 + (draw - 0.37) / 0.7
+    return math.min(math.floor(quantile * #region_homes) + 1, #region_homes)
+end
+
+function crowd.setup(ctx: common.Context)
+    local regions = crowd.regions_of(ctx.n)
+    local avatars = ctx.n - regions * crowd.REGION_OBJECTS
+    local wanted = math.max(ctx.n * AVATARS_PER_OBJECT, ctx.rate * AVATARS_PER_EVENT_S, ctx.lanes * GROUP * 4)
+    local online = math.min(avatars, math.ceil(wanted))
+    assert(online >= ctx.lanes * GROUP * 2, "too few avatars for the drivers: use more --objects")
+
+    crowd.badges = common.lane_share(ctx, online)
+    while #crowd.badges % (GROUP * 2) > 0 do
+        table.remove(crowd.badges)
+    end
+    crowd.ids, homes = common.place(ctx, "walker-", crowd.badges)
+    crowd.regions, region_homes = common.place(ctx, "w", common.up_to(regions), ":")
+    for group = 1, #crowd.ids // GROUP do
+        group_region[group] = draw_region()
+        group_leaves_ms[group] = math.random() * STAY_MS
+    end
+end
+
+-- A random avatar and the region that it is in, which another node owns.
+function crowd.visitor(t_ms: number): (number, number)
+    local avatar, region = 0, 0
+    -- A world of one or two regions may have no such pair.
+    for _ = 1, 100 do
+        avatar = math.random(#homes)
+        local group = (avatar - 1) // GROUP + 1
+        while t_ms >= group_leaves_ms[group] do
+            group_region[group] = draw_region()
+            group_leaves_ms[group] += STAY_MS
+        end
+        region = group_region[group]
+        if region_homes[region] ~= homes[avatar] then
+            break
+        end
+    end
+    return avatar, region
+end
+
+-- The first of ten avatars in a row: this one's group and a rival group, which is in some other region.
+function crowd.first_of_match(avatar: number): number
+    return avatar - (avatar - 1) % (GROUP * 2)
+end
+
+return crowd

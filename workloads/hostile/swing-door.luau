@@ -1,0 +1,17 @@
+local door = {}
+
+function door.touch(self: any, event: any): number
+    local keys = world.count(event.avatar, "brass-key")
+    if keys > 0 then
+        self.state.open = true
+        self.state.visits += 1
+        world.after(5000, "_close")
+    end
+    return keys
+end
+
+function door._close(self: any)
+    self.state.open = false
+end
+
+return door

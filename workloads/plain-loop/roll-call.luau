@@ -1,0 +1,11 @@
+local roll = {}
+
+function roll.call(_self: any, event: any): number
+    local sum = 0
+    for _, id in event.args.ids do
+        sum += world.read(id).state.badge
+    end
+    return sum
+end
+
+return roll

@@ -1,0 +1,9 @@
+local stall = {}
+
+function stall.buy(self: any, event: any): number
+    world.trade({ with = event.avatar, take = { coins = self.state.price }, give = { apple = 1 } })
+    self.state.sold += 1
+    return self.state.sold
+end
+
+return stall

@@ -1,0 +1,9 @@
+local lamp = {}
+
+function lamp.switch(self: any): number
+    self.state.lit = not self.state.lit
+    self.state.switches += 1
+    return self.state.switches
+end
+
+return lamp

@@ -1,0 +1,224 @@
+--!strict
+-- The standard mix. Each avatar belongs to one lane, which therefore knows what every read of it must show.
+
+local common = require("../common")
+local crowd = require("../crowd")
+local purchases = require("../purchases")
+
+type Kind = { names: { string } }
+
+local slots: { { name: string, make: (id: string) -> common.Object } } = {}
+
+-- Adds `count` objects to every region.
+local function kind(name: string, count: number, make: (id: string) -> common.Object): Kind
+    local names = {}
+    for number = 1, count do
+        names[number] = name .. "-" .. number
+        table.insert(slots, { name = names[number], make = make })
+    end
+    return { names = names }
+end
+
+local function scripted(script: string, state: { [string]: any }?): (id: string) -> common.Object
+    return function(id: string): common.Object
+        return { id = id, script = script, state = state }
+    end
+end
+
+local SENSOR = kind("sensor", 35, scripted("sensor"))
+local DOOR = kind("door", 20, scripted("swing-door", { open = false, visits = 0 }))
+local BOARD = kind("board", 10, scripted("scoreboard"))
+local LAMP = kind("lamp", 25, scripted("lamp", { lit = false, switches = 0 }))
+local BELL = kind("bell", 5, scripted("bell"))
+local STALL = kind("stall", 5, purchases.stall)
+assert(#slots == crowd.REGION_OBJECTS, "the kinds must fill a region")
+
+local function keys_of(badge: number): number
+    return badge % 3 + 1
+end
+
+local function object(i: number, n: number): common.Object
+    local badge = i - crowd.regions_of(n) * #slots
+    if badge <= 0 then
+        local slot = slots[(i - 1) % #slots + 1]
+        return slot.make("w" .. ((i - 1) // #slots + 1) .. ":" .. slot.name)
+    end
+    local items = purchases.purse()
+    items["brass-key"] = keys_of(badge)
+    local state = { badge = badge, name = "Walker " .. badge, position = { 0, 0, 0 }, step = 0, rings = 0 }
+    return { id = "walker-" .. badge, script = "walker", state = state, items = items }
+end
+
+-- For each avatar: the last step sent, and the last acknowledged with its version and time.
+local sent: { number }, saved: { number }, version: { number }, saved_s: { number } = {}, {}, {}, {}
+-- For each region's busiest door, lamp and stall: the highest version or count acknowledged.
+local door_seen: { number }, lamp_seen: { number }, stall_seen: { number } = {}, {}, {}
+
+local function setup(ctx: common.Context)
+    crowd.setup(ctx)
+    local avatars, regions = #crowd.ids, #crowd.regions
+    sent, saved, version = table.create(avatars, 0), table.create(avatars, 0), table.create(avatars, 0)
+    saved_s = table.create(avatars, math.huge)
+    door_seen, lamp_seen, stall_seen = table.create(regions, 0), table.create(regions, 0), table.create(regions, 0)
+end
+
+-- An avatar, an object of this kind in its region, and that region if the object is the kind's busiest there.
+local function meeting(ctx: common.Context, of: Kind): (number, string, number?)
+    local avatar, region = crowd.visitor(ctx.t_ms)
+    if math.random() < 0.8 then
+        return avatar, crowd.regions[region] .. of.names[1], region
+    end
+    return avatar, crowd.regions[region] .. of.names[math.random(2, #of.names)], nil
+end
+
+-- Whether a request got a higher count than any acknowledged before it was sent.
+local function rose(seen: { number }, request: common.Request, count: number): boolean
+    local region = request.region
+    if region and count > seen[region] then
+        seen[region] = count
+    end
+    return count > request.seen
+end
+
+local function visit(of: Kind, event: string, seen: { number }, ctx: common.Context): common.Request
+    local avatar, to, region = meeting(ctx, of)
+    local before = if region then seen[region] else 0
+    return { to = to, event = event, avatar = crowd.ids[avatar], who = avatar, region = region, seen = before }
+end
+
+local function read(event: string): (ctx: common.Context) -> common.Request
+    return function(ctx: common.Context): common.Request
+        local avatar, to = meeting(ctx, SENSOR)
+        return {
+            to = to,
+            event = event,
+            avatar = crowd.ids[avatar],
+            who = avatar,
+            step = saved[avatar],
+            since_ms = (os.clock() - saved_s[avatar]) * 1000,
+        }
+    end
+end
+
+-- Whether a view is of the right avatar, and holds any move acknowledged more than `age_ms` before the request.
+local function shows_moves(request: common.Request, view: { number }, age_ms: number): boolean
+    local avatar, step = request.who, view[2]
+    return view[1] == crowd.badges[avatar]
+        and (request.since_ms <= age_ms or (step >= request.step and step <= sent[avatar]))
+end
+
+local streams: { { [string]: any } } = {
+    {
+        name = "read",
+        share = 0.45,
+        request = read("scan"),
+        check = common.checking(function(request, reply)
+            local age_ms = reply.result[3]
+            return age_ms <= common.MAX_AGE_MS and shows_moves(request, reply.result, age_ms)
+        end),
+    },
+    {
+        name = "door",
+        share = 0.15,
+        counted_in = "visits",
+        request = function(ctx: common.Context): common.Request
+            return visit(DOOR, "touch", door_seen, ctx)
+        end,
+        check = common.checking(function(request, reply)
+            return rose(door_seen, request, reply.version) and reply.result == keys_of(crowd.badges[request.who])
+        end),
+    },
+    {
+        name = "ten-reads",
+        share = 0.05,
+        request = function(ctx: common.Context): common.Request
+            local avatar, to = meeting(ctx, BOARD)
+            local first = crowd.first_of_match(avatar)
+            local ids = table.move(crowd.ids, first, first + 9, 1, table.create(10, ""))
+            return { to = to, event = "rank", avatar = crowd.ids[avatar], args = ids, first = first }
+        end,
+        check = common.checking(function(request, reply)
+            local weighted = 0
+            for place = 1, 10 do
+                weighted += place * crowd.badges[request.first + place - 1]
+            end
+            return reply.result[1] == weighted and reply.result[2] <= common.MAX_AGE_MS
+        end),
+    },
+    {
+        name = "move",
+        share = 0.20,
+        request = function(ctx: common.Context): common.Request
+            local avatar = ctx.random(#sent)
+            sent[avatar] += 1
+            local position = { math.random() * 256, math.random() * 256, math.random() * 32 }
+            local write = { set = { position = position, step = sent[avatar] } }
+            return { to = crowd.ids[avatar], write = write, who = avatar, step = sent[avatar], seen = version[avatar] }
+        end,
+        check = common.checking(function(request, reply)
+            local avatar = request.who
+            if request.step > saved[avatar] then
+                saved[avatar], version[avatar], saved_s[avatar] = request.step, reply.version, os.clock()
+            end
+            return reply.version > request.seen
+        end),
+    },
+    {
+        name = "own-state",
+        share = 0.10,
+        counted_in = "switches",
+        request = function(ctx: common.Context): common.Request
+            return visit(LAMP, "switch", lamp_seen, ctx)
+        end,
+        check = common.checking(function(request, reply)
+            return rose(lamp_seen, request, reply.result)
+        end),
+    },
+    {
+        name = "write-or-call",
+        share = 0.03,
+        counted_in = "rings",
+        request = function(ctx: common.Context): common.Request
+            local avatar, to = meeting(ctx, BELL)
+            local event = if ctx.random(2) == 1 then "reward" else "greet"
+            return { to = to, event = event, avatar = crowd.ids[avatar], who = avatar, seen = version[avatar] }
+        end,
+        check = common.checking(function(request, reply)
+            if request.event == "reward" then
+                return reply.result > request.seen
+            end
+            return reply.result == crowd.badges[request.who]
+        end),
+    },
+    {
+        name = "fresh-read",
+        share = 0.01,
+        request = read("verify"),
+        check = common.checking(function(request, reply)
+            return shows_moves(request, reply.result, 0)
+        end),
+    },
+    {
+        name = "trade",
+        share = 0.01,
+        counted_in = "sold",
+        request = function(ctx: common.Context): common.Request
+            local request = visit(STALL, "buy", stall_seen, ctx)
+            request.offer = purchases.OFFER
+            return request
+        end,
+        check = common.checking(function(request, reply)
+            return rose(stall_seen, request, reply.result)
+        end),
+    },
+}
+
+local function audit(found: { [string]: any }): boolean
+    local state = found.state
+    if state.switches then
+        return state.lit == (state.switches % 2 == 1)
+    end
+    return not (state.sold or state.badge) or purchases.audit(found)
+end
+
+return { objects = 1_000_000, warm_up_s = 5, object = object, setup = setup, streams = streams, audit = audit }
