@@ -1,7 +1,7 @@
 //! The `lanternfall` program. Each subcommand is a module with its `Args` and a `run`.
 
 mod bench;
-mod up;
+mod operator;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -19,14 +19,26 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start a cluster on this machine, and stay in the foreground
-    Up(up::Args),
+    Up(operator::up::Args),
+    /// Run one node of a cluster
+    Node(operator::node::Args),
+    /// Run all the nodes that a hosts file puts on one host
+    Host(operator::fleet::HostArgs),
+    /// Make the secret and certificates of a new cluster
+    Credentials(operator::credentials::Args),
+    /// Print the cluster.json of a cluster that was started from a hosts file
+    ClusterFile(operator::fleet::ClusterFileArgs),
     /// Drive a cluster with a workload, check every answer, and report rates and latencies
     Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Up(args) => up::run(args),
+        Command::Up(args) => operator::up::run(args),
+        Command::Node(args) => operator::node::run(args),
+        Command::Host(args) => operator::fleet::run_host(args),
+        Command::Credentials(args) => operator::credentials::run(args),
+        Command::ClusterFile(args) => operator::fleet::run_cluster_file(args),
         Command::Bench(args) => bench::run(args),
     };
     match outcome {

@@ -1,0 +1,121 @@
+//! Node processes under one parent. They end when it does, however it ends, and it restarts none.
+
+use anyhow::{Context, Result, bail};
+use lanternfall_client::ClusterNode;
+use lanternfall_model::NodeId;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::{thread, time::Duration};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
+const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
+const LOG_LINES_SHOWN: usize = 8;
+
+enum News {
+    Ready(NodeId),
+    Ended(NodeId),
+    Interrupt,
+}
+
+pub struct Children {
+    running: BTreeMap<NodeId, Child>,
+    news: mpsc::Receiver<News>,
+    logs: PathBuf,
+}
+
+impl Children {
+    /// Runs each node's `command`, with its log under `dir`, and fills in its `pid`.
+    pub fn start(nodes: &mut [ClusterNode], dir: &Path) -> Result<Children> {
+        let open_files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?;
+        let (reporter, news) = mpsc::channel();
+        let mut children = Children { running: BTreeMap::new(), news, logs: dir.join("logs") };
+        fs::create_dir_all(&children.logs).with_context(|| format!("cannot make {}", children.logs.display()))?;
+
+        let (mut signals, interrupts) = (signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?, reporter.clone());
+        thread::spawn(move || signals.forever().try_for_each(|_| interrupts.send(News::Interrupt)));
+        for node in nodes {
+            let child = children.spawn(node, reporter.clone());
+            let child = child.with_context(|| format!("cannot start node {}", node.id))?;
+            node.pid = child.id();
+            children.running.insert(node.id, child);
+        }
+        Ok(children)
+    }
+
+    fn spawn(&self, node: &ClusterNode, reporter: mpsc::Sender<News>) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.log(node.id))?;
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        let mut child = command.spawn()?;
+        let (id, output) = (node.id, BufReader::new(child.stdout.take().expect("it was piped")));
+        thread::Builder::new().spawn(move || {
+            for _ in output.lines().map_while(Result::ok).filter(|line| line == lanternfall_server::READY_LINE) {
+                let _ = reporter.send(News::Ready(id));
+            }
+            reporter.send(News::Ended(id)).ok()
+        })?;
+        Ok(child)
+    }
+
+    fn log(&self, node: NodeId) -> PathBuf {
+        self.logs.join(format!("node-{node}.log"))
+    }
+
+    /// Says how the node ended, with the last of its log.
+    fn reap(&mut self, node: NodeId) -> String {
+        let status = self.running.remove(&node).and_then(|mut child| child.wait().ok());
+        let status = status.map_or_else(|| "cause unknown".into(), |status| status.to_string());
+        let log = String::from_utf8_lossy(&fs::read(self.log(node)).unwrap_or_default()).into_owned();
+        let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN)).collect();
+        format!("node {node} ended ({status}). {} ends:\n  {}", self.log(node).display(), tail.join("\n  "))
+    }
+
+    /// Returns false if interrupted first.
+    pub fn wait_until_ready(&mut self) -> Result<bool> {
+        let mut starting: BTreeSet<_> = self.running.keys().copied().collect();
+        while !starting.is_empty() {
+            match self.news.recv_timeout(PROGRESS_INTERVAL) {
+                Ok(News::Ready(node)) => drop(starting.remove(&node)),
+                Ok(News::Ended(node)) => bail!(self.reap(node)),
+                Ok(News::Interrupt) => return Ok(false),
+                Err(_) => eprintln!("Still waiting for nodes {starting:?}. Their logs are in {}.", self.logs.display()),
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn wait_for_interrupt(&mut self) {
+        while let Ok(News::Ended(node)) = self.news.recv() {
+            eprintln!("{}", self.reap(node));
+        }
+    }
+
+    /// Lets the nodes hand their shards to other hosts before they end.
+    pub fn retire(mut self) {
+        for child in self.running.values() {
+            let _ = kill_process(Pid::from_child(child), Signal::TERM);
+        }
+        while !self.running.is_empty()
+            && let Ok(news) = self.news.recv_timeout(RETIRING_TIME_MAX)
+        {
+            if let News::Ended(node) = news {
+                self.reap(node);
+            }
+        }
+    }
+}
+
+/// Killing loses nothing, since all that was acknowledged is on disk.
+impl Drop for Children {
+    fn drop(&mut self) {
+        self.running.values_mut().for_each(|child| drop(child.kill()));
+        self.running.values_mut().for_each(|child| drop(child.wait()));
+    }
+}

@@ -1,0 +1,58 @@
+//! `lanternfall host` and `lanternfall cluster-file`: a cluster on many machines, from one hosts file.
+
+use super::children::Children;
+use super::settings::{Founding, Tuning};
+use anyhow::{Result, ensure};
+use lanternfall_server::{files::write_private, hosts::Hosts};
+use std::{net::IpAddr, path::PathBuf};
+
+#[derive(clap::Args)]
+pub struct HostArgs {
+    /// This host, or its machine, as the hosts file writes it
+    host: String,
+    /// The folder for the nodes' data and logs
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    founding: Founding,
+    /// The address to listen on, such as 0.0.0.0. Needed unless the host is loopback
+    #[arg(long, value_name = "IP")]
+    bind: Option<IpAddr>,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+pub fn run_host(args: HostArgs) -> Result<()> {
+    let hosts = Hosts::read(&args.founding.hosts)?;
+    let mut nodes = args.founding.cluster_file(&hosts)?.nodes;
+    nodes.retain(|node| hosts.place(node.id).is_ok_and(|place| place.host == args.host || place.machine == args.host));
+    ensure!(!nodes.is_empty(), "{} lists no host or machine {:?}", args.founding.hosts.display(), args.host);
+    for node in &mut nodes {
+        args.founding.plan(node, &args.dir, &args.tuning, args.bind)?;
+    }
+    let mut children = Children::start(&mut nodes, &args.dir)?;
+    if children.wait_until_ready()? {
+        println!("{}", lanternfall_server::READY_LINE);
+        children.wait_for_interrupt();
+    }
+    children.retire();
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct ClusterFileArgs {
+    #[command(flatten)]
+    founding: Founding,
+    /// Write it here, readable only by you, and not to standard output
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
+    let cluster = args.founding.cluster_file(&Hosts::read(&args.founding.hosts)?)?;
+    let text = serde_json::to_string_pretty(&cluster)? + "\n";
+    match args.out {
+        Some(path) => write_private(&path, &text),
+        None => Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?),
+    }
+}

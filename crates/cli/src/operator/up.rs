@@ -1,0 +1,193 @@
+//! `lanternfall up`: a whole cluster on loopback, kept in one folder.
+
+use super::children::Children;
+use super::settings::{Founding, Tuning, node_dir};
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use lanternfall_client::ClusterFile;
+use lanternfall_model::VOTERS;
+use lanternfall_server::hosts::{DEFAULT_HTTP_PORT, DEFAULT_SHARDS_PER_NODE, Hosts};
+use lanternfall_server::{Folder, credentials::Credentials, files::write_private, listen};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::{Path, PathBuf};
+use std::{io, net::Ipv4Addr, ops::Range};
+
+const DEFAULT_NODES: u16 = 5;
+const SHAPE_VERSION: u32 = 1;
+/// Below the ports that the kernel gives to outgoing connections, which could take a stopped node's.
+const FREE_PORTS: Range<u16> = 20_000..32_000;
+const PORT_BLOCK: u16 = 16;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes, at least 4 [default: 5]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(..=2_000))]
+    pub nodes: Option<u16>,
+    /// Where the world is kept. Run again on the same folder to bring it back
+    #[arg(long, default_value = ".lanternfall")]
+    pub dir: PathBuf,
+    /// The first of two ports for each node, or 0 to pick free ones [default: 7400]
+    #[arg(long, value_name = "P")]
+    pub port: Option<u16>,
+    /// Use TLS, now and in later runs on this folder
+    #[arg(long)]
+    pub tls: bool,
+    /// Nodes in a cell [default: all of them up to 32, and then the square root of their number]
+    #[arg(long, value_name = "K", value_parser = value_parser!(u16).range(1..))]
+    pub cell_size: Option<u16>,
+    /// How many shards each node owns at first [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    pub shards_per_node: Option<u16>,
+    #[command(flatten)]
+    pub tuning: Tuning,
+}
+
+/// What a later run on the same folder need not say again.
+#[derive(Serialize, Deserialize)]
+struct Shape {
+    version: u32,
+    nodes: u16,
+    shards_per_node: u16,
+    cell_size: Option<u16>,
+    port: u16,
+    tls: bool,
+}
+
+/// A serving cluster. Dropping it stops the nodes.
+pub struct Running {
+    pub cluster: ClusterFile,
+    /// Where `cluster` is written.
+    pub path: PathBuf,
+    children: Children,
+    _ports: Vec<UnixDatagram>,
+}
+
+impl Running {
+    pub fn wait_for_interrupt(mut self) {
+        self.children.wait_for_interrupt();
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let running = start(&args)?;
+    let nodes = &running.cluster.nodes;
+    println!("{} nodes are serving. Ctrl-C stops them.", nodes.len());
+    println!("  Console and HTTP API  {}", nodes[0].http);
+    println!("  Token and addresses   {}", running.path.display());
+    running.wait_for_interrupt();
+    Ok(())
+}
+
+/// Returns once every shard serves and `cluster.json` is written.
+pub fn start(args: &Args) -> Result<Running> {
+    let dir = &args.dir;
+    let mut shape = Shape::settle(args)?;
+    let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let lock = lock.with_context(|| format!("cannot make {}", dir.display()))?;
+    ensure!(lock.try_lock().is_ok(), "another `lanternfall up` is starting in {}", dir.display());
+    if let Some(node) = (1..=shape.nodes.into()).find(|node| Folder::is_in_use(&node_dir(dir, *node))) {
+        bail!("node {node} of {} is running already: stop it, or choose another --dir", dir.display());
+    }
+    let path = dir.join("cluster.json");
+    if path.exists() {
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+
+    let ports = shape.claim_ports()?;
+    let founding = shape.save(dir)?;
+    let mut cluster = founding.cluster_file(&Hosts::read(&founding.hosts)?)?;
+    for node in &mut cluster.nodes {
+        founding.plan(node, dir, &args.tuning, None)?;
+    }
+    let mut children = Children::start(&mut cluster.nodes, dir)?;
+    ensure!(children.wait_until_ready()?, "interrupted before the nodes were ready");
+    write_private(&path, &(serde_json::to_string_pretty(&cluster)? + "\n"))?;
+    Ok(Running { cluster, path, children, _ports: ports })
+}
+
+impl Shape {
+    fn settle(args: &Args) -> Result<Shape> {
+        let path = args.dir.join("up.json");
+        let saved = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Shape {
+                version: SHAPE_VERSION,
+                nodes: args.nodes.unwrap_or(DEFAULT_NODES),
+                shards_per_node: args.shards_per_node.unwrap_or(DEFAULT_SHARDS_PER_NODE),
+                cell_size: None,
+                port: args.port.unwrap_or(DEFAULT_HTTP_PORT),
+                tls: false,
+            }),
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        let saved: Shape = saved.with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(saved.version == SHAPE_VERSION, "{} was written by a newer version", path.display());
+        ensure!(usize::from(saved.nodes) >= VOTERS, "a cluster needs at least {VOTERS} nodes, to keep {VOTERS} copies");
+        for (option, asked, kept) in
+            [("--nodes", args.nodes, saved.nodes), ("--shards-per-node", args.shards_per_node, saved.shards_per_node)]
+        {
+            ensure!(
+                asked.is_none_or(|asked| asked == kept),
+                "the world in {} was made with {option} {kept}: leave {option} out, or choose another --dir",
+                args.dir.display()
+            );
+        }
+        let port = args.port.filter(|port| *port != 0).unwrap_or(saved.port);
+        Ok(Shape { port, cell_size: args.cell_size.or(saved.cell_size), tls: args.tls || saved.tls, ..saved })
+    }
+
+    /// Checks that the ports are free, or picks some that are.
+    fn claim_ports(&mut self) -> Result<Vec<UnixDatagram>> {
+        let count = 2 * self.nodes;
+        if self.port != 0 {
+            let advice = || format!("the nodes need {count} ports from {}: choose others with --port", self.port);
+            check_ports(self.port, count).with_context(advice)?;
+            return Ok(reserve(self.port, count).unwrap_or_default());
+        }
+        // Each run starts somewhere else, so that a stopped cluster is likely to find its ports again.
+        let starts = FREE_PORTS.step_by(PORT_BLOCK.into());
+        let skipped = std::process::id() as usize % starts.len();
+        for start in starts.clone().skip(skipped).chain(starts) {
+            if let Ok(reservation) = reserve(start, count)
+                && check_ports(start, count).is_ok()
+            {
+                self.port = start;
+                return Ok(reservation);
+            }
+        }
+        bail!("there are no {count} free ports in a row")
+    }
+
+    /// Writes all that the nodes need beside their data.
+    fn save(&self, dir: &Path) -> Result<Founding> {
+        let (hosts, credentials) = (dir.join("hosts"), dir.join("credentials"));
+        if !Credentials::exist(&credentials) {
+            Credentials::create(&credentials, &[])?;
+        }
+        write_private(&dir.join("up.json"), &(serde_json::to_string_pretty(self)? + "\n"))?;
+        // Each counts as a machine of its own, so that copies are placed as they would be in a real cluster.
+        let line = |at| {
+            let (node, http) = (at + 1, self.port + at);
+            format!("127.0.0.1 machine=local-{node} http={http} port={}\n", http + self.nodes)
+        };
+        write_private(&hosts, &(0..self.nodes).map(line).collect::<String>())?;
+        let Shape { shards_per_node, cell_size, .. } = *self;
+        Ok(Founding { hosts, credentials, plaintext: !self.tls, shards_per_node, cell_size })
+    }
+}
+
+fn check_ports(first: u16, count: u16) -> Result<()> {
+    for port in first..=first.checked_add(count - 1).context("the last port is 65535")? {
+        listen((Ipv4Addr::LOCALHOST, port).into()).with_context(|| format!("port {port} is not free"))?;
+    }
+    Ok(())
+}
+
+/// Keeps other `up`s from picking the ports before the nodes listen, or while one is down. It ends with the process.
+fn reserve(first: u16, count: u16) -> io::Result<Vec<UnixDatagram>> {
+    let blocks = first / PORT_BLOCK..=first.saturating_add(count - 1) / PORT_BLOCK;
+    let name = |block| SocketAddr::from_abstract_name(format!("lanternfall-ports-{block}"));
+    blocks.map(|block| UnixDatagram::bind_addr(&name(block)?)).collect()
+}

@@ -1,0 +1,195 @@
+//! A real cluster for tests: `lanternfall up` on free ports in a temporary folder, with ways to break it.
+#![allow(dead_code, reason = "each test program uses a part")]
+
+use lanternfall_client::{ClusterFile, ClusterNode};
+use lanternfall_model::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Long enough for a busy machine. Nothing is measured against it.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn lanternfall() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_lanternfall"))
+}
+
+/// Runs a command that must fail, and returns its standard error.
+#[track_caller]
+pub fn refusal(command: &mut Command) -> String {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    assert_eq!(status.code(), Some(1), "{}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stderr).unwrap()
+}
+
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+pub fn has_ended(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") Z "))
+}
+
+pub struct Cluster {
+    pub file: ClusterFile,
+    pub up: Child,
+    restarted: BTreeMap<NodeId, Child>,
+    folder: tempfile::TempDir,
+}
+
+impl Cluster {
+    pub fn start(nodes: usize) -> Cluster {
+        Cluster::start_with(&["--nodes", &nodes.to_string()])
+    }
+
+    /// `options` go to `lanternfall up`.
+    pub fn start_with(options: &[&str]) -> Cluster {
+        let folder = tempfile::tempdir().unwrap();
+        let up = spawn_up(folder.path(), options);
+        let mut cluster = Cluster { file: ClusterFile::default(), up, restarted: BTreeMap::new(), folder };
+        cluster.wait_until_up();
+        cluster
+    }
+
+    fn wait_until_up(&mut self) {
+        self.file = wait_for("cluster.json", || {
+            assert_eq!(self.up.try_wait().unwrap(), None, "`up` ended");
+            ClusterFile::read(self.path()).ok().filter(|file| !has_ended(file.nodes[0].pid))
+        });
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// For `--cluster`.
+    pub fn path(&self) -> PathBuf {
+        self.dir().join("cluster.json")
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.file.nodes.iter().map(|node| node.id).collect()
+    }
+
+    pub fn node(&self, id: NodeId) -> &ClusterNode {
+        &self.file.nodes[id as usize - 1]
+    }
+
+    pub fn log(&self, id: NodeId) -> String {
+        fs::read_to_string(self.log_path(id)).unwrap_or_default()
+    }
+
+    fn log_path(&self, id: NodeId) -> PathBuf {
+        self.dir().join(format!("logs/node-{id}.log"))
+    }
+
+    /// Sends a signal that ends the node, and waits until it has.
+    pub fn end(&mut self, id: NodeId, with: Signal) {
+        let pid = self.node(id).pid;
+        signal(pid, with);
+        wait_for("the node to end", || has_ended(pid).then_some(()));
+        self.restarted.remove(&id).map(|mut child| child.wait());
+    }
+
+    pub fn kill(&mut self, id: NodeId) {
+        self.end(id, Signal::KILL);
+    }
+
+    pub fn pause(&self, id: NodeId) {
+        signal(self.node(id).pid, Signal::STOP);
+    }
+
+    pub fn resume(&self, id: NodeId) {
+        signal(self.node(id).pid, Signal::CONT);
+    }
+
+    /// The command in cluster.json.
+    pub fn command(&self, id: NodeId) -> Command {
+        let mut command = Command::new(&self.node(id).command[0]);
+        command.args(&self.node(id).command[1..]);
+        command
+    }
+
+    /// Starts an ended node again, and waits until it is ready.
+    pub fn restart(&mut self, id: NodeId) {
+        let readies = |cluster: &Cluster| cluster.log(id).lines().filter(|line| *line == "ready").count();
+        let before = readies(self);
+        let log = || File::options().append(true).open(self.log_path(id)).unwrap();
+        let child =
+            self.command(id).arg("--tethered").stdin(Stdio::piped()).stdout(log()).stderr(log()).spawn().unwrap();
+        self.file.nodes[id as usize - 1].pid = child.id();
+        self.restarted.insert(id, child);
+        wait_for("the node to be ready", || (readies(self) > before).then_some(()));
+    }
+
+    /// Kills every node and `up`, as a power cut would, and runs `up` again.
+    pub fn kill_all_and_restart(&mut self) {
+        let running: Vec<_> = self.ids().into_iter().filter(|id| !has_ended(self.node(*id).pid)).collect();
+        running.iter().for_each(|id| self.pause(*id));
+        running.iter().for_each(|id| self.kill(*id));
+        self.up.kill().unwrap();
+        self.up.wait().unwrap();
+        self.up = spawn_up(self.dir(), &[]);
+        self.wait_until_up();
+    }
+
+    /// One request to one node, as the operator unless `headers` say otherwise. A body that is not JSON is a string.
+    pub fn request(&self, id: NodeId, method: &str, path: &str, headers: &[(&str, &str)], body: &str) -> (u16, Value) {
+        let mut request = ureq::http::Request::builder().method(method).uri(format!("{}{path}", self.node(id).http));
+        if !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("authorization")) {
+            request = request.header("authorization", format!("Bearer {}", self.file.token));
+        }
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let config = ureq::Agent::config_builder().http_status_as_error(false).timeout_global(Some(PATIENCE));
+        let mut response = config.proxy(None).build().new_agent().run(request.body(body).unwrap()).unwrap();
+        let text = response.body_mut().read_to_string().unwrap();
+        (response.status().as_u16(), serde_json::from_str(&text).unwrap_or(Value::String(text)))
+    }
+
+    /// A request that must succeed, with time enough for a busy machine.
+    #[track_caller]
+    pub fn ok(&self, id: NodeId, method: &str, path: &str, body: impl ToString) -> Value {
+        let path = format!("{path}{}timeout_ms=30000", if path.contains('?') { '&' } else { '?' });
+        let (status, answer) = self.request(id, method, &path, &[], &body.to_string());
+        assert!((200..300).contains(&status), "{method} {path} at node {id}: {status} {answer}");
+        answer
+    }
+
+    pub fn owner(&self, asked: NodeId, object: &str) -> NodeId {
+        self.ok(asked, "GET", &format!("/v1/objects/{object}/owner"), "")["node"].as_u64().unwrap() as NodeId
+    }
+}
+
+fn spawn_up(dir: &Path, options: &[&str]) -> Child {
+    lanternfall().args(["up", "--port", "0", "--dir"]).arg(dir).args(options).stdout(Stdio::null()).spawn().unwrap()
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.ids().into_iter().for_each(|id| eprintln!("--- node {id}\n{}", self.log(id)));
+        }
+        self.restarted.values_mut().for_each(|child| drop((child.kill(), child.wait())));
+        if let Ok(None) = self.up.try_wait() {
+            signal(self.up.id(), Signal::TERM);
+            let _ = self.up.wait();
+        }
+    }
+}

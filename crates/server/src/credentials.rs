@@ -1,0 +1,128 @@
+//! A cluster's credentials folder: its secret, which signs tokens, and the certificates for TLS.
+//!
+//! All nodes share one certificate. They are equally trusted, since each holds the secret, and so a node can be added or
+//! moved without the authority's key.
+
+use crate::files::write_private;
+use anyhow::{Context, Result, ensure};
+use lanternfall_client::transport::{SERVER_NAME, crypto, trust_roots};
+use lanternfall_gateway::Tokens;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
+use rcgen::{KeyPair, KeyUsagePurpose};
+use ring::digest::{SHA256, digest};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use rustls::{ClientConfig, ServerConfig, server::WebPkiClientVerifier};
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const SECRET_FILE: &str = "cluster.secret";
+pub const TOKEN_FILE: &str = "operator.token";
+pub const CA_FILE: &str = "ca.pem";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+const SECRET_BYTES: usize = 32;
+
+pub struct Credentials {
+    dir: PathBuf,
+    secret: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub struct Tls {
+    /// For the binary port, where peers show a certificate and clients need not.
+    pub accept: Arc<ServerConfig>,
+    pub dial: Arc<ClientConfig>,
+    pub http: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub fn exist(dir: &Path) -> bool {
+        dir.join(SECRET_FILE).exists()
+    }
+
+    /// Makes a new cluster's credentials. `hosts` are the names, beside loopback's, that HTTPS clients will use.
+    pub fn create(dir: &Path, hosts: &[String]) -> Result<Credentials> {
+        ensure!(!Credentials::exist(dir), "{} holds a cluster's credentials already", dir.display());
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+        made.with_context(|| format!("cannot make {}", dir.display()))?;
+        let mut secret = vec![0; SECRET_BYTES];
+        getrandom::fill(&mut secret)?;
+        let credentials = Credentials { dir: dir.into(), secret };
+        credentials.write_certificates(hosts)?;
+        write_private(&dir.join(TOKEN_FILE), &(credentials.tokens().root() + "\n"))?;
+        // Last, because it marks the folder as complete.
+        write_private(&dir.join(SECRET_FILE), &(hex::encode(&credentials.secret) + "\n"))?;
+        Ok(credentials)
+    }
+
+    /// Writes a new authority and node certificate. The authority's key is not kept: it has nothing more to sign.
+    pub fn write_certificates(&self, hosts: &[String]) -> Result<()> {
+        let mut authority = CertificateParams::default();
+        authority.distinguished_name.push(DnType::CommonName, format!("Lanternfall cluster {}", self.cluster_id()));
+        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+
+        let names = [SERVER_NAME, "localhost", "127.0.0.1", "::1"].into_iter().chain(hosts.iter().map(String::as_str));
+        let names: Vec<_> = names.map(|name| name.trim_matches(['[', ']']).to_owned()).collect();
+        let mut node = CertificateParams::new(names).context("a host name cannot go into a certificate")?;
+        node.distinguished_name.push(DnType::CommonName, SERVER_NAME);
+        node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        node.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        write_private(&self.dir.join(CERTIFICATE_FILE), &node.signed_by(&key, &authority)?.pem())?;
+        write_private(&self.dir.join(KEY_FILE), &key.serialize_pem())?;
+        write_private(&self.dir.join(CA_FILE), &authority.pem())
+    }
+
+    pub fn read(dir: &Path) -> Result<Credentials> {
+        let text = read_text(dir, SECRET_FILE)?;
+        let secret = hex::decode(text.trim()).ok().filter(|secret| secret.len() == SECRET_BYTES);
+        let complaint = || format!("{} must hold {SECRET_BYTES} bytes in hex", dir.join(SECRET_FILE).display());
+        Ok(Credentials { dir: dir.into(), secret: secret.with_context(complaint)? })
+    }
+
+    pub fn tokens(&self) -> Tokens {
+        Tokens::new(&self.secret)
+    }
+
+    /// Names the cluster, and gives nothing away.
+    pub fn cluster_id(&self) -> String {
+        hex::encode(&digest(&SHA256, &self.secret).as_ref()[..6])
+    }
+
+    /// The authority's certificate, in PEM.
+    pub fn authority(&self) -> Result<String> {
+        read_text(&self.dir, CA_FILE)
+    }
+
+    pub fn tls(&self) -> Result<Tls> {
+        let configure = || -> Result<Tls> {
+            let roots = Arc::new(trust_roots(&self.authority()?)?);
+            let chain = read_text(&self.dir, CERTIFICATE_FILE)?;
+            let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(read_text(&self.dir, KEY_FILE)?.as_bytes())?;
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto());
+            let verifier = verifier.allow_unauthenticated().build()?;
+            let server = ServerConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions()?;
+            let mut accept =
+                server.clone().with_client_cert_verifier(verifier).with_single_cert(chain.clone(), key.clone_key())?;
+            // A ticket is good only at the node that issued it, and connections last.
+            accept.send_tls13_tickets = 0;
+            let http = server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+            let dial = ClientConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions()?;
+            let dial = dial.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+            Ok(Tls { accept: accept.into(), dial: dial.into(), http: http.into() })
+        };
+        configure().with_context(|| format!("the TLS credentials in {} cannot be used", self.dir.display()))
+    }
+}
+
+fn read_text(dir: &Path, file: &str) -> Result<String> {
+    let path = dir.join(file);
+    let complaint = || format!("cannot read {} (`lanternfall credentials DIR` makes it)", path.display());
+    Ok(fs::read_to_string(&path).with_context(complaint)?.trim_start_matches('\u{feff}').to_owned())
+}

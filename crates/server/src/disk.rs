@@ -1,0 +1,202 @@
+//! The data folder: who may use it, and the real `Disk` on it.
+
+use crate::mailbox::{Mail, Mailer};
+use crate::spawn_essential;
+use anyhow::{Context, Result, bail, ensure};
+use lanternfall_log::{Disk, Lane};
+use lanternfall_world::DiskJob;
+use std::collections::HashMap;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, mpsc};
+use std::{io, thread, time::Duration};
+
+/// An empty file whose name says whose folder this is. Damage to files' contents cannot change a name.
+const OWNER_PREFIX: &str = "owner.";
+const OPEN_FILES_MAX: usize = 64;
+
+/// A locked data folder. Clones share the open files, so that one lane's rename or removal is seen by the other.
+#[derive(Clone)]
+pub struct Folder {
+    path: PathBuf,
+    handle: Arc<File>,
+    open_files: Arc<Mutex<HashMap<String, Arc<File>>>>,
+}
+
+impl Folder {
+    /// Creates the folder if need be. Refuses one that is in use, or was made for another `owner`.
+    pub fn open(path: &Path, owner: &str) -> Result<Folder> {
+        Folder::claim(path, owner).with_context(|| format!("data folder {}", path.display()))
+    }
+
+    fn claim(path: &Path, owner: &str) -> Result<Folder> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let handle = File::open(path)?;
+        match lock(&handle) {
+            Err(TryLockError::WouldBlock) => bail!("a running node is using it"),
+            outcome => outcome?,
+        }
+        let folder = Folder { path: path.canonicalize()?, handle: handle.into(), open_files: Arc::default() };
+        match folder.names()?.iter().find_map(|name| name.strip_prefix(OWNER_PREFIX)) {
+            Some(found) => ensure!(
+                found == owner,
+                "it belongs to {found}, and this is {owner}; check --id, --credentials, --hosts and --shards-per-node"
+            ),
+            None => {
+                File::create(path.join(format!("{OWNER_PREFIX}{owner}")))?;
+                // The folder and its parents may be new, and a power cut must not lose the way to saved data.
+                for ancestor in folder.path.ancestors().map_while(|ancestor| File::open(ancestor).ok()) {
+                    ancestor.sync_all().or_else(|error| match error.kind() {
+                        io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+                        _ => Err(error),
+                    })?;
+                }
+            }
+        }
+        Ok(folder)
+    }
+
+    /// Whether a running node holds the folder at `path`.
+    pub fn is_in_use(path: &Path) -> bool {
+        File::open(path).is_ok_and(|folder| matches!(lock(&folder), Err(TryLockError::WouldBlock)))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open_files.lock().unwrap().get(name) {
+            return Ok(file.clone());
+        }
+        let file = File::options().write(true).create(create).truncate(false).mode(0o600).open(self.path.join(name))?;
+        let file = Arc::new(file);
+        let mut open_files = self.open_files.lock().unwrap();
+        if open_files.len() >= OPEN_FILES_MAX {
+            open_files.clear();
+        }
+        open_files.insert(name.to_owned(), file.clone());
+        Ok(file)
+    }
+
+    fn close(&self, name: &str) {
+        self.open_files.lock().unwrap().remove(name);
+    }
+}
+
+/// Waits a moment, because a node that was just killed holds its lock until its memory has been freed.
+fn lock(folder: &File) -> Result<(), TryLockError> {
+    for _ in 0..100 {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(20)),
+            outcome => return outcome,
+        }
+    }
+    folder.try_lock()
+}
+
+/// Adds the file's name to an error, and logs it: the core only sees that the job failed.
+fn report<T>(action: &str, file: &str, outcome: io::Result<T>) -> io::Result<T> {
+    outcome.map_err(|error| {
+        tracing::warn!(action, file, %error, "disk operation failed");
+        io::Error::new(error.kind(), format!("cannot {action} {file}: {error}"))
+    })
+}
+
+impl Disk for Folder {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        Ok(self.names()?.into_iter().filter(|name| !name.starts_with(OWNER_PREFIX)).collect())
+    }
+
+    fn read(&mut self, file: &str) -> io::Result<Vec<u8>> {
+        report("read", file, fs::read(self.path.join(file)))
+    }
+
+    fn write_at(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        report("write", file, self.file(file, true).and_then(|open| open.write_all_at(bytes, offset)))
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        report("sync", file, self.file(file, false).and_then(|open| open.sync_data()))
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.close(from);
+        self.close(to);
+        report("rename", from, fs::rename(self.path.join(from), self.path.join(to)))
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.close(file);
+        report("remove", file, fs::remove_file(self.path.join(file)))
+    }
+
+    fn sync_folder(&mut self) -> io::Result<()> {
+        report("sync", "the folder", self.handle.sync_all())
+    }
+}
+
+/// One thread for each lane. The log limits how many jobs it has out, so the queues need no bound of their own.
+pub struct Lanes {
+    commit: mpsc::Sender<DiskJob>,
+    bulk: mpsc::Sender<DiskJob>,
+}
+
+impl Lanes {
+    pub fn start(folder: &Folder, mailer: &Mailer) -> io::Result<Lanes> {
+        let lane = |name: &str| {
+            let (jobs, queue) = mpsc::channel::<DiskJob>();
+            let (mut folder, mailer) = (folder.clone(), mailer.clone());
+            let work = move || queue.into_iter().for_each(|job| mailer.send(Mail::Disk(job.run(&mut folder))));
+            spawn_essential(name, work).map(|_| jobs)
+        };
+        Ok(Lanes { commit: lane("disk-commit")?, bulk: lane("disk-bulk")? })
+    }
+
+    pub fn submit(&self, job: DiskJob) {
+        let lane = match job.lane() {
+            Lane::Commit => &self.commit,
+            Lane::Bulk => &self.bulk,
+        };
+        lane.send(job).expect("disk threads outlive the core");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_reused_after_a_rename_or_removal_is_a_new_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut one = Folder::open(dir.path(), "node-1").unwrap();
+        let mut other = one.clone();
+        one.write_at("a", 0, b"first").unwrap();
+        other.rename("a", "b").unwrap();
+        one.write_at("a", 2, b"x").unwrap();
+        assert_eq!((one.read("a").unwrap(), one.read("b").unwrap()), (b"\0\0x".to_vec(), b"first".to_vec()));
+        other.remove("a").unwrap();
+        assert_eq!(one.sync("a").unwrap_err().kind(), io::ErrorKind::NotFound);
+        assert_eq!(one.list().unwrap(), ["b"]);
+    }
+
+    #[test]
+    fn a_folder_has_one_user_and_one_owner() {
+        let dir = tempfile::tempdir().unwrap();
+        let refusal = |owner| format!("{:#}", Folder::open(dir.path(), owner).err().unwrap());
+        let folder = Folder::open(dir.path(), "node-1").unwrap();
+        assert!(Folder::is_in_use(dir.path()) && refusal("node-1").contains("a running node"));
+        drop(folder);
+        assert!(refusal("node-2").contains("belongs to node-1"));
+        Folder::open(dir.path(), "node-1").unwrap();
+    }
+}

@@ -1,0 +1,162 @@
+//! The core thread. A turn reads what has arrived, then the clock, steps the core, and writes what it put out.
+
+use crate::mailbox::{Mail, Mailer};
+use crate::net::{Network, Receiver};
+use crate::{clock, compiler::Compiler, disk::Lanes, distance::Distance, pace::Pace};
+use lanternfall_gateway::LogRing;
+use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND};
+use lanternfall_world::{ClientId, Node, Output};
+use mio::{Events, Poll};
+use std::{io, io::Write, sync::Arc, thread, time::Duration};
+
+/// How often to ask the core whether it has started, or has handed everything over.
+const PHASE_CHECK: Micros = 20 * MS;
+const HANDOVER_TIME_MAX: Micros = 3 * SECOND;
+/// After the handover, for clients to hear of the new owners and for HTTP answers to leave.
+const LINGER: Micros = 250 * MS;
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Starting,
+    Serving,
+    Retiring { until: Micros },
+    Lingering { until: Micros },
+}
+
+pub struct EventLoop {
+    pub core: Node,
+    pub poll: Poll,
+    pub network: Network,
+    pub distance: Option<Distance>,
+    pub mailer: Mailer,
+    pub lanes: Lanes,
+    pub compiler: Compiler,
+    pub logs: Arc<LogRing>,
+    pub pace: Pace,
+}
+
+impl EventLoop {
+    /// Returns after a clean stop.
+    pub fn run(&mut self) -> io::Result<()> {
+        let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
+        let (mut phase, mut phase_check_at, mut next_turn) = (Phase::Starting, 0, 0);
+        loop {
+            self.wait(&mut events, next_turn, phase_check_at)?;
+            events.iter().for_each(|event| self.network.note(event));
+            self.network.read();
+            self.mailer.collect(&mut mail);
+
+            let now = clock::now();
+            self.core.set_time(now, clock::unix_ms());
+            for mail in mail.drain(..) {
+                match mail {
+                    Mail::Disk(done) => self.core.handle_disk_done(done),
+                    Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
+                    Mail::Resolved { peer, addresses } => self.network.note_resolved(now, peer, addresses),
+                    Mail::WantStatus(asker) => drop(asker.send(self.core.status())),
+                    Mail::Retire => {
+                        tracing::info!("handing shards over");
+                        self.core.retire();
+                        (phase, phase_check_at) = (Phase::Retiring { until: now + HANDOVER_TIME_MAX }, now);
+                    }
+                }
+            }
+            let mut input = Input { core: &mut self.core, bytes: 0 };
+            self.network.deliver(now, &mut input);
+            next_turn = self.pace.next_turn(now, input.bytes);
+            self.core.step();
+            self.write_outputs(now)?;
+
+            if now >= phase_check_at {
+                let Some(next) = self.advance(phase, now) else { return Ok(()) };
+                phase_check_at = if matches!(next, Phase::Serving) { Micros::MAX } else { now + PHASE_CHECK };
+                phase = next;
+            }
+        }
+    }
+
+    /// While pacing, the thread sleeps rather than polls, so that arrivals do not each pay to wake it.
+    fn wait(&mut self, events: &mut Events, next_turn: Micros, phase_check_at: Micros) -> io::Result<()> {
+        let deadline = self.core.deadline().min(self.network.deadline()).min(phase_check_at);
+        let mut now = clock::now();
+        if now < deadline && now < next_turn {
+            thread::sleep(Duration::from_micros(next_turn - now));
+            now = clock::now();
+        }
+        let may_block = now < deadline && self.mailer.begin_waiting();
+        let timeout = if may_block { (deadline - now).min(SECOND) } else { 0 };
+        match self.poll.poll(events, Some(Duration::from_micros(timeout))) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn write_outputs(&mut self, now: Micros) -> io::Result<()> {
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Peer { to, frame } => match &mut self.distance {
+                    Some(distance) => distance.hold(to, frame),
+                    None => self.network.send_to_peer(to, frame),
+                },
+                Output::Client { to, frame } => self.network.send_to_client(to, &frame),
+                Output::Disk(job) => self.lanes.submit(job),
+                Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
+                Output::Log(line) => self.logs.push(line),
+                Output::Map(map) => self.network.set_map(map),
+            }
+        }
+        if let Some(distance) = &mut self.distance {
+            distance.release(|to, frame| self.network.send_to_peer(to, frame))?;
+        }
+        self.network.flush(now);
+        Ok(())
+    }
+
+    /// The next phase, or none when it is time to stop.
+    fn advance(&self, phase: Phase, now: Micros) -> Option<Phase> {
+        match phase {
+            Phase::Starting if self.core.status().ready => {
+                tracing::info!("ready");
+                // Whoever started the node may have stopped listening.
+                let _ = writeln!(io::stdout(), "{}", crate::READY_LINE);
+                Some(Phase::Serving)
+            }
+            Phase::Retiring { until } => {
+                let shards_left = self.core.status().owned.len();
+                if shards_left > 0 && now < until {
+                    return Some(phase);
+                }
+                tracing::info!(shards_left, "stopping");
+                Some(Phase::Lingering { until: now + LINGER })
+            }
+            Phase::Lingering { until } if now >= until => None,
+            _ => Some(phase),
+        }
+    }
+}
+
+/// The core, as the network sees it.
+struct Input<'a> {
+    core: &'a mut Node,
+    bytes: usize,
+}
+
+impl Receiver for Input<'_> {
+    fn peer_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), Error> {
+        self.bytes += frame.len();
+        self.core.handle_peer_frame(from, frame)
+    }
+
+    fn client_opened(&mut self, client: ClientId, holder: Principal) {
+        self.core.handle_client_opened(client, holder);
+    }
+
+    fn client_frame(&mut self, client: ClientId, frame: &[u8]) -> Result<(), Error> {
+        self.bytes += frame.len();
+        self.core.handle_client_frame(client, frame)
+    }
+
+    fn client_closed(&mut self, client: ClientId) {
+        self.core.handle_client_closed(client);
+    }
+}

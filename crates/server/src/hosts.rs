@@ -1,0 +1,256 @@
+//! The hosts file: the list of machines from which every founder works out the same nodes, ids, cells and shards.
+//!
+//! ```text
+//! # host    settings, all optional
+//! 10.0.0.1  nodes=4 zone=east
+//! 10.0.0.2  nodes=4 zone=west machine=rack-7 http=8000 port=9000
+//! ```
+//!
+//! A node's shards are backed by the next three ids, so ids are dealt out to keep any four in a row, round the ring,
+//! on different machines and then in different zones.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternfall_model::{NodeId, NodeInfo, ShardMap, VOTERS};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, path::Path};
+
+pub const DEFAULT_HTTP_PORT: u16 = 7400;
+pub const DEFAULT_SHARDS_PER_NODE: u16 = 4;
+/// Up to this many nodes, direct streams between all pairs cost less than a relay's extra hop.
+const ONE_CELL_NODES: usize = 32;
+const SWAP_REACH: usize = 32;
+
+/// Where one node runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub host: String,
+    pub port: u16,
+    pub http_port: u16,
+    pub machine: String,
+    pub zone: String,
+}
+
+/// The founding nodes. The first has id 1.
+#[derive(Clone, Debug)]
+pub struct Hosts(Vec<Place>);
+
+impl Hosts {
+    pub fn read(path: &Path) -> Result<Hosts> {
+        let text = fs::read_to_string(path).map_err(anyhow::Error::from);
+        text.and_then(|text| Hosts::parse(&text)).with_context(|| format!("hosts file {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Hosts> {
+        let (mut places, mut taken) = (Vec::new(), BTreeSet::new());
+        for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
+            let line_number = index + 1;
+            for place in parse_line(line).with_context(|| format!("line {line_number}"))? {
+                for port in [place.http_port, place.port] {
+                    let is_free = taken.insert((place.host.clone(), port));
+                    ensure!(is_free, "line {line_number}: port {port} of {} is used twice", place.host);
+                }
+                places.push(place);
+            }
+        }
+        ensure!(places.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes, and this lists {}", places.len());
+        Ok(Hosts(interleave(places)))
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = (NodeId, &Place)> {
+        (1..).zip(&self.0)
+    }
+
+    pub fn place(&self, node: NodeId) -> Result<&Place> {
+        let place = self.0.get((node as usize).wrapping_sub(1));
+        place.with_context(|| format!("there is no node {node}: the hosts file has nodes 1 to {}", self.0.len()))
+    }
+
+    /// The nodes, in cells of about `cell_size`.
+    pub fn nodes(&self, cell_size: Option<u16>, tls: bool) -> Vec<NodeInfo> {
+        let count = self.0.len();
+        let usual_size = if count <= ONE_CELL_NODES { count } else { (count as f64).sqrt().ceil() as usize };
+        let cells = count.div_ceil(cell_size.map_or(usual_size, usize::from));
+        let scheme = if tls { "https" } else { "http" };
+        let describe = |(id, place): (NodeId, &Place)| NodeInfo {
+            id,
+            address: format!("{}:{}", place.host, place.port),
+            http: format!("{scheme}://{}:{}", place.host, place.http_port),
+            machine: place.machine.clone(),
+            zone: place.zone.clone(),
+            cell: 0,
+        };
+        let mut nodes: Vec<_> = self.places().map(describe).collect();
+        // A cell's members should be close together, unlike a shard's.
+        let mut by_zone: Vec<_> = nodes.iter_mut().collect();
+        by_zone.sort_by(|a, b| a.zone.cmp(&b.zone));
+        for (rank, node) in by_zone.into_iter().enumerate() {
+            node.cell = (rank * cells / count) as u32;
+        }
+        nodes
+    }
+
+    pub fn founding(&self, shards_per_node: u16, cell_size: Option<u16>, tls: bool) -> ShardMap {
+        ShardMap::founding(self.nodes(cell_size, tls), shards_per_node.into())
+    }
+}
+
+fn parse_line(line: &str) -> Result<Vec<Place>> {
+    let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
+    let Some(host) = words.next() else { return Ok(Vec::new()) };
+    let is_name = host.chars().all(|letter| letter.is_ascii_alphanumeric() || matches!(letter, '.' | '-' | '_'));
+    let is_ipv6 = format!("{host}:0").parse::<std::net::SocketAddrV6>().is_ok();
+    ensure!(is_name || is_ipv6, "{host:?} must be a host name, an IPv4 address or an [IPv6] address, with no port");
+
+    let (mut nodes, mut http, mut port, mut machine, mut zone) = (1, DEFAULT_HTTP_PORT, None, host, "");
+    for word in words {
+        let number = |text: &str| {
+            let number = text.parse::<u16>().ok().filter(|number| *number > 0);
+            number.ok_or_else(|| anyhow!("{word:?} needs a number from 1 to 65535"))
+        };
+        match word.split_once('=') {
+            Some(("nodes", value)) => nodes = number(value)?,
+            Some(("http", value)) => http = number(value)?,
+            Some(("port", value)) => port = Some(number(value)?),
+            Some(("machine", value)) => machine = value,
+            Some(("zone", value)) => zone = value,
+            _ => bail!("unknown setting {word:?}: expected nodes=, http=, port=, machine= or zone="),
+        }
+    }
+    let past = |first: u16, offset: u16| first.checked_add(offset).context("the nodes' ports run past 65535");
+    let port = port.map_or_else(|| past(http, nodes), Ok)?;
+    let place = |offset| {
+        let (port, http_port) = (past(port, offset)?, past(http, offset)?);
+        Ok(Place { host: host.into(), port, http_port, machine: machine.into(), zone: zone.into() })
+    };
+    (0..nodes).map(place).collect()
+}
+
+/// Spreads each zone's machines evenly round the ring, and then each machine's nodes.
+fn interleave(places: Vec<Place>) -> Vec<Place> {
+    let machines = group(places, |place| place.machine.clone());
+    let mut ring = spread(spread(group(machines, |machine| machine[0].zone.clone())));
+    // Machines of unequal size can still meet themselves, which swaps with nearby nodes mend.
+    let count = ring.len();
+    let clashes = |ring: &[Place], at: usize| {
+        let neighbours = (1..VOTERS).flat_map(|step| [(at + step) % count, (at + count - step) % count]);
+        neighbours.filter(|other| ring[*other].machine == ring[at].machine).count()
+    };
+    for at in 0..count {
+        for other in (1..count.min(SWAP_REACH)).map(|step| (at + step) % count) {
+            let own = clashes(&ring, at);
+            if own == 0 {
+                break;
+            }
+            let before = own + clashes(&ring, other);
+            ring.swap(at, other);
+            if clashes(&ring, at) + clashes(&ring, other) >= before {
+                ring.swap(at, other);
+            }
+        }
+    }
+    ring
+}
+
+/// Groups come in the order of their first members.
+fn group<T>(items: Vec<T>, key: impl Fn(&T) -> String) -> Vec<Vec<T>> {
+    let (mut groups, mut numbers) = (Vec::new(), BTreeMap::new());
+    for item in items {
+        let number = *numbers.entry(key(&item)).or_insert(groups.len());
+        groups.resize_with(numbers.len(), Vec::new);
+        groups[number].push(item);
+    }
+    groups
+}
+
+/// Merges groups so that each one's members are evenly spaced. Groups of one size simply take turns.
+fn spread<T>(groups: Vec<Vec<T>>) -> Vec<T> {
+    let (count, mut placed) = (groups.len(), Vec::new());
+    for (number, group) in groups.into_iter().enumerate() {
+        let (size, phase) = (group.len() as f64, (number as f64 + 0.5) / count as f64);
+        placed.extend(group.into_iter().enumerate().map(|(rank, item)| ((rank as f64 + phase) / size, item)));
+    }
+    placed.sort_by(|a, b| a.0.total_cmp(&b.0));
+    placed.into_iter().map(|(_, item)| item).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fleet(hosts: usize, nodes: usize, zones: usize) -> Hosts {
+        let lines = (0..hosts).map(|host| format!("h{host} nodes={nodes} zone=z{}\n", host * zones / hosts));
+        Hosts::parse(&lines.collect::<String>()).unwrap()
+    }
+
+    /// The most voters of any one shard that share a value of `site`.
+    fn worst_crowding(hosts: &Hosts, site: fn(&NodeInfo) -> &str) -> usize {
+        let map = hosts.founding(1, None, false);
+        let crowding = |members: &[NodeId]| {
+            let sites: Vec<_> = members.iter().map(|id| site(map.node(*id).unwrap())).collect();
+            sites.iter().map(|one| sites.iter().filter(|other| one == *other).count()).max().unwrap()
+        };
+        map.shards.iter().map(|shard| crowding(&shard.members)).max().unwrap()
+    }
+
+    #[test]
+    fn no_two_voters_share_a_machine() {
+        for hosts in (4..24).chain([250]) {
+            for (nodes, zones) in [(1, 1), (2, 1), (3, 2), (8, 1), (8, 3), (4, 4), (5, 5)] {
+                let crowding = worst_crowding(&fleet(hosts, nodes, zones), |node| &node.machine);
+                assert_eq!(crowding, 1, "{hosts} hosts of {nodes} nodes in {zones} zones");
+            }
+        }
+    }
+
+    #[test]
+    fn unequal_machines_are_kept_apart_too() {
+        for hosts in 10..40 {
+            let lines = (0..hosts).map(|host| format!("h{host} nodes={} zone=z{}\n", 1 + host * 7 % 6, host % 3));
+            let fleet = Hosts::parse(&lines.collect::<String>()).unwrap();
+            assert_eq!(worst_crowding(&fleet, |node| &node.machine), 1, "{hosts} hosts");
+        }
+    }
+
+    #[test]
+    fn voters_spread_over_zones() {
+        assert_eq!(worst_crowding(&fleet(1_000, 2, 4), |node| &node.zone), 1);
+        assert_eq!(worst_crowding(&fleet(20, 3, 5), |node| &node.zone), 1);
+        assert_eq!(worst_crowding(&fleet(12, 4, 2), |node| &node.zone), 2);
+    }
+
+    #[test]
+    fn cells_hold_about_the_square_root() {
+        let sizes = |hosts: Hosts, cell_size| {
+            let mut sizes = BTreeMap::new();
+            hosts.nodes(cell_size, false).iter().for_each(|node| *sizes.entry(node.cell).or_insert(0) += 1);
+            (sizes.len(), sizes.into_values().collect::<BTreeSet<usize>>())
+        };
+        assert_eq!(sizes(fleet(8, 4, 1), None), (1, [32].into()));
+        assert_eq!(sizes(fleet(500, 4, 4), None), (45, [44, 45].into()));
+        assert_eq!(sizes(fleet(9, 1, 1), Some(3)), (3, [3].into()));
+    }
+
+    #[test]
+    fn line_endings_marks_and_comments_change_nothing() {
+        let clean = Hosts::parse("a nodes=2\n[::1] nodes=2 http=80 port=90 zone=z\n").unwrap();
+        let untidy = "\u{feff}a nodes=2 # old\r\n\r\n# note\r\n  [::1]\tnodes=2 http=80 port=90 zone=z\r\n";
+        assert_eq!(clean.0, Hosts::parse(untidy).unwrap().0);
+        let addresses: Vec<_> = clean.nodes(None, true).into_iter().map(|node| node.address).collect();
+        assert_eq!(addresses, ["a:7402", "[::1]:90", "a:7403", "[::1]:91"]);
+    }
+
+    #[test]
+    fn mistakes_are_named_by_line() {
+        for (text, complaint) in [
+            ("a\nb\nc\n", "at least 4 nodes"),
+            ("a\n\nb:7400\n", "line 3: \"b:7400\" must be a host name"),
+            ("a nodes=many\n", "line 1: \"nodes=many\" needs a number"),
+            ("a rack=1\n", "line 1: unknown setting"),
+            ("a\nb\na\n", "line 3: port 7400 of a is used twice"),
+            ("a nodes=9 http=65530\n", "past 65535"),
+        ] {
+            let error = format!("{:#}", Hosts::parse(text).unwrap_err());
+            assert!(error.contains(complaint), "{error}");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! How the side threads reach the core thread. Waking it is a system call, so they do that only while it waits.
+
+use lanternfall_model::{Error, NodeId};
+use lanternfall_script::Script;
+use lanternfall_world::{DiskDone, Status};
+use std::sync::{Arc, Mutex};
+use std::{io, mem, net::SocketAddr};
+
+pub enum Mail {
+    Disk(DiskDone),
+    Compiled {
+        job: u64,
+        script: Result<Script, Error>,
+    },
+    Resolved {
+        peer: NodeId,
+        addresses: io::Result<Vec<SocketAddr>>,
+    },
+    WantStatus(tokio::sync::oneshot::Sender<Status>),
+    /// Hand the shards over, and stop.
+    Retire,
+}
+
+#[derive(Default)]
+struct Contents {
+    mail: Vec<Mail>,
+    core_is_waiting: bool,
+}
+
+#[derive(Clone)]
+pub struct Mailer(Arc<(Mutex<Contents>, mio::Waker)>);
+
+impl Mailer {
+    pub fn new(waker: mio::Waker) -> Mailer {
+        Mailer(Arc::new((Mutex::default(), waker)))
+    }
+
+    pub fn send(&self, mail: Mail) {
+        let mut contents = self.0.0.lock().unwrap();
+        contents.mail.push(mail);
+        if mem::take(&mut contents.core_is_waiting) {
+            drop(contents);
+            self.0.1.wake().expect("an eventfd accepts writes");
+        }
+    }
+
+    /// Says whether the core may block. If so, the next mail wakes it.
+    pub fn begin_waiting(&self) -> bool {
+        let mut contents = self.0.0.lock().unwrap();
+        contents.core_is_waiting = contents.mail.is_empty();
+        contents.core_is_waiting
+    }
+
+    pub fn collect(&self, into: &mut Vec<Mail>) {
+        let mut contents = self.0.0.lock().unwrap();
+        contents.core_is_waiting = false;
+        into.append(&mut contents.mail);
+    }
+}
