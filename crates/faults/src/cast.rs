@@ -1,0 +1,41 @@
+//! The objects that a run plays with. An id is `kind.number.run`, so the checkers know each object's part from the
+//! record alone, and several runs can share a cluster. Ids are bare names: each object is placed by itself.
+
+use lanternfall_model::{Name, format_name};
+
+/// A single value, for linearizability, versions and ages.
+pub const REGISTER: &str = "register";
+pub const OBSERVER: &str = "observer";
+pub const WATCHER: &str = "watcher";
+/// A list of the requests applied. It forwards some to its inbox, which is another such list.
+pub const BOOK: &str = "book";
+pub const INBOX: &str = "inbox";
+/// Runs handlers that suspend on its depot.
+pub const ERRAND: &str = "errand";
+pub const DEPOT: &str = "depot";
+pub const COUNTER: &str = "counter";
+pub const ALARM: &str = "alarm";
+pub const STALL: &str = "stall";
+pub const PURSE: &str = "purse";
+/// A stall with one customer. Apples go one way only, so either side's count says how many sales it shows.
+pub const BOOTH: &str = "booth";
+pub const REGULAR: &str = "regular";
+/// Swaps a few scarce items with its like, in both directions at once.
+pub const BARTERER: &str = "barterer";
+
+pub const PRICE: u64 = 3;
+/// More of an item than any run uses.
+pub const PLENTY: u64 = 1_000_000_000;
+
+pub fn id(kind: &str, number: u64, run: &str) -> Name {
+    format_name!("{kind}.{number}.{run}")
+}
+
+pub fn kind_of(id: &str) -> &str {
+    id.split_once('.').map_or(id, |(kind, _)| kind)
+}
+
+/// The object of another kind with the same number.
+pub fn partner(id: &str, kind: &str) -> Name {
+    format_name!("{kind}{}", &id[kind_of(id).len()..])
+}

@@ -1,0 +1,98 @@
+//! One checker for each promise. They know the public rules and the harness's own scripts, and nothing of the runtime.
+//!
+//! A checker accuses only on proof. Where a request's fate is unknown it allows both endings, and where a moment is
+//! known only to lie within a call it takes the end that is kinder to the cluster. Each also counts the claims that it
+//! tested, so that a run which exercised nothing cannot pass for a clean one.
+
+/// Counts one claim, and reports it if it is false.
+macro_rules! claim {
+    ($findings:expr, $holds:expr, $($evidence:tt)+) => {{
+        $findings.claims += 1;
+        if !$holds {
+            $findings.violations.push(format!($($evidence)+));
+        }
+    }};
+}
+
+mod books;
+mod handlers;
+mod history;
+mod linearizable;
+mod liveness;
+mod reads;
+#[cfg(test)]
+mod tests;
+mod trades;
+
+use crate::record::Entry;
+pub use history::{Fate, History, Request, is_final};
+pub use liveness::GRACE;
+use std::fmt;
+
+#[derive(Default)]
+pub struct Findings {
+    pub claims: u64,
+    pub violations: Vec<String>,
+}
+
+type Checker = fn(&History, &mut Findings);
+
+const CHECKERS: [(&str, Checker); 20] = [
+    ("saved-once", books::saved_once),
+    ("one-outcome", books::one_outcome),
+    ("one-order", books::one_order),
+    ("linearizable", linearizable::registers),
+    ("versions", reads::versions),
+    ("own-writes", reads::own_writes),
+    ("ages", reads::ages),
+    ("only-saved-shown", reads::only_saved_shown),
+    ("all-or-nothing", trades::all_or_nothing),
+    ("never-in-half", trades::never_in_half),
+    ("conserved", trades::conserved),
+    ("offers", trades::offers),
+    ("turns", books::turns),
+    ("no-lost-update", handlers::no_lost_update),
+    ("handlers-finish", handlers::finish_once),
+    ("sends", books::sends),
+    ("timers", handlers::timers),
+    ("watches", handlers::watches),
+    ("no-hangs", liveness::no_hangs),
+    ("progress", liveness::progress),
+];
+
+pub struct Report(pub Vec<(&'static str, Findings)>);
+
+pub fn check(entries: &[Entry]) -> Report {
+    let history = History::of(entries);
+    let run = |(name, checker): (&'static str, Checker)| {
+        let mut findings = Findings::default();
+        checker(&history, &mut findings);
+        (name, findings)
+    };
+    Report(CHECKERS.into_iter().map(run).collect())
+}
+
+impl Report {
+    pub fn broken(&self) -> Vec<&'static str> {
+        self.0.iter().filter(|(_, findings)| !findings.violations.is_empty()).map(|(name, _)| *name).collect()
+    }
+
+    pub fn untested(&self) -> Vec<&'static str> {
+        self.0.iter().filter(|(_, findings)| findings.claims == 0).map(|(name, _)| *name).collect()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, Findings { claims, violations }) in &self.0 {
+            let verdict = match (claims, violations.len()) {
+                (0, _) => "untested".to_string(),
+                (_, 0) => "held".to_string(),
+                (_, count) => format!("BROKEN {count} times"),
+            };
+            writeln!(f, "{name:<17} {claims:>9} claims  {verdict}")?;
+            violations.iter().take(3).try_for_each(|violation| writeln!(f, "    {violation}"))?;
+        }
+        Ok(())
+    }
+}

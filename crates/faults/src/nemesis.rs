@@ -1,0 +1,208 @@
+//! The faults. Each is done, held and undone, and the next waits until every node says that it is ready, because the
+//! promises cover one bad disk at a time.
+
+use crate::driver::Ask;
+use crate::load::{self, ERRAND_KINDS, Lane};
+use crate::local::Local;
+use crate::local::disks::Image;
+use crate::local::links::CLIENTS;
+use crate::record::{Entry, Fault};
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Name, NodeId};
+use rustix::process::Signal;
+use std::time::Duration;
+use tokio::time::sleep;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    /// kill -9 one node
+    Kill,
+    /// kill -9 two nodes, which stalls the shards that they share
+    KillTwo,
+    /// SIGSTOP one node
+    Pause,
+    /// Cut one node off from the others; clients still reach it
+    Cut,
+    /// Cut one node off from the others and from the library's clients
+    Isolate,
+    /// Lose all that one node sends, or all that it is sent
+    OneWay,
+    /// Cut the link between two nodes
+    CutLink,
+    /// Cut two nodes off from the rest
+    Partition,
+    /// Restart a node on an earlier copy of its disk
+    OldDisk,
+    EmptyDisk,
+    CorruptDisk,
+    /// Make the writes of one node, or of all, fail
+    FullDisk,
+    /// kill -9 every node, and at times give one an old, empty or corrupt disk
+    Blackout,
+    /// SIGTERM and restart each node in turn
+    Rolling,
+    /// Kill an owner while it has a handler suspended in each kind of call
+    Ambush,
+}
+
+pub struct Nemesis<'a> {
+    pub cluster: &'a mut Local,
+    pub lane: Lane,
+}
+
+fn both_ways(side: &[NodeId], other: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+    side.iter().flat_map(|a| other.iter().flat_map(|b| [(*a, *b), (*b, *a)])).collect()
+}
+
+impl Nemesis<'_> {
+    /// Does one fault to the owner of `object`, and records it. Says whether the cluster came back whole.
+    pub async fn strike(&mut self, kind: Kind, object: &Name, hold: Duration, mut fault: Fault) -> Result<bool> {
+        let driver = self.lane.driver.clone();
+        let mut nodes = self.cluster.http.nodes();
+        self.lane.rng.shuffle(&mut nodes);
+        let owner = self.cluster.http.owner(nodes[0], object).await;
+        nodes.sort_by_key(|node| Some(*node) != owner);
+        fault.kind = kind.to_possible_value().context("kinds have names")?.get_name().into();
+        (fault.nodes, fault.began) = (vec![nodes[0]], driver.record.now());
+
+        let mut failure = self.cluster.take_ended();
+        if failure.is_none() {
+            self.inflict(kind, &nodes, &mut fault).await?;
+            sleep(hold).await;
+            fault.healed = driver.record.now();
+            if let Some(witness) = nodes.iter().find(|node| !fault.nodes.contains(node)) {
+                let asked = tokio::time::timeout(Duration::from_millis(100), self.cluster.http.owner(*witness, object));
+                fault.failed_over = owner.is_some() && asked.await.ok().flatten().is_some_and(|now| Some(now) != owner);
+            }
+            self.heal(kind, &fault)?;
+            failure = self.cluster.await_ready().await;
+            fault.repaired = driver.record.now();
+            driver.record.push(Entry::Fault(fault));
+        }
+        let Some((node, why)) = failure else { return Ok(true) };
+        driver.record.push(Entry::NodeFailed { at: driver.record.now(), node, why });
+        self.cluster.start_stopped()?;
+        Ok(false)
+    }
+
+    /// The first of `nodes` is the victim, and the rest are in random order.
+    async fn inflict(&mut self, kind: Kind, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
+        let (cluster, rng) = (&mut *self.cluster, &mut self.lane.rng);
+        let (victim, others) = nodes.split_at(1);
+        match kind {
+            Kind::Kill => cluster.stop(victim, Signal::KILL).await?,
+            Kind::KillTwo => {
+                fault.nodes = nodes[..2].to_vec();
+                cluster.stop(&fault.nodes, Signal::KILL).await?;
+            }
+            Kind::Pause => {
+                fault.paused = victim.to_vec();
+                cluster.signal(nodes[0], Signal::STOP)?;
+            }
+            Kind::Cut => cluster.links.cut(both_ways(victim, others)),
+            Kind::Isolate => cluster.links.cut(both_ways(victim, &[others, &[CLIENTS]].concat())),
+            Kind::OneWay => cluster.links.cut(both_ways(victim, others).into_iter().skip(rng.usize(..2)).step_by(2)),
+            Kind::CutLink => cluster.links.cut(both_ways(victim, &others[..1])),
+            Kind::Partition => {
+                fault.nodes = nodes[..2].to_vec();
+                cluster.links.cut(both_ways(&nodes[..2], &nodes[2..]));
+            }
+            Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => self.spoil_disk(kind, victim, fault).await?,
+            Kind::FullDisk => {
+                fault.nodes = if rng.u32(..3) == 0 { nodes } else { victim }.to_vec();
+                fault.nodes.iter().try_for_each(|node| cluster.limit_files(*node, Some(rng.u64(..2) * 1000)))?;
+            }
+            Kind::Blackout => {
+                fault.nodes = nodes.to_vec();
+                let damage = [Kind::Kill, Kind::OldDisk, Kind::EmptyDisk, Kind::CorruptDisk][rng.usize(..4)];
+                fault.kind += &format!(" ({damage:?})");
+                self.spoil_disk(damage, nodes, fault).await?;
+            }
+            Kind::Rolling => {
+                fault.nodes = nodes.to_vec();
+                for node in nodes {
+                    cluster.stop(&[*node], Signal::TERM).await?;
+                    cluster.start_stopped()?;
+                    if let Some((node, why)) = cluster.await_ready().await {
+                        let record = &self.lane.driver.record;
+                        record.push(Entry::NodeFailed { at: record.now(), node, why });
+                        break;
+                    }
+                }
+            }
+            Kind::Ambush => self.ambush(fault).await?,
+        }
+        Ok(())
+    }
+
+    fn heal(&mut self, kind: Kind, fault: &Fault) -> Result<()> {
+        match kind {
+            Kind::Pause => self.cluster.signal(fault.nodes[0], Signal::CONT)?,
+            Kind::FullDisk => {
+                // A node may stop when it cannot write, so long as it loses nothing.
+                fault.nodes.iter().try_for_each(|node| self.cluster.limit_files(*node, None))?;
+                while self.cluster.take_ended().is_some() {}
+            }
+            _ => self.cluster.links.heal(self.lane.rng.bool()),
+        }
+        self.cluster.start_stopped()
+    }
+
+    /// Kills the nodes and spoils the first one's disk.
+    async fn spoil_disk(&mut self, damage: Kind, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
+        let dir = self.cluster.node(nodes[0]).dir.clone();
+        let mut image = Image::EMPTY;
+        if damage == Kind::OldDisk {
+            fault.paused = vec![nodes[0]];
+            self.cluster.signal(nodes[0], Signal::STOP)?;
+            // The signal takes a moment to stop every thread.
+            sleep(Duration::from_millis(30)).await;
+            image = Image::of(&dir)?;
+            self.cluster.signal(nodes[0], Signal::CONT)?;
+            sleep(Duration::from_millis(self.lane.rng.u64(300..1_500))).await;
+        }
+        self.cluster.stop(nodes, Signal::KILL).await?;
+        if damage == Kind::CorruptDisk {
+            image = Image::of(&dir)?;
+            image.corrupt(&mut self.lane.rng);
+        }
+        if damage != Kind::Kill {
+            image.restore(&dir)?;
+        }
+        Ok(())
+    }
+
+    /// Pauses the node that the handlers' calls go to, so that they stay suspended until their own node is killed.
+    async fn ambush(&mut self, fault: &mut Fault) -> Result<()> {
+        let (driver, asked) = (self.lane.driver.clone(), fault.nodes[0]);
+        let (errand, victim, callee) = loop {
+            let (errand, depot) = load::errand_objects(&mut self.lane).await?;
+            match (driver.http.owner(asked, &errand).await, driver.http.owner(asked, &depot).await) {
+                (Some(victim), Some(callee)) if victim != callee => break (errand, victim, callee),
+                _ => {}
+            }
+        };
+        (fault.nodes, fault.paused) = (vec![victim], vec![callee]);
+        self.cluster.signal(callee, Signal::STOP)?;
+        // The second `lock` waits for the first.
+        let mut tokens = Vec::new();
+        for kind in ERRAND_KINDS.into_iter().chain(["lock"]) {
+            let ask =
+                Ask { timeout_ms: 20_000, ..driver.ask(&errand, |token| load::errand(token, kind, 1_000, 10_000)) };
+            tokens.push(ask.token);
+            driver.tasks.spawn(driver.send(ask, driver.route(0)));
+        }
+        sleep(Duration::from_millis(50)).await;
+        let read = driver.send(driver.ask(&errand, |_| Op::Get { items: false }), driver.route(0)).await;
+        self.cluster.stop(&[victim], Signal::KILL).await?;
+        self.cluster.signal(callee, Signal::CONT)?;
+        if let Some((Ok(Reply::Object(view)), _)) = read {
+            let has = |field: String| !view.state.field(field.as_bytes()).is_empty();
+            tokens.retain(|token| has(format!("began{token}")) && !has(format!("ended{token}")));
+            driver.record.push(Entry::Ambushed { at: driver.record.now(), requests: tokens });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! A whole run: load, faults, healing, a reading of the world at rest, and the verdict.
+
+use crate::check::{self, Report};
+use crate::driver::{Ask, Driver};
+use crate::load::{self, Lane, Mix};
+use crate::local::{Layout, Local};
+use crate::nemesis::{Kind, Nemesis};
+use crate::record::{self, Entry, Fault};
+use crate::summary::Summary;
+use anyhow::Result;
+use clap::ValueEnum;
+use futures_util::{StreamExt, stream};
+use lanternfall_client::ClusterFile;
+use lanternfall_model::protocol::Op;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+/// How long a healed cluster has to deliver its last messages, timers and verdicts.
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Load {
+    /// Picks the requests and the faults. Real processes never repeat a run exactly.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, value_enum, default_value_t = Mix::Everything)]
+    pub mix: Mix,
+    /// Each lane's mean wait between requests. There are about 140 lanes.
+    #[arg(long, default_value_t = 20)]
+    pub pace_ms: u64,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Faults {
+    /// The kinds of fault; all by default
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub kinds: Vec<Kind>,
+    /// How often to do each kind, in random order
+    #[arg(long, default_value_t = 1)]
+    pub rounds: usize,
+}
+
+pub struct Verdict {
+    pub summary: Summary,
+    pub report: Report,
+}
+
+impl Verdict {
+    pub fn of(entries: &[Entry]) -> Verdict {
+        Verdict { summary: Summary::of(entries), report: check::check(entries) }
+    }
+}
+
+/// Starts a cluster on this machine and breaks it. The record goes to `record.jsonl` in its directory.
+pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults) -> Result<Verdict> {
+    let mut cluster = Local::start(layout, true).await?;
+    let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
+    let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
+    let mut nemesis = Nemesis { cluster: &mut cluster, lane: lane.fork() };
+    lane.start(load.mix).await?;
+
+    let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
+    let (objects, mut rng) = (driver.objects.lock().unwrap().clone(), lane.rng.fork());
+    'rounds: for _ in 0..faults.rounds {
+        rng.shuffle(&mut kinds);
+        for kind in &kinds {
+            sleep(Duration::from_millis(rng.u64(200..800))).await;
+            // Some faults end just as the others give up on the node, and most last well past that.
+            let hold = Duration::from_millis(if rng.u32(..4) == 0 { rng.u64(..900) } else { rng.u64(1_000..2_000) });
+            if !nemesis.strike(*kind, &objects[rng.usize(..objects.len())], hold, Fault::default()).await? {
+                break 'rounds;
+            }
+        }
+    }
+    sleep(Duration::from_millis(500)).await;
+    settle(&mut lane, load.mix).await;
+    if let Some((node, why)) = cluster.take_ended() {
+        driver.record.push(Entry::NodeFailed { at: driver.record.now(), node, why });
+    }
+    conclude(&driver, &cluster.layout.dir.join("record.jsonl"))
+}
+
+/// Loads a cluster that something else is breaking, and which must be whole again when the time is up.
+pub async fn on_given_cluster(cluster: &ClusterFile, load: Load, time: Duration, record: &Path) -> Result<Verdict> {
+    let driver = Driver::connect(cluster, Default::default()).await?;
+    let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
+    lane.start(load.mix).await?;
+    sleep(time).await;
+    // Any node may have been paused or out of reach at any time.
+    let (nodes, now) = (driver.http.nodes(), driver.record.now());
+    let fault = Fault { kind: "outside".into(), paused: nodes, healed: now, repaired: now, ..Fault::default() };
+    driver.record.push(Entry::Fault(fault));
+    settle(&mut lane, load.mix).await;
+    conclude(&driver, record)
+}
+
+fn conclude(driver: &Driver, path: &Path) -> Result<Verdict> {
+    let entries = driver.record.entries();
+    record::save(&entries, path)?;
+    Ok(Verdict::of(&entries))
+}
+
+/// Stops the load, and reads every object until the world has come to rest or has had long enough. Every reading
+/// stays in the record, so reading again can hide no wrong answer.
+async fn settle(lane: &mut Lane, mix: Mix) {
+    let driver = lane.driver.clone();
+    driver.finish().await;
+    if mix == Mix::Everything {
+        load::touch_registers(lane).await;
+    }
+    driver.record.push(Entry::Rest { at: driver.record.now() });
+    let (objects, began) = (driver.objects.lock().unwrap().clone(), Instant::now());
+    for reading in 1.. {
+        let read =
+            |id| driver.send(Ask { timeout_ms: 5_000, ..driver.ask(id, |_| Op::Get { items: true }) }, driver.route(0));
+        stream::iter(&objects).map(read).buffer_unordered(64).count().await;
+        // It takes two readings to see that a repeating timer still ticks.
+        if began.elapsed() > SETTLING_TIME
+            || (reading > 1 && check::check(&driver.record.entries()).broken().is_empty())
+        {
+            break;
+        }
+        sleep(Duration::from_millis(500 * reading)).await;
+    }
+}
