@@ -25,7 +25,8 @@ pub struct Reading(Vec<Option<Sums>>);
 
 impl Scraper {
     pub fn new<'a>(cluster: &ClusterFile, nodes: impl Iterator<Item = &'a str>) -> Result<Scraper> {
-        let mut tls = ureq::tls::TlsConfig::builder();
+        let mut tls =
+            ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(lanternfall_client::transport::crypto());
         if let Some(ca) = &cluster.ca {
             tls = tls.root_certs([ureq::tls::Certificate::from_pem(ca.as_bytes())?].into());
         }

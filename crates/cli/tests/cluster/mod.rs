@@ -1,7 +1,7 @@
 //! A real cluster for tests: `lanternfall up` on free ports in a temporary folder, with ways to break it.
 #![allow(dead_code, reason = "each test program uses a part")]
 
-use lanternfall_client::{ClusterFile, ClusterNode};
+use lanternfall_client::{ClusterFile, ClusterNode, transport::crypto};
 use lanternfall_model::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
+use ureq::tls::{Certificate, TlsConfig};
 
 /// Long enough for a busy machine. Nothing is measured against it.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -157,8 +158,12 @@ impl Cluster {
             request = request.header("authorization", format!("Bearer {}", self.file.token));
         }
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let authority = self.file.ca.iter().map(|pem| Certificate::from_pem(pem.as_bytes()).unwrap());
+        let tls =
+            TlsConfig::builder().unversioned_rustls_crypto_provider(crypto()).root_certs(authority.into()).build();
         let config = ureq::Agent::config_builder().http_status_as_error(false).timeout_global(Some(PATIENCE));
-        let mut response = config.proxy(None).build().new_agent().run(request.body(body).unwrap()).unwrap();
+        let mut response =
+            config.proxy(None).tls_config(tls).build().new_agent().run(request.body(body).unwrap()).unwrap();
         let text = response.body_mut().read_to_string().unwrap();
         (response.status().as_u16(), serde_json::from_str(&text).unwrap_or(Value::String(text)))
     }
