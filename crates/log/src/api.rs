@@ -1,0 +1,78 @@
+//! What passes between the log and its user.
+
+use bytes::Bytes;
+use lanternfall_model::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+/// A shard's state. Clones are cheap, so a snapshot is a clone that is encoded beside the core.
+pub trait Machine: Clone + Send + Sized + 'static {
+    fn encode(&self) -> Vec<u8>;
+    fn decode(bytes: &[u8]) -> io::Result<Self>;
+}
+
+/// A flat folder of files. The server has a real one, and the simulator one that fails.
+pub trait Disk {
+    fn list(&mut self) -> io::Result<Vec<String>>;
+    fn read(&mut self, file: &str) -> io::Result<Vec<u8>>;
+    /// Creates the file if need be. Nothing written is durable before `sync`.
+    fn write_at(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&mut self, file: &str) -> io::Result<()>;
+    /// Creations, renames and removals are not durable before `sync_folder`.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&mut self, file: &str) -> io::Result<()>;
+    fn sync_folder(&mut self) -> io::Result<()>;
+}
+
+/// Jobs of one lane run one at a time and in order. The lanes run side by side, so a snapshot delays no commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Commit,
+    Bulk,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    /// Random, and different at every start.
+    pub boot: u64,
+    /// A group wants a snapshot once its log has grown by this much, or by its last snapshot's size if that is more.
+    pub snapshot_after_bytes: u64,
+}
+
+/// A group that the cluster started with, and of which this node was a member.
+pub struct Founding<M> {
+    pub shard: ShardId,
+    /// The preferred owner first.
+    pub members: Vec<NodeId>,
+    pub machine: M,
+}
+
+pub enum Event<M> {
+    /// This node keeps a copy of the shard, and this is now its state.
+    Restored { shard: ShardId, machine: M },
+    /// The next saved entry. An owner gets its own only once they are on its disk and two others.
+    Committed { shard: ShardId, data: Bytes },
+    /// This node owns the shard, and every entry of earlier terms has been delivered.
+    Leading { shard: ShardId, term: u64 },
+    /// Comes before any entry of a later term. Proposals not yet delivered may or may not commit.
+    Deposed { shard: ShardId },
+    /// Answer with `Log::snapshot` before taking the next event.
+    SnapshotWanted { shard: ShardId },
+    /// This node no longer keeps a copy.
+    Dropped { shard: ShardId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub shard: ShardId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// The preferred owner first.
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// On the owner, the members that it has not heard from lately.
+    pub silent: Vec<NodeId>,
+    /// False until this copy has caught up since the node started, and is a full voter.
+    pub caught_up: bool,
+}

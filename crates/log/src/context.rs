@@ -1,0 +1,76 @@
+//! What all of a node's groups share.
+
+use crate::{
+    Config,
+    disk::Wal,
+    links::Links,
+    message::Health,
+    timing::{DISK_SLOW, PROMISE},
+};
+use lanternfall_model::{Micros, NodeId, ShardId};
+use std::collections::VecDeque;
+use xxhash_rust::xxh3::xxh3_64;
+
+const NOTES_MAX: usize = 64;
+
+pub struct Context {
+    pub node: NodeId,
+    pub now: Micros,
+    /// An earlier boot may have made a promise just before it ended.
+    pub promised_until: Micros,
+    pub snapshot_after_bytes: u64,
+    pub is_retiring: bool,
+    pub links: Links,
+    pub wal: Wal,
+    pub deposed: VecDeque<ShardId>,
+    pub notes: VecDeque<String>,
+    random: u64,
+}
+
+impl Context {
+    pub fn new(config: &Config, wal: Wal, now: Micros) -> Context {
+        // Challenges count up from the boot id, so neighbouring ids are spread out first.
+        let boot = xxh3_64(&config.boot.to_le_bytes());
+        Context {
+            node: config.node,
+            now,
+            promised_until: now + PROMISE,
+            snapshot_after_bytes: config.snapshot_after_bytes,
+            is_retiring: false,
+            links: Links::new(boot),
+            wal,
+            deposed: VecDeque::new(),
+            notes: VecDeque::new(),
+            random: boot,
+        }
+    }
+
+    pub fn since(&self, then: Micros) -> Micros {
+        self.now.saturating_sub(then)
+    }
+
+    pub fn disk_stall(&self) -> Micros {
+        self.wal.stalled_for(self.now)
+    }
+
+    pub fn health(&self) -> Health {
+        if self.is_retiring || self.disk_stall() >= DISK_SLOW {
+            Health::Unfit
+        } else if self.wal.is_steady(self.now) {
+            Health::Steady
+        } else {
+            Health::Working
+        }
+    }
+
+    pub fn jitter(&mut self, below: Micros) -> Micros {
+        self.random = xxh3_64(&self.random.to_le_bytes());
+        self.random % below
+    }
+
+    pub fn note(&mut self, text: String) {
+        if self.notes.len() < NOTES_MAX && self.notes.back() != Some(&text) {
+            self.notes.push_back(text);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The bytes of segments and snapshots, and the names of their files.
+
+use crate::{
+    Machine,
+    membership::{DiskId, Membership, Seat, Tombstone},
+    message::{Entry, Position},
+};
+use lanternfall_model::{NodeId, ShardId, wire};
+use serde::{Deserialize, Serialize};
+use std::io;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const VERSION: u32 = 1;
+const SEGMENT_MAGIC: &[u8; 4] = b"LFLG";
+const SNAPSHOT_MAGIC: &[u8; 4] = b"LFSN";
+/// The size of the header of a file, and of a frame: four little-endian words.
+pub const HEADER_BYTES: usize = 32;
+const FRAME_ALIGNMENT: usize = 8;
+
+/// A zeroed file that will become a segment.
+pub const SPARE_NAME: &str = "spare.tmp";
+/// A snapshot that is being written.
+pub const DRAFT_NAME: &str = "snapshot.tmp";
+pub const DAMAGED_PREFIX: &str = "damaged-";
+
+pub fn segment_name(number: u64) -> String {
+    format!("{number:012}.log")
+}
+
+pub fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".log")?.parse().ok().filter(|&number| segment_name(number) == name)
+}
+
+pub fn snapshot_name(shard: ShardId, seat: Seat) -> String {
+    format!("shard-{shard}-{seat}.snapshot")
+}
+
+pub fn parse_snapshot_name(name: &str) -> Option<(ShardId, Seat)> {
+    let (shard, seat) = name.strip_prefix("shard-")?.strip_suffix(".snapshot")?.split_once('-')?;
+    Some((shard.parse().ok()?, seat.parse().ok()?)).filter(|&(shard, seat)| snapshot_name(shard, seat) == name)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    Group(GroupRecord),
+    Dropped(ShardId, Box<Tombstone>),
+    /// In each segment's first frame, which also repeats every hard state and tombstone.
+    Checkpoint {
+        node: NodeId,
+        oldest_segment: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GroupRecord {
+    pub shard: ShardId,
+    pub seat: Seat,
+    pub hard: HardState,
+    /// The log from this index on is replaced by `entries`. 0 leaves it as it is.
+    pub first: u64,
+    /// The entries before `first` are void too: a snapshot has taken their place.
+    pub follows_snapshot: bool,
+    pub entries: Vec<Entry>,
+}
+
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at * 8..][..8].try_into().expect("eight bytes"))
+}
+
+fn put_words(bytes: &mut [u8], words: &[u64]) {
+    for (place, word) in bytes.chunks_exact_mut(8).zip(words) {
+        place.copy_from_slice(&word.to_le_bytes());
+    }
+}
+
+fn put_file_header(bytes: &mut [u8], magic: &[u8; 4], fields: [u64; 2]) {
+    bytes[..4].copy_from_slice(magic);
+    bytes[4..8].copy_from_slice(&VERSION.to_le_bytes());
+    put_words(&mut bytes[8..], &fields);
+    let checksum = xxh3_64(&bytes[..24]);
+    put_words(&mut bytes[24..], &[checksum]);
+}
+
+/// `None` is damage. A sound header of another version is an error, since a newer program may have written it.
+fn file_header(name: &str, bytes: &[u8], magic: &[u8; 4]) -> io::Result<Option<[u64; 2]>> {
+    if bytes.len() < HEADER_BYTES || !bytes.starts_with(magic) || xxh3_64(&bytes[..24]) != word(bytes, 3) {
+        return Ok(None);
+    }
+    match (word(bytes, 0) >> 32) as u32 {
+        VERSION => Ok(Some([word(bytes, 1), word(bytes, 2)])),
+        other => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("{name} has disk format version {other}, and this program reads only version {VERSION}"),
+        )),
+    }
+}
+
+/// Names one segment of one disk. Its frames carry a mark made from it, so that nothing left in a recycled file, and
+/// nothing inside an entry, passes for a frame.
+#[derive(Clone, Copy, Debug)]
+pub struct SegmentId {
+    pub disk: DiskId,
+    pub number: u64,
+}
+
+pub struct Frame<'a> {
+    pub sequence: u64,
+    pub payload: &'a [u8],
+    pub end: usize,
+}
+
+impl SegmentId {
+    pub fn read(name: &str, bytes: &[u8]) -> io::Result<Option<SegmentId>> {
+        Ok(file_header(name, bytes, SEGMENT_MAGIC)?.map(|[disk, number]| SegmentId { disk, number }))
+    }
+
+    fn mark(self) -> u64 {
+        xxh3_64_with_seed(&self.number.to_le_bytes(), self.disk)
+    }
+
+    /// One frame, after the segment's header if it is the first.
+    pub fn encode_frame(self, is_first: bool, sequence: u64, records: &[Record], size_hint: usize) -> Vec<u8> {
+        let start = if is_first { HEADER_BYTES } else { 0 };
+        let mut bytes = Vec::with_capacity(start + HEADER_BYTES + size_hint);
+        bytes.resize(start + HEADER_BYTES, 0);
+        if is_first {
+            put_file_header(&mut bytes, SEGMENT_MAGIC, [self.disk, self.number]);
+        }
+        wire::put(&mut bytes, records);
+        let (header, payload) = bytes[start..].split_at_mut(HEADER_BYTES);
+        let checksum = xxh3_64_with_seed(payload, self.mark() ^ sequence);
+        put_words(header, &[self.mark(), sequence, payload.len() as u64, checksum]);
+        bytes.resize(bytes.len().next_multiple_of(FRAME_ALIGNMENT), 0);
+        bytes
+    }
+
+    pub fn frame_at(self, bytes: &[u8], offset: usize) -> Option<Frame<'_>> {
+        let (header, rest) = bytes.get(offset..)?.split_at_checked(HEADER_BYTES)?;
+        let (sequence, payload) = (word(header, 1), rest.get(..usize::try_from(word(header, 2)).ok()?)?);
+        let end = (offset + HEADER_BYTES + payload.len()).next_multiple_of(FRAME_ALIGNMENT);
+        (word(header, 0) == self.mark() && xxh3_64_with_seed(payload, self.mark() ^ sequence) == word(header, 3))
+            .then_some(Frame { sequence, payload, end })
+    }
+
+    /// Whether a later frame was at least begun. That happens only once the frame at `offset` has been synced.
+    pub fn has_frame_after(self, bytes: &[u8], offset: usize) -> bool {
+        let mark = self.mark().to_le_bytes();
+        bytes.get(offset + FRAME_ALIGNMENT..).unwrap_or_default().chunks_exact(FRAME_ALIGNMENT).any(|word| word == mark)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotMeta {
+    pub shard: ShardId,
+    pub position: Position,
+    pub membership: Membership,
+}
+
+impl SnapshotMeta {
+    pub fn encode_with(&self, machine: &impl Machine) -> Vec<u8> {
+        let mut head = vec![0; HEADER_BYTES];
+        wire::put(&mut head, self);
+        let mut bytes = machine.encode();
+        bytes.reserve_exact(head.len());
+        bytes.splice(..0, head);
+        let body = &bytes[HEADER_BYTES..];
+        let fields = [body.len() as u64, xxh3_64(body)];
+        put_file_header(&mut bytes, SNAPSHOT_MAGIC, fields);
+        bytes
+    }
+
+    /// Gives the machine's bytes too. `None` is damage.
+    pub fn read<'a>(name: &str, bytes: &'a [u8]) -> io::Result<Option<(SnapshotMeta, &'a [u8])>> {
+        let Some(fields) = file_header(name, bytes, SNAPSHOT_MAGIC)? else { return Ok(None) };
+        let mut body = &bytes[HEADER_BYTES..];
+        if fields != [body.len() as u64, xxh3_64(body)] {
+            return Ok(None);
+        }
+        let meta = wire::take::<SnapshotMeta>(&mut body).ok();
+        Ok(meta.filter(|meta| meta.membership.is_valid() && meta.position.is_valid()).map(|meta| (meta, body)))
+    }
+}

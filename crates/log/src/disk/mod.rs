@@ -1,0 +1,11 @@
+//! The node's folder: one log for all its shards, and one snapshot for each. docs/disk-format.md has the layout.
+
+mod format;
+mod jobs;
+mod recovery;
+mod wal;
+
+pub use format::{GroupRecord, HardState, Record, SnapshotMeta, snapshot_name};
+pub use jobs::{DiskDone, DiskJob, Done, Job};
+pub use recovery::{Recovered, RecoveredLog, recover};
+pub use wal::{Pins, Wal};

@@ -1,0 +1,296 @@
+//! Reading the folder at start.
+//!
+//! A frame is begun only once the one before it is durable. So a bad frame with nothing after it is a torn write that
+//! no one was told about, and a bad frame with anything after it is damage. Damage to the log could hide any group's
+//! vote, so it costs the whole folder. Damage to a snapshot costs that shard's copy.
+
+use super::{
+    format::{self, DAMAGED_PREFIX, GroupRecord, HEADER_BYTES, HardState, Record, SegmentId, SnapshotMeta},
+    wal::{Pins, Wal},
+};
+use crate::{
+    Config, Disk, Machine,
+    membership::{Replica, Seat, Tombstone},
+    message::{Entry, Position},
+};
+use lanternfall_model::{Micros, NodeId, ShardId, wire};
+use std::{collections::BTreeMap, io};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub struct Recovered<M> {
+    pub wal: Wal,
+    pub copies: Vec<(Snapshot<M>, RecoveredLog)>,
+    /// Logs with no snapshot. A forked group is like this until its first, and its parent's replay claims it.
+    pub orphans: BTreeMap<ShardId, RecoveredLog>,
+    pub tombstones: BTreeMap<ShardId, Tombstone>,
+    pub notes: Vec<String>,
+}
+
+pub struct Snapshot<M> {
+    pub meta: SnapshotMeta,
+    pub machine: M,
+    pub bytes: u64,
+}
+
+/// One group's state after its snapshot.
+pub struct RecoveredLog {
+    pub seat: Seat,
+    pub hard: HardState,
+    pub entries: Vec<Entry>,
+    pub pins: Pins,
+    base: Position,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    /// The log disagrees with the snapshot, which was received later and replaces it.
+    Superseded,
+    /// Entries between the snapshot and the log are missing.
+    Gap,
+}
+
+impl RecoveredLog {
+    pub fn empty(seat: Seat, base: Position) -> RecoveredLog {
+        RecoveredLog { seat, hard: HardState::default(), entries: Vec::new(), pins: Pins::default(), base, flaw: None }
+    }
+
+    fn replay(&mut self, segment: u64, record: GroupRecord) {
+        self.hard = record.hard;
+        if record.first == 0 {
+            return;
+        }
+        let next = self.base.index + 1;
+        if record.follows_snapshot || record.first < next {
+            self.flaw = None;
+        }
+        if record.first > next + self.entries.len() as u64 && self.flaw.is_none() {
+            self.flaw = Some(Flaw::Gap);
+        } else if record.first <= next + self.entries.len() as u64 && self.flaw == Some(Flaw::Gap) {
+            self.flaw = None;
+        }
+        self.entries.truncate(record.first.saturating_sub(next) as usize);
+        self.pins.wrote(segment, record.first, record.first - 1 + record.entries.len() as u64);
+        for (index, entry) in (record.first..).zip(record.entries) {
+            if index == self.base.index && entry.term != self.base.term {
+                self.flaw = Some(Flaw::Superseded);
+            } else if index >= next && self.flaw.is_none() {
+                self.entries.push(entry);
+            }
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.flaw != Some(Flaw::Gap) && self.hard.commit <= self.base.index + self.entries.len() as u64
+    }
+}
+
+#[derive(Default)]
+struct Replay {
+    bases: BTreeMap<(ShardId, Seat), Position>,
+    logs: BTreeMap<ShardId, RecoveredLog>,
+    tombstones: BTreeMap<ShardId, Tombstone>,
+    next_sequence: Option<u64>,
+}
+
+/// The segments in use.
+struct Span {
+    oldest: u64,
+    newest: SegmentId,
+}
+
+enum Failure {
+    Damage(String),
+    Io(io::Error),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        Failure::Io(error)
+    }
+}
+
+pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered<M>> {
+    let mut names = disk.list()?;
+    names.sort();
+    let mut replay = Replay::default();
+    let mut snapshots = BTreeMap::new();
+    let mut damaged = Vec::new();
+    let mut notes = Vec::new();
+    for name in &names {
+        let Some(key) = format::parse_snapshot_name(name) else { continue };
+        let file = disk.read(name)?;
+        match SnapshotMeta::read(name, &file)?.filter(|(meta, _)| meta.shard == key.0) {
+            Some((meta, body)) => {
+                let machine =
+                    M::decode(body).map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+                replay.bases.insert(key, meta.position);
+                snapshots.insert(key, Snapshot { meta, machine, bytes: file.len() as u64 });
+            }
+            None => damaged.push(name.clone()),
+        }
+    }
+
+    let segments: Vec<u64> = names.iter().filter_map(|name| format::parse_segment_name(name)).collect();
+    let span = match replay.run(config.node, disk, &segments) {
+        Ok(span) => span,
+        Err(Failure::Io(error)) => return Err(error),
+        Err(Failure::Damage(cause)) => {
+            notes.push(format!("the log is damaged: {cause}"));
+            damaged.extend(segments.iter().map(|&number| format::segment_name(number)));
+            replay = Replay::default();
+            None
+        }
+    };
+    let Replay { mut logs, mut tombstones, next_sequence, .. } = replay;
+    let first_segment = match &span {
+        Some(span) => SegmentId { number: span.newest.number + 1, ..span.newest },
+        None => SegmentId { disk: xxh3_64_with_seed(&config.boot.to_le_bytes(), config.node.into()), number: 1 },
+    };
+    let oldest = span.as_ref().map_or(1, |span| span.oldest);
+
+    let mut kept: Vec<String> = (oldest..first_segment.number).map(format::segment_name).collect();
+    let mut copies: Vec<(Snapshot<M>, RecoveredLog)> = Vec::new();
+    for ((shard, seat), snapshot) in snapshots.into_iter().rev() {
+        let name = format::snapshot_name(shard, seat);
+        let is_given_up = tombstones.get(&shard).is_some_and(|tombstone| tombstone.seat >= seat)
+            || logs.get(&shard).is_some_and(|log| log.seat > seat)
+            || copies.last().is_some_and(|(newer, _)| newer.meta.shard == shard);
+        if is_given_up {
+            continue;
+        }
+        let log = logs.remove(&shard).filter(|log| log.seat == seat);
+        let log = log.unwrap_or_else(|| RecoveredLog::empty(seat, snapshot.meta.position));
+        if !snapshot.meta.membership.seats(Replica { node: config.node, seat }, first_segment.disk) {
+            damaged.push(name);
+        } else if !log.is_whole() {
+            tombstones.insert(shard, Tombstone { seat, removed_by: None });
+            damaged.push(name);
+        } else {
+            kept.push(name);
+            copies.push((snapshot, log));
+        }
+    }
+    copies.reverse();
+    for (shard, log) in logs.extract_if(.., |_, log| !log.is_whole()) {
+        tombstones.insert(shard, Tombstone { seat: log.seat, removed_by: None });
+    }
+
+    tidy(disk, &names, &kept, &damaged)?;
+    if let Some(span) = span {
+        // A killed process can leave a frame that is readable but not yet durable.
+        disk.sync(&format::segment_name(span.newest.number))?;
+    }
+    disk.sync_folder()?;
+    if !damaged.is_empty() {
+        notes.push(format!(
+            "set aside {} under the prefix {DAMAGED_PREFIX}; other members will send new copies",
+            damaged.join(", ")
+        ));
+    }
+    let wal = Wal::new(first_segment, oldest, next_sequence.unwrap_or(1), config.snapshot_after_bytes, now);
+    Ok(Recovered { wal, copies, orphans: logs, tombstones, notes })
+}
+
+/// Removes leftovers and sets damaged files aside, in place of any that were set aside before.
+fn tidy(disk: &mut dyn Disk, names: &[String], kept: &[String], damaged: &[String]) -> io::Result<()> {
+    for name in names.iter().filter(|name| !kept.contains(name) && !damaged.contains(name)) {
+        let is_leftover = format::parse_segment_name(name).is_some()
+            || format::parse_snapshot_name(name).is_some()
+            || [format::SPARE_NAME, format::DRAFT_NAME].contains(&name.as_str())
+            || (name.starts_with(DAMAGED_PREFIX) && !damaged.is_empty());
+        if is_leftover {
+            disk.remove(name)?;
+        }
+    }
+    damaged.iter().try_for_each(|name| disk.rename(name, &format!("{DAMAGED_PREFIX}{name}")))
+}
+
+impl Replay {
+    fn run(&mut self, node: NodeId, disk: &mut dyn Disk, segments: &[u64]) -> Result<Option<Span>, Failure> {
+        let Some(span) = find_span(node, disk, segments)? else { return Ok(None) };
+        for number in span.oldest..=span.newest.number {
+            let name = format::segment_name(number);
+            if !segments.contains(&number) {
+                return Err(Failure::Damage(format!("{name} is missing")));
+            }
+            self.segment(&name, SegmentId { number, ..span.newest }, &disk.read(&name)?)?;
+        }
+        Ok(Some(span))
+    }
+
+    fn segment(&mut self, name: &str, id: SegmentId, bytes: &[u8]) -> Result<(), Failure> {
+        // Frames check themselves, so the header matters here only for its version.
+        SegmentId::read(name, bytes)?;
+        let mut offset = HEADER_BYTES;
+        while let Some(frame) = id.frame_at(bytes, offset) {
+            if self.next_sequence.is_some_and(|expected| expected != frame.sequence) {
+                return Err(Failure::Damage(format!("frames are missing before byte {offset} of {name}")));
+            }
+            self.next_sequence = Some(frame.sequence + 1);
+            decode_records(name, frame.payload)?.into_iter().for_each(|record| self.record(id.number, record));
+            offset = frame.end;
+        }
+        if offset == HEADER_BYTES || id.has_frame_after(bytes, offset) {
+            return Err(Failure::Damage(format!("bad frame at byte {offset} of {name}")));
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, segment: u64, record: Record) {
+        match record {
+            Record::Group(record) => {
+                let key = (record.shard, record.seat);
+                let empty = || RecoveredLog::empty(key.1, self.bases.get(&key).copied().unwrap_or(Position::ORIGIN));
+                let log = self.logs.entry(record.shard).or_insert_with(empty);
+                if log.seat != record.seat {
+                    *log = empty();
+                }
+                log.replay(segment, record);
+            }
+            Record::Dropped(shard, tombstone) => {
+                if self.logs.get(&shard).is_some_and(|log| log.seat <= tombstone.seat) {
+                    self.logs.remove(&shard);
+                }
+                self.tombstones.insert(shard, *tombstone);
+            }
+            Record::Checkpoint { .. } => {}
+        }
+    }
+}
+
+fn decode_records(name: &str, payload: &[u8]) -> Result<Vec<Record>, Failure> {
+    wire::decode(payload).map_err(|_| Failure::Damage(format!("unreadable records in {name}")))
+}
+
+/// Finds the newest checkpoint. Only the last segment can lack one, if the node stopped while opening it.
+fn find_span(node: NodeId, disk: &mut dyn Disk, segments: &[u64]) -> Result<Option<Span>, Failure> {
+    let mut unopened: Option<(u64, Vec<u8>)> = None;
+    for &number in segments.iter().rev().take(2) {
+        let name = format::segment_name(number);
+        let bytes = disk.read(&name)?;
+        let id = SegmentId::read(&name, &bytes)?.filter(|id| id.number == number);
+        let Some((newest, frame)) = id.and_then(|id| Some((id, id.frame_at(&bytes, HEADER_BYTES)?))) else {
+            unopened = unopened.or(Some((number, bytes)));
+            continue;
+        };
+        if let Some((next, bytes)) = unopened
+            && (next != number + 1 || SegmentId { number: next, ..newest }.has_frame_after(&bytes, HEADER_BYTES))
+        {
+            return Err(Failure::Damage(format!("bad first frame in {}", format::segment_name(next))));
+        }
+        return match decode_records(&name, frame.payload)?.last() {
+            Some(&Record::Checkpoint { node: owner, .. }) if owner != node => {
+                Err(io::Error::other(format!("this folder holds the data of node {owner}, not node {node}")).into())
+            }
+            Some(&Record::Checkpoint { oldest_segment, .. }) if oldest_segment <= number => {
+                Ok(Some(Span { oldest: oldest_segment, newest }))
+            }
+            _ => Err(Failure::Damage(format!("no checkpoint in {name}"))),
+        };
+    }
+    match unopened {
+        Some((number, _)) => Err(Failure::Damage(format!("bad first frame in {}", format::segment_name(number)))),
+        None => Ok(None),
+    }
+}

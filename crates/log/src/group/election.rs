@@ -1,0 +1,240 @@
+//! When a member campaigns, and whom it votes for.
+//!
+//! With the owner gone, an election needs all three survivors, so a split vote costs a whole round. Members therefore
+//! campaign in order of preference, and one that sees a better candidate stands back for a while.
+
+use super::Group;
+use crate::{
+    context::Context,
+    membership::Replica,
+    message::{Ballot, Body, COUNTER_MAX, Canvass, Health, Round},
+    timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PROMISE, STAGGER},
+};
+use lanternfall_model::{MS, Micros};
+use raft::{
+    CAMPAIGN_TRANSFER, StateRole,
+    eraftpb::{self, MessageType},
+};
+
+/// A better candidate may be unable to win, over a cut link say, so a member stands back only so often.
+const YIELDS_MAX: u32 = 3;
+const EAGER_RETRY: Micros = 10 * MS;
+
+#[derive(Default)]
+pub struct Election {
+    pub due_at: Micros,
+    /// False from a start until this member has caught up or heard out two others, since its disk may be old.
+    pub may_vote: bool,
+    /// The owner last heard, and when.
+    last_owner: Option<(Replica, Micros)>,
+    /// The highest term in which an earlier boot may have voted.
+    voted_through: u64,
+    /// Members that have said that they hear no owner, and their terms.
+    reports: Vec<(Replica, u64)>,
+    /// Trials and real elections since an owner was last heard.
+    trials: u64,
+    elections: u64,
+    yields: u32,
+    /// A new group's first owner retries quickly until then, while the other members get their copies.
+    eager_until: Micros,
+    /// The term and last index of an owner that has asked this member to take over.
+    pub succession: Option<(u64, u64)>,
+    /// The term of an owner that has offered this member the shard, and the members that have answered since.
+    pub offer: Option<(u64, Vec<Replica>)>,
+}
+
+impl Election {
+    pub fn is_successor(&self) -> bool {
+        self.succession.is_some()
+    }
+}
+
+impl Group {
+    /// For a group that has no history yet, and so none that this member could have forgotten.
+    pub fn start_new(&mut self, cx: &Context, eager_for: Option<Micros>) {
+        self.election.may_vote = true;
+        if let Some(span) = eager_for {
+            (self.election.due_at, self.election.eager_until) = (cx.now, cx.now + span);
+        }
+    }
+
+    pub fn may_vote(&self) -> bool {
+        self.election.may_vote
+    }
+
+    /// This member's place in the line of succession, from 0.
+    fn rank(&self) -> u64 {
+        let mine = self.membership.preference(self.me);
+        let last_owner = self.election.last_owner.map(|(owner, _)| owner);
+        let voters = self.membership.voters.iter().map(|member| member.replica);
+        voters.filter(|&voter| Some(voter) != last_owner && self.membership.preference(voter) < mine).count() as u64
+    }
+
+    pub(super) fn await_owner(&mut self, cx: &Context) {
+        self.election.due_at = cx.now + ELECTION + self.rank() * STAGGER;
+        (self.election.trials, self.election.elections, self.election.yields) = (0, 0, 0);
+    }
+
+    pub(super) fn promise(&mut self, cx: &Context, owner: Replica) {
+        self.election.last_owner = Some((owner, cx.now));
+        self.election.eager_until = 0;
+        self.election.reports.clear();
+        self.await_owner(cx);
+    }
+
+    fn promised_until(&self, cx: &Context) -> Micros {
+        self.election.last_owner.map_or(cx.promised_until, |(_, at)| at + PROMISE)
+    }
+
+    pub(super) fn has_owner(&self, cx: &Context) -> bool {
+        self.owner.is_some() || self.election.last_owner.is_some_and(|(_, at)| cx.since(at) < OWNER_MISSED)
+    }
+
+    pub(super) fn can_campaign(&self, cx: &Context) -> bool {
+        self.election.may_vote
+            && self.membership.is_voter(self.me)
+            && !self.snapshots.is_installing
+            && !cx.is_retiring
+            && cx.disk_stall() < DISK_STALLED
+    }
+
+    pub fn inquire(&self, cx: &mut Context) {
+        for voter in self.membership.all_voters() {
+            self.send(cx, voter.replica, Body::Inquire);
+        }
+    }
+
+    pub(super) fn run_election(&mut self, cx: &mut Context, is_tick: bool) {
+        if is_tick && !self.election.may_vote && !self.has_owner(cx) && self.election.trials < 8 {
+            self.inquire(cx);
+        }
+        if cx.now < self.election.due_at {
+            return;
+        }
+        if cx.now < self.promised_until(cx) {
+            self.election.due_at = self.promised_until(cx);
+            return;
+        }
+        // A candidate's requests leave only once its own vote is saved.
+        let is_waiting_for_disk = self.raft.state == StateRole::Candidate && !self.held.is_empty();
+        if is_waiting_for_disk {
+            self.await_ballots(cx);
+            return;
+        }
+        if self.can_campaign(cx) {
+            drop(self.raft.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() }));
+        } else {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            // The answers also tell a member that it has been removed.
+            self.inquire(cx);
+        }
+        if cx.now < self.election.eager_until {
+            self.election.due_at = cx.now + EAGER_RETRY;
+        } else {
+            self.election.trials += 1;
+            let pause = 50 * MS * self.election.trials.min(6);
+            self.election.due_at = cx.now + pause + self.rank() * 20 * MS + cx.jitter(pause / 2);
+        }
+    }
+
+    /// Each failed election waits longer, so that slow disks and long links still get one through.
+    pub(super) fn await_ballots(&mut self, cx: &mut Context) {
+        let patience = (200 * MS) << self.election.elections.min(4);
+        self.election.elections += 1;
+        self.election.due_at = cx.now + patience + self.rank() * 20 * MS + cx.jitter(patience / 4);
+    }
+
+    pub(super) fn on_canvass(&mut self, cx: &mut Context, from: Replica, canvass: Canvass) {
+        let Canvass { round, term, last, commit } = canvass;
+        // Guard 3. A handover is exempt, as the owner has given up its lease.
+        let is_promised = self.owner.is_some() || cx.now < self.promised_until(cx);
+        // Guard 2. The candidate's disk may have gone back, and it must not win the same term twice.
+        let has_voted = term <= self.election.voted_through || (term == self.raft.term && self.raft.vote != 0);
+        let cannot_save_vote = cx.disk_stall() >= DISK_STALLED && self.held.len() > 8;
+        if !self.election.may_vote
+            || (is_promised && round != Round::Handover)
+            || (round != Round::Trial && (has_voted || cannot_save_vote))
+        {
+            return;
+        }
+        let is_better = (last.term, last.index) > (self.raft.raft_log.last_term(), self.last_index())
+            || self.membership.preference(from) < self.membership.preference(self.me);
+        let message = eraftpb::Message {
+            term,
+            index: last.index,
+            log_term: last.term,
+            commit: commit.index,
+            commit_term: commit.term,
+            context: if round == Round::Handover { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+            ..Default::default()
+        };
+        let kind = if round == Round::Trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        let answers = self.raft.msgs.len();
+        self.step_raft(cx, from, kind, message);
+        if self.raft.msgs.get(answers).is_none_or(|answer| answer.reject) {
+            return;
+        }
+        if round != Round::Trial {
+            self.election.eager_until = 0;
+            self.await_ballots(cx);
+            self.election.due_at += STAGGER;
+        } else if self.election.yields < YIELDS_MAX && (is_better || self.raft.state == StateRole::Follower) {
+            self.election.yields += 1;
+            self.election.due_at = self.election.due_at.max(cx.now + 2 * STAGGER);
+            if self.raft.state == StateRole::PreCandidate {
+                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            }
+        }
+    }
+
+    pub(super) fn on_ballot(&mut self, cx: &mut Context, from: Replica, ballot: Ballot) {
+        let Ballot { is_trial, term, granted, commit } = ballot;
+        let was_candidate = self.raft.state == StateRole::Candidate;
+        let has_asked = self.logged == (self.raft.term, self.raft.vote)
+            && self.raft.raft_log.persisted == self.last_index()
+            && self.held.is_empty();
+        if (was_candidate && !has_asked) || (is_trial && granted && term != self.raft.term + 1) {
+            return;
+        }
+        let message = eraftpb::Message {
+            term,
+            reject: !granted,
+            commit: commit.index,
+            commit_term: commit.term,
+            ..Default::default()
+        };
+        let kind = if is_trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
+        self.step_raft(cx, from, kind, message);
+        if !was_candidate && self.raft.state == StateRole::Candidate {
+            self.await_ballots(cx);
+        }
+    }
+
+    pub(super) fn on_inquire(&mut self, cx: &mut Context, from: Replica) {
+        self.send(cx, from, Body::Report { term: self.raft.term, has_owner: self.has_owner(cx) });
+    }
+
+    /// With no owner to catch up from, a restarted member hears out two others and takes their highest term. Whoever
+    /// won a term did so with three votes, so one of those two knows of it.
+    pub(super) fn on_report(&mut self, cx: &mut Context, from: Replica, term: u64, has_owner: bool) {
+        if !self.membership.is_voter(from) || term >= COUNTER_MAX {
+            return;
+        }
+        if cx.health() == Health::Steady {
+            self.count_towards_offer(cx, from);
+        }
+        if self.election.may_vote || has_owner || self.has_owner(cx) {
+            return;
+        }
+        let reports = &mut self.election.reports;
+        reports.retain(|&(earlier, _)| earlier != from);
+        reports.push((from, term));
+        if let [(_, first), (_, second)] = reports[..] {
+            self.election.voted_through = first.max(second);
+            self.election.may_vote = true;
+            if self.election.voted_through > self.raft.term {
+                self.raft.become_follower(self.election.voted_through, raft::INVALID_ID);
+            }
+        }
+    }
+}

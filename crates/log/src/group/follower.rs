@@ -1,0 +1,78 @@
+//! Taking entries and heartbeats from the owner.
+
+use super::{Group, store};
+use crate::{
+    context::Context,
+    membership::Replica,
+    message::{Append, Beat, Body, Echo},
+    timing::DISK_STUCK,
+};
+use lanternfall_model::Micros;
+use raft::{
+    StateRole,
+    eraftpb::{self, MessageType},
+};
+
+/// A follower whose disk is this far behind drops appends, and the owner sends them again.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
+
+impl Group {
+    pub(super) fn on_append(&mut self, cx: &mut Context, from: Replica, append: Append) {
+        if !append.is_valid() {
+            return;
+        }
+        let Append { term, stamp, after, commit, entries } = append;
+        if cx.wal.backlog_bytes() < BACKLOG_BYTES_MAX && cx.disk_stall() < DISK_STUCK {
+            let entries = (after.index + 1..).zip(entries).map(|(index, entry)| store::to_raft(index, entry)).collect();
+            let message = eraftpb::Message {
+                term,
+                index: after.index,
+                log_term: after.term,
+                commit,
+                entries,
+                ..Default::default()
+            };
+            self.step_raft(cx, from, MessageType::MsgAppend, message);
+        }
+        self.heard_owner(cx, from, term, stamp, commit);
+    }
+
+    /// The echo does not wait for the disk. The promise behind it is kept by the clock, and a restart renews it.
+    pub(super) fn on_beat(&mut self, cx: &mut Context, from: Replica, beat: Beat) {
+        let commit = beat.commit.min(beat.matched);
+        if commit > self.last_index() && beat.term >= self.raft.term {
+            return;
+        }
+        let message = eraftpb::Message { term: beat.term, commit, ..Default::default() };
+        self.step_raft(cx, from, MessageType::MsgHeartbeat, message);
+        self.raft.msgs.pop_if(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        if self.heard_owner(cx, from, beat.term, beat.stamp, beat.commit) {
+            let has_answered_all = self.held.is_empty() && self.raft.msgs.is_empty() && cx.disk_stall() < DISK_STUCK;
+            let echo = Echo { term: beat.term, stamp: beat.stamp, sent: has_answered_all.then_some(beat.sent) };
+            self.send(cx, from, Body::Echo(echo));
+        }
+    }
+
+    /// Renews the promise, if `from` is the owner that raft-rs follows.
+    fn heard_owner(&mut self, cx: &mut Context, from: Replica, term: u64, stamp: Micros, commit: u64) -> bool {
+        if (self.raft.state, self.raft.term, self.raft.leader_id) != (StateRole::Follower, term, from.raft_id()) {
+            return false;
+        }
+        self.heard_stamp = self.heard_stamp.max((term, stamp));
+        self.promise(cx, from);
+        self.catch_up_to.get_or_insert(commit);
+        self.check_caught_up();
+        true
+    }
+
+    /// A new owner's commit index can lag, so this copy must also have reached the owner's term.
+    pub(super) fn check_caught_up(&mut self) {
+        if !self.is_caught_up
+            && self.catch_up_to.is_some_and(|index| self.applied() >= index)
+            && self.raft.apply_to_current_term()
+        {
+            self.is_caught_up = true;
+            self.election.may_vote = true;
+        }
+    }
+}

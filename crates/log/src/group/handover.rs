@@ -1,0 +1,147 @@
+//! Passing a shard to another member without waiting for a timeout.
+//!
+//! Guard 4: the successor's election ignores promises, so the owner gives up its lease first, and for the rest of the
+//! term. If the successor does not take over, the old owner must itself win a new term.
+
+use super::{Group, owner::Owner};
+use crate::{
+    context::Context,
+    membership::Replica,
+    message::{Body, Health},
+    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, RETURN_AFTER},
+};
+use lanternfall_model::Micros;
+use raft::{
+    StateRole,
+    eraftpb::{self, MessageType},
+};
+use std::cmp::Reverse;
+
+pub struct Handover {
+    pub to: Replica,
+    pub expires_at: Micros,
+}
+
+impl Group {
+    /// The best voter that is keeping up, on a node at least this healthy.
+    pub(super) fn successor(&self, cx: &Context, owner: &Owner, health: Health) -> Option<Replica> {
+        let voters = self.membership.voters.iter().map(|member| member.replica);
+        voters
+            .filter(|&voter| self.is_keeping_up(cx, owner, voter) && cx.links.health(voter.node) >= health)
+            .min_by_key(|&voter| self.membership.preference(voter))
+    }
+
+    pub fn consider_handover(&mut self, cx: &mut Context) {
+        let Some(owner) = self.owner.as_ref().filter(|owner| owner.handover.is_none()) else { return };
+        let stall = cx.disk_stall();
+        if cx.is_retiring || stall >= DISK_STUCK {
+            match self.successor(cx, owner, Health::Working) {
+                Some(successor) => self.hand_over(cx, successor),
+                None if cx.since(owner.since) > HANDOVER => self.abdicate(cx),
+                None => {}
+            }
+        } else if stall >= DISK_STALLED {
+            // If the other disks have been slow too, they probably share the cause, and moving would not help.
+            let others_can_elect = owner
+                .peers
+                .iter()
+                .filter(|peer| self.membership.is_voter(peer.replica))
+                .all(|peer| peer.is_live(cx) && cx.links.health(peer.replica.node) > Health::Unfit);
+            if let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) {
+                self.hand_over(cx, successor);
+            }
+        } else if let Some(preferred) = self.successor(cx, owner, Health::Steady)
+            && preferred.node == self.membership.target[0]
+            && owner.is_reigning
+            && !self.is_reconfiguring()
+            && owner.peer(preferred).is_some_and(|peer| cx.since(peer.answering_since) >= RETURN_AFTER)
+            && owner.offered_at.is_none_or(|at| cx.since(at) > HANDOVER)
+        {
+            self.send(cx, preferred, Body::Offer { term: owner.term });
+            self.owner.as_mut().expect("checked above").offered_at = Some(cx.now);
+        }
+    }
+
+    /// The preferred member may hear the owner and no one else, so it tries its links before it accepts.
+    pub(super) fn on_offer(&mut self, cx: &mut Context, from: Replica, term: u64) {
+        if (self.raft.term, self.raft.leader_id) == (term, from.raft_id()) && self.can_campaign(cx) {
+            self.election.offer = Some((term, Vec::new()));
+            self.inquire(cx);
+        }
+    }
+
+    pub(super) fn count_towards_offer(&mut self, cx: &mut Context, from: Replica) {
+        let Some((term, answered)) = &mut self.election.offer else { return };
+        if !answered.contains(&from) {
+            answered.push(from);
+        }
+        if self.membership.quorum_value(|voter| (voter == self.me || answered.contains(&voter)).into()) == 1 {
+            let accept = Body::Accept { term: *term };
+            self.election.offer = None;
+            if self.raft.leader_id != raft::INVALID_ID {
+                self.send(cx, Replica::from_raft_id(self.raft.leader_id), accept);
+            }
+        }
+    }
+
+    pub(super) fn on_accept(&mut self, cx: &mut Context, from: Replica, term: u64) {
+        if let Some(owner) = &self.owner
+            && owner.term == term
+            && owner.is_reigning
+            && owner.offered_at.is_some_and(|at| cx.since(at) <= HANDOVER)
+            && self.successor(cx, owner, Health::Steady) == Some(from)
+            && !self.is_reconfiguring()
+        {
+            self.hand_over(cx, from);
+        }
+    }
+
+    pub(super) fn hand_over(&mut self, cx: &mut Context, to: Replica) {
+        self.renounce(cx);
+        if let Some(owner) = &mut self.owner {
+            owner.handover = Some(Handover { to, expires_at: cx.now + HANDOVER });
+        }
+        self.run_handover(cx);
+    }
+
+    pub(super) fn run_handover(&mut self, cx: &mut Context) {
+        let Some(handover) = self.owner.as_ref().and_then(|owner| owner.handover.as_ref()) else { return };
+        let (term, last_index) = (self.raft.term, self.last_index());
+        if cx.now < handover.expires_at {
+            self.send(cx, handover.to, Body::TakeOver { term, last_index });
+        } else {
+            self.step_down(cx);
+            self.election.succession = Some((term, last_index));
+        }
+    }
+
+    /// Steps down at once, and tells the member with the longest log not to wait.
+    pub(super) fn abdicate(&mut self, cx: &mut Context) {
+        let others = self.membership.voters.iter().map(|member| member.replica).filter(|&voter| voter != self.me);
+        let best = others.max_by_key(|&voter| (self.matched(voter), Reverse(self.membership.preference(voter))));
+        self.step_down(cx);
+        if let Some(successor) = best {
+            self.send(cx, successor, Body::TakeOver { term: self.raft.term, last_index: self.last_index() });
+        }
+    }
+
+    pub(super) fn on_take_over(&mut self, term: u64, last_index: u64) {
+        if term == self.raft.term && self.owner.is_none() {
+            self.election.succession = Some((term, last_index));
+        }
+    }
+
+    pub(super) fn take_over_if_ready(&mut self, cx: &mut Context) {
+        let Some((term, last_index)) = self.election.succession else { return };
+        if term != self.raft.term || self.raft.state != StateRole::Follower || !self.can_campaign(cx) {
+            self.election.succession = None;
+        } else if self.last_index() >= last_index {
+            // raft-rs declines until every committed change of members has been delivered.
+            drop(self.raft.step(eraftpb::Message { msg_type: MessageType::MsgTimeoutNow, ..Default::default() }));
+            if self.raft.state == StateRole::Candidate {
+                self.election.succession = None;
+                self.await_ballots(cx);
+            }
+        }
+    }
+}

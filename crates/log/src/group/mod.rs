@@ -1,0 +1,402 @@
+//! This node's member of one shard's group: raft-rs, and what must reach the disk before what is said.
+
+mod election;
+mod follower;
+mod handover;
+mod owner;
+mod reconfigure;
+mod snapshots;
+mod store;
+
+use crate::{
+    GroupStatus,
+    context::Context,
+    disk::{GroupRecord, HardState, Pins, Record, RecoveredLog, SnapshotMeta},
+    membership::{Membership, Replica, Tombstone},
+    message::{Append, Appended, Ballot, Body, COUNTER_MAX, Canvass, EntryKind, Item, Position, Round},
+};
+use bytes::Bytes;
+use election::Election;
+use lanternfall_model::{Micros, NodeId, ShardId};
+use owner::Owner;
+use raft::{
+    CAMPAIGN_TRANSFER, Raft, StateRole,
+    eraftpb::{self, MessageType},
+};
+use snapshots::Snapshots;
+use std::collections::VecDeque;
+use store::Store;
+
+const APPEND_BYTES_MAX: u64 = 128 << 10;
+/// The core proposes once a step, so a 40 ms round trip can have many hundreds of small appends in flight.
+const APPENDS_IN_FLIGHT_MAX: usize = 1024;
+
+pub struct Group {
+    shard: ShardId,
+    me: Replica,
+    raft: Raft<Store>,
+    /// As of the last entry delivered.
+    membership: Membership,
+    /// Present while raft-rs leads.
+    owner: Option<Owner>,
+    lease_until: Micros,
+    election: Election,
+    snapshots: Snapshots,
+    /// The term and newest stamp of the owner last heard.
+    heard_stamp: (u64, Micros),
+    /// The commit index that the first owner to be heard named.
+    catch_up_to: Option<u64>,
+    is_caught_up: bool,
+    /// The term and vote last given to the disk, and the frame that holds this group's last record.
+    logged: (u64, u64),
+    last_frame: u64,
+    pins: Pins,
+    /// The end of the log as of each frame that is not yet durable.
+    unsynced: VecDeque<(u64, Position)>,
+    /// Votes and acknowledgements, each waiting for a frame.
+    held: VecDeque<(u64, Replica, Body)>,
+    /// Set once this member is out of the group. From then on it only waits to be dropped.
+    pub ending: Option<Tombstone>,
+    pub is_dirty: bool,
+}
+
+pub enum Delivery {
+    Entry(Bytes),
+    Leading { term: u64 },
+}
+
+fn start_raft(me: Replica, meta: &SnapshotMeta, hard: HardState, entries: Vec<crate::message::Entry>) -> Raft<Store> {
+    let hard = HardState {
+        term: hard.term.max(meta.position.term),
+        vote: if hard.term < meta.position.term { raft::INVALID_ID } else { hard.vote },
+        commit: hard.commit.max(meta.position.index),
+    };
+    let config = raft::Config {
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: APPEND_BYTES_MAX,
+        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+        ..raft::Config::new(me.raft_id())
+    };
+    let store = Store::new(hard, meta.membership.conf_state(), meta.position, entries);
+    Raft::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!())).expect("memberships are validated")
+}
+
+impl Group {
+    /// Starts from a snapshot file of `snapshot_bytes`, or from a fork if there is none yet.
+    pub fn new(cx: &mut Context, meta: SnapshotMeta, snapshot_bytes: Option<u64>, log: RecoveredLog) -> Group {
+        let me = Replica { node: cx.node, seat: log.seat };
+        let is_empty = log.entries.is_empty();
+        let mut group = Group {
+            shard: meta.shard,
+            me,
+            raft: start_raft(me, &meta, log.hard, log.entries),
+            owner: None,
+            lease_until: 0,
+            election: Election::default(),
+            snapshots: Snapshots::new(meta.position.index, snapshot_bytes),
+            membership: meta.membership,
+            heard_stamp: (0, 0),
+            catch_up_to: None,
+            is_caught_up: false,
+            logged: (0, 0),
+            last_frame: 0,
+            pins: log.pins,
+            unsynced: VecDeque::new(),
+            held: VecDeque::new(),
+            ending: None,
+            is_dirty: false,
+        };
+        if is_empty {
+            group.log_fresh_start(cx);
+        }
+        group.pins.release_through(meta.position.index);
+        group.await_owner(cx);
+        group.greet_members(cx);
+        group
+    }
+
+    pub fn replica(&self) -> Replica {
+        self.me
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    fn applied(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    fn last_index(&self) -> u64 {
+        self.raft.raft_log.last_index()
+    }
+
+    pub fn holds_lease(&self, now: Micros) -> bool {
+        now < self.lease_until
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        match &self.owner {
+            Some(owner) => owner.handover.as_ref().map_or(Some(self.me.node), |handover| Some(handover.to.node)),
+            None => (self.raft.leader_id != raft::INVALID_ID).then(|| Replica::from_raft_id(self.raft.leader_id).node),
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> GroupStatus {
+        let mut voters: Vec<Replica> = self.membership.voters.iter().map(|member| member.replica).collect();
+        voters.sort_by_key(|&voter| self.membership.preference(voter));
+        GroupStatus {
+            shard: self.shard,
+            term: self.raft.term,
+            leader: self.leader(),
+            caught_up: self.is_caught_up && voters.contains(&self.me) && !self.membership.is_joint(),
+            voters: voters.iter().map(|voter| voter.node).collect(),
+            learners: self.membership.learners.iter().map(|member| member.replica.node).collect(),
+            silent: self.silent_members(cx),
+        }
+    }
+
+    pub fn greet_members(&self, cx: &mut Context) {
+        for member in self.membership.members().filter(|member| member.replica.node != self.me.node) {
+            cx.links.greet(member.replica.node);
+        }
+    }
+
+    fn send(&self, cx: &mut Context, to: Replica, body: Body) {
+        if to.node != cx.node {
+            cx.links.send(to.node, Item { shard: self.shard, from: self.me.seat, to: to.seat, body });
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: Replica, body: Body) {
+        match body {
+            Body::Append(append) => self.on_append(cx, from, append),
+            Body::Appended(appended) => self.on_appended(cx, from, appended),
+            Body::Beat(beat) => self.on_beat(cx, from, beat),
+            Body::Echo(echo) => self.on_echo(cx, from, echo),
+            Body::Canvass(canvass) => self.on_canvass(cx, from, canvass),
+            Body::Ballot(ballot) => self.on_ballot(cx, from, ballot),
+            Body::Inquire => self.on_inquire(cx, from),
+            Body::Report { term, has_owner } => self.on_report(cx, from, term, has_owner),
+            Body::Offer { term } => self.on_offer(cx, from, term),
+            Body::Accept { term } => self.on_accept(cx, from, term),
+            Body::TakeOver { term, last_index } => self.on_take_over(term, last_index),
+            Body::ChunkAck(ack) => self.on_chunk_ack(cx, from, ack),
+            Body::Removed(membership) if membership.is_valid() && membership.has_removed(self.me) => {
+                self.end(cx, Some(*membership));
+            }
+            Body::Removed(_) | Body::Ask | Body::Standing(_) | Body::Chunk(_) => {}
+        }
+    }
+
+    /// Gives raft-rs a message from a peer.
+    fn step_raft(&mut self, cx: &mut Context, from: Replica, kind: MessageType, mut message: eraftpb::Message) {
+        // Term 0 would pass for a local command.
+        if (1..COUNTER_MAX).contains(&message.term) {
+            (message.msg_type, message.from, message.to) = (kind, from.raft_id(), self.raft.id);
+            // Only proposals can fail, and none comes this way.
+            drop(self.raft.step(message));
+            self.follow_role(cx);
+        }
+    }
+
+    /// Catches up with a change of role inside raft-rs.
+    fn follow_role(&mut self, cx: &mut Context) {
+        let leads = self.raft.state == StateRole::Leader;
+        if self.owner.as_ref().is_some_and(|owner| !leads || owner.term != self.raft.term) {
+            self.renounce(cx);
+            self.owner = None;
+            self.await_owner(cx);
+        }
+        if leads && self.owner.is_none() {
+            self.take_office(cx);
+        }
+    }
+
+    pub fn end(&mut self, cx: &mut Context, removed_by: Option<Membership>) {
+        self.step_down(cx);
+        self.held.clear();
+        self.raft.msgs.clear();
+        self.ending = Some(Tombstone { seat: self.me.seat, removed_by });
+    }
+
+    /// Guard 1: what was meant for a peer's earlier boot is not sent, and its log may have gone back.
+    pub fn peer_rebooted(&mut self, node: NodeId) {
+        self.held.retain(|(_, to, _)| to.node != node);
+        self.raft.msgs.retain(|message| Replica::from_raft_id(message.to).node != node);
+        self.snapshots.forget(node);
+        self.probe_afresh(node);
+    }
+
+    pub fn run_timers(&mut self, cx: &mut Context, is_tick: bool) {
+        if self.ending.is_some() {
+            return;
+        }
+        if self.owner.is_some() {
+            self.run_owner(cx, is_tick);
+        } else {
+            self.run_election(cx, is_tick);
+        }
+    }
+
+    /// The next timer that cannot wait for a tick.
+    pub fn deadline(&self) -> Micros {
+        match &self.owner {
+            _ if self.ending.is_some() => Micros::MAX,
+            Some(owner) => owner.handover.as_ref().map_or(Micros::MAX, |handover| handover.expires_at),
+            None => self.election.due_at,
+        }
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        !self.unsynced.is_empty() || !self.held.is_empty()
+    }
+
+    /// Hands what raft-rs has produced to the disk and the network.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.ending.is_some() {
+            return;
+        }
+        self.take_over_if_ready(cx);
+        self.log_changes(cx);
+        let durable = cx.wal.durable();
+        while let Some((_, end)) = self.unsynced.pop_front_if(|(frame, _)| *frame <= durable) {
+            self.raft.on_persist_entries(end.index, end.term);
+        }
+        while let Some((_, to, body)) = self.held.pop_front_if(|(frame, ..)| *frame <= durable) {
+            self.send(cx, to, body);
+        }
+        let mut messages = std::mem::take(&mut self.raft.msgs);
+        for message in messages.drain(..) {
+            let to = Replica::from_raft_id(message.to);
+            match self.translate(cx.now, message) {
+                Some(body) if self.last_frame > durable && vouches_for_disk(&body) => self.hold(to, body),
+                Some(body) => self.send(cx, to, body),
+                None => {}
+            }
+        }
+        self.raft.msgs = messages;
+        self.send_chunks(cx);
+        self.trim_entries(cx);
+    }
+
+    fn hold(&mut self, to: Replica, body: Body) {
+        // One acknowledgement for each frame is enough.
+        if let (Some((frame, earlier_to, Body::Appended(earlier))), Body::Appended(later)) = (self.held.back(), &body)
+            && (*frame, *earlier_to, earlier.term) == (self.last_frame, to, later.term)
+            && (earlier.refusal.is_none() && later.refusal.is_none() && earlier.index <= later.index)
+        {
+            self.held.pop_back();
+        }
+        self.held.push_back((self.last_frame, to, body));
+    }
+
+    /// Moves new entries and votes from raft-rs to the store and the log. The commit index only rides along.
+    fn log_changes(&mut self, cx: &mut Context) {
+        let unstable = self.raft.raft_log.unstable_entries();
+        if let (Some(first), Some(last)) = (unstable.first(), unstable.last()) {
+            let (first, end) = (first.index, Position { term: last.term, index: last.index });
+            let entries: Vec<_> = unstable.iter().map(store::from_raft).collect();
+            self.raft.mut_store().write(first, &entries);
+            self.raft.raft_log.stable_entries(end.index, end.term);
+            self.log(cx, GroupRecord { first, entries, ..self.record() });
+            self.unsynced.pop_back_if(|(frame, _)| *frame == self.last_frame);
+            self.unsynced.push_back((self.last_frame, end));
+        } else if self.logged != (self.raft.term, self.raft.vote) {
+            self.log(cx, self.record());
+        }
+    }
+
+    /// A record of the hard state alone. Every entry up to the commit index must have been logged.
+    pub fn record(&self) -> GroupRecord {
+        let hard = HardState { term: self.raft.term, vote: self.raft.vote, commit: self.committed() };
+        let (shard, seat) = (self.shard, self.me.seat);
+        GroupRecord { shard, seat, hard, first: 0, follows_snapshot: false, entries: Vec::new() }
+    }
+
+    fn log(&mut self, cx: &mut Context, record: GroupRecord) {
+        if record.first > 0 {
+            self.pins.wrote(cx.wal.segment(), record.first, record.first - 1 + record.entries.len() as u64);
+        }
+        self.logged = (record.hard.term, record.hard.vote);
+        self.last_frame = cx.wal.push(Record::Group(record));
+    }
+
+    /// Voids whatever entries the disk holds for this group, now that its log is only a snapshot.
+    fn log_fresh_start(&mut self, cx: &mut Context) {
+        self.log(cx, GroupRecord { first: self.last_index() + 1, follows_snapshot: true, ..self.record() });
+        self.pins = Pins::default();
+    }
+
+    fn translate(&self, now: Micros, message: eraftpb::Message) -> Option<Body> {
+        let term = message.term;
+        let position = Position { term: message.log_term, index: message.index };
+        let commit = Position { term: message.commit_term, index: message.commit };
+        let canvass = |round| Body::Canvass(Canvass { round, term, last: position, commit });
+        let ballot = |is_trial| Body::Ballot(Ballot { is_trial, term, granted: !message.reject, commit });
+        Some(match message.msg_type {
+            MessageType::MsgAppend => {
+                let entries = message.entries.iter().map(store::from_raft).collect();
+                Body::Append(Append { term, stamp: now, after: position, commit: commit.index, entries })
+            }
+            MessageType::MsgAppendResponse => Body::Appended(Appended {
+                term,
+                stamp: if self.heard_stamp.0 == term { self.heard_stamp.1 } else { 0 },
+                index: message.index,
+                refusal: message.reject.then_some(Position { term: message.log_term, index: message.reject_hint }),
+            }),
+            MessageType::MsgRequestPreVote => canvass(Round::Trial),
+            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => canvass(Round::Handover),
+            MessageType::MsgRequestVote => canvass(Round::Election),
+            MessageType::MsgRequestPreVoteResponse => ballot(true),
+            MessageType::MsgRequestVoteResponse => ballot(false),
+            _ => return None,
+        })
+    }
+
+    /// Guard 5: an entry is delivered once it is committed and on this node's own disk.
+    pub fn can_deliver(&self) -> bool {
+        let log = &self.raft.raft_log;
+        log.applied < log.committed.min(log.persisted) && self.ending.is_none() && !self.snapshots.is_installing
+    }
+
+    /// Entries take effect only as the user takes them, so a snapshot or a fork sees exactly what was delivered.
+    pub fn deliver(&mut self, cx: &mut Context) -> Option<Delivery> {
+        while self.can_deliver() {
+            let index = self.applied() + 1;
+            let entry = self.raft.store().entry(index).clone();
+            self.raft.commit_apply(index);
+            self.snapshots.grown_bytes += store::cost(&entry);
+            self.check_caught_up();
+            match entry.kind {
+                EntryKind::Data => return Some(Delivery::Entry(entry.data)),
+                EntryKind::Membership => self.adopt(cx, entry.membership()),
+                EntryKind::Opening if self.begin_reign(cx, entry.term) => {
+                    return Some(Delivery::Leading { term: entry.term });
+                }
+                EntryKind::Opening => {}
+            }
+        }
+        None
+    }
+
+    /// Whether delivering has left work for the next step.
+    pub fn needs_flush(&self) -> bool {
+        !self.raft.msgs.is_empty() || !self.raft.raft_log.unstable_entries().is_empty() || self.election.is_successor()
+    }
+}
+
+/// Whether a message claims that a term, vote or entry is saved.
+fn vouches_for_disk(body: &Body) -> bool {
+    match body {
+        Body::Appended(_) => true,
+        Body::Canvass(canvass) => canvass.round != Round::Trial,
+        Body::Ballot(ballot) => !ballot.is_trial,
+        _ => false,
+    }
+}

@@ -1,0 +1,264 @@
+//! Leading a group: proposals, heartbeats, resends and the lease.
+//!
+//! Guard 3: every append and heartbeat carries the owner's clock, and followers echo it. A follower that echoes a stamp
+//! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
+//! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
+
+use super::{Group, handover::Handover, store};
+use crate::{
+    context::Context,
+    membership::Replica,
+    message::{Appended, Beat, Body, Echo, Entry, EntryKind, Standing},
+    timing::{FRESH_STAMP, LEASE, MEMBER_MISSED, MEMBER_SILENT, QUORUM_MISSED},
+};
+use bytes::Bytes;
+use lanternfall_model::{Micros, NodeId};
+use raft::{
+    ProgressState,
+    eraftpb::{self, MessageType},
+};
+use std::collections::BTreeMap;
+
+pub struct Owner {
+    pub term: u64,
+    pub since: Micros,
+    /// True from `Leading` to `Deposed`.
+    pub is_reigning: bool,
+    pub handover: Option<Handover>,
+    pub peers: Vec<Peer>,
+    /// What nodes have said of their disks since they last started.
+    pub standings: BTreeMap<NodeId, Standing>,
+    pub next_target: Option<Vec<NodeId>>,
+    /// The commit index one tick ago. A member that has reached it is keeping up.
+    pub recent_commit: u64,
+    pub offered_at: Option<Micros>,
+}
+
+pub struct Peer {
+    pub replica: Replica,
+    stamp: Micros,
+    /// When its current boot last answered.
+    pub heard_at: Option<Micros>,
+    added_at: Micros,
+    /// Since when it has answered without a gap.
+    pub answering_since: Micros,
+    /// How much of the log it is thought to have. Unlike raft-rs's match index, this survives its restart.
+    pub holds: u64,
+    /// It is being sent a snapshot, or the entries that follow one.
+    pub is_rebuilding: bool,
+}
+
+impl Peer {
+    pub fn is_live(&self, cx: &Context) -> bool {
+        self.heard_at.is_some_and(|at| cx.since(at) < MEMBER_MISSED)
+    }
+
+    pub fn last_sign(&self) -> Micros {
+        self.heard_at.unwrap_or(self.added_at)
+    }
+}
+
+impl Owner {
+    pub fn peer(&self, replica: Replica) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.replica == replica)
+    }
+
+    pub fn peer_mut(&mut self, replica: Replica) -> Option<&mut Peer> {
+        self.peers.iter_mut().find(|peer| peer.replica == replica)
+    }
+}
+
+impl Group {
+    pub fn is_reigning(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.is_reigning)
+    }
+
+    pub(super) fn take_office(&mut self, cx: &Context) {
+        self.owner = Some(Owner {
+            term: self.raft.term,
+            since: cx.now,
+            is_reigning: false,
+            handover: None,
+            peers: Vec::new(),
+            standings: BTreeMap::new(),
+            next_target: None,
+            recent_commit: self.committed(),
+            offered_at: None,
+        });
+        self.list_peers(cx);
+    }
+
+    /// Brings the owner's list of peers in line with the membership.
+    pub(super) fn list_peers(&mut self, cx: &Context) {
+        let Some(owner) = &mut self.owner else { return };
+        owner.peers.retain(|peer| self.membership.contains(peer.replica));
+        for replica in self.membership.members().map(|member| member.replica) {
+            if replica != self.me && owner.peer(replica).is_none() {
+                owner.peers.push(Peer {
+                    replica,
+                    stamp: 0,
+                    heard_at: None,
+                    added_at: cx.now,
+                    answering_since: cx.now,
+                    holds: self.raft.store().base_index(),
+                    is_rebuilding: false,
+                });
+            }
+        }
+        self.renew_lease();
+    }
+
+    /// Called as the opening entry of `term` is delivered. Gives whether that makes this node the owner.
+    pub(super) fn begin_reign(&mut self, cx: &mut Context, term: u64) -> bool {
+        let Some(owner) = self.owner.as_mut().filter(|owner| owner.term == term && owner.handover.is_none()) else {
+            return false;
+        };
+        owner.is_reigning = true;
+        self.is_caught_up = true;
+        self.renew_lease();
+        // So that the followers count as caught up without waiting for a tick.
+        self.beat(cx, true);
+        true
+    }
+
+    /// Ends the lease and the reign. Neither comes back in this term.
+    pub(super) fn renounce(&mut self, cx: &mut Context) {
+        self.lease_until = 0;
+        if self.owner.as_mut().is_some_and(|owner| std::mem::take(&mut owner.is_reigning)) {
+            cx.deposed.push_back(self.shard);
+        }
+    }
+
+    pub(super) fn step_down(&mut self, cx: &mut Context) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.follow_role(cx);
+    }
+
+    fn quorum_of_peers(&self, owner: &Owner, value: impl Fn(&Peer) -> u64) -> u64 {
+        self.membership
+            .quorum_value(|voter| if voter == self.me { u64::MAX } else { owner.peer(voter).map_or(0, &value) })
+    }
+
+    fn renew_lease(&mut self) {
+        if let Some(owner) = self.owner.as_ref().filter(|owner| owner.is_reigning) {
+            let stamp = self.quorum_of_peers(owner, |peer| peer.stamp);
+            self.lease_until = if stamp == 0 { 0 } else { stamp + LEASE };
+        }
+    }
+
+    pub fn propose(&mut self, kind: EntryKind, data: Bytes) {
+        if self.is_reigning() {
+            let appended = self.raft.append_entry(&mut [store::to_raft(0, Entry { term: 0, kind, data })]);
+            assert!(appended, "raft-rs has no limit on uncommitted entries");
+            self.raft.bcast_append();
+        }
+    }
+
+    /// Notes an answer, and gives the peer if the answer is for this term's owner.
+    fn heard_peer(&mut self, cx: &Context, from: Replica, term: u64, stamp: Micros) -> Option<&mut Peer> {
+        let peer = self.owner.as_mut().filter(|owner| owner.term == term)?.peer_mut(from)?;
+        if !peer.is_live(cx) {
+            peer.answering_since = cx.now;
+        }
+        peer.heard_at = Some(cx.now);
+        if stamp > peer.stamp && stamp <= cx.now {
+            peer.stamp = stamp;
+            self.renew_lease();
+        }
+        self.owner.as_mut()?.peer_mut(from)
+    }
+
+    pub(super) fn on_appended(&mut self, cx: &mut Context, from: Replica, appended: Appended) {
+        let Appended { term, stamp, index, refusal } = appended;
+        let hint = refusal.unwrap_or_default();
+        if term == self.raft.term && index.max(hint.index) > self.last_index() {
+            return;
+        }
+        if let Some(peer) = self.heard_peer(cx, from, term, stamp) {
+            peer.holds = if refusal.is_some() { hint.index } else { peer.holds.max(index) };
+        }
+        let message = eraftpb::Message {
+            term,
+            index,
+            reject: refusal.is_some(),
+            reject_hint: hint.index,
+            log_term: hint.term,
+            ..Default::default()
+        };
+        self.step_raft(cx, from, MessageType::MsgAppendResponse, message);
+    }
+
+    /// Resends only when the follower has answered all that it got, so that a slow disk is not taken for a loss.
+    pub(super) fn on_echo(&mut self, cx: &mut Context, from: Replica, echo: Echo) {
+        let last_index = self.last_index();
+        if self.heard_peer(cx, from, echo.term, echo.stamp).is_some()
+            && let Some(sent) = echo.sent
+            && let Some(progress) = self.raft.mut_prs().get_mut(from.raft_id())
+        {
+            match progress.state {
+                ProgressState::Replicate if progress.matched < sent => progress.become_probe(),
+                ProgressState::Probe if progress.matched < last_index => progress.resume(),
+                _ => return,
+            }
+            self.raft.send_append(from.raft_id());
+        }
+    }
+
+    /// Guard 1: raft-rs never lowers a match index by itself.
+    pub(super) fn probe_afresh(&mut self, node: NodeId) {
+        let next_index = self.last_index() + 1;
+        let Some(owner) = &mut self.owner else { return };
+        owner.standings.remove(&node);
+        for peer in owner.peers.iter_mut().filter(|peer| peer.replica.node == node) {
+            (peer.added_at, peer.heard_at) = (peer.last_sign(), None);
+            if let Some(progress) = self.raft.mut_prs().get_mut(peer.replica.raft_id()) {
+                *progress = raft::Progress::new(next_index, super::APPENDS_IN_FLIGHT_MAX);
+                self.raft.send_append(peer.replica.raft_id());
+            }
+        }
+    }
+
+    pub(super) fn matched(&self, replica: Replica) -> u64 {
+        self.raft.prs().get(replica.raft_id()).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn is_keeping_up(&self, cx: &Context, owner: &Owner, replica: Replica) -> bool {
+        owner.peer(replica).is_some_and(|peer| peer.is_live(cx)) && self.matched(replica) >= owner.recent_commit
+    }
+
+    /// Sends heartbeats: to everyone, or only where appends are not doing their job.
+    pub fn beat(&self, cx: &mut Context, to_everyone: bool) {
+        for peer in self.owner.iter().flat_map(|owner| &owner.peers) {
+            if let Some(progress) = self.raft.prs().get(peer.replica.raft_id())
+                && (to_everyone || cx.since(peer.stamp) >= FRESH_STAMP)
+            {
+                let (term, commit, sent) = (self.raft.term, self.committed(), progress.next_idx.saturating_sub(1));
+                let beat = Beat { term, stamp: cx.now, commit, matched: progress.matched, sent };
+                self.send(cx, peer.replica, Body::Beat(beat));
+            }
+        }
+    }
+
+    pub(super) fn run_owner(&mut self, cx: &mut Context, is_tick: bool) {
+        self.run_handover(cx);
+        let Some(owner) = self.owner.as_ref().filter(|_| is_tick) else { return };
+        if cx.since(self.quorum_of_peers(owner, Peer::last_sign)) > QUORUM_MISSED {
+            // Followers that still hear this node would otherwise wait out their promises.
+            self.abdicate(cx);
+            return;
+        }
+        self.beat(cx, false);
+        self.find_stragglers(cx);
+        self.reconfigure(cx);
+        self.consider_handover(cx);
+        let committed = self.committed();
+        if let Some(owner) = &mut self.owner {
+            owner.recent_commit = committed;
+        }
+    }
+
+    pub(super) fn silent_members(&self, cx: &Context) -> Vec<NodeId> {
+        let peers = self.owner.iter().flat_map(|owner| &owner.peers);
+        peers.filter(|peer| cx.since(peer.last_sign()) > MEMBER_SILENT).map(|peer| peer.replica.node).collect()
+    }
+}

@@ -1,0 +1,154 @@
+//! Replacing members, whether they were moved or lost their disks.
+//!
+//! Quorums of three or five voters overlap in only one member, which may be the one with the old disk. So a group
+//! goes from four voters to four: the newcomer catches up as a learner, and a joint change swaps it in.
+
+use super::{Group, owner::Owner};
+use crate::{
+    context::Context,
+    membership::{Member, Membership, Replica, is_target},
+    message::{Body, EntryKind, Health, Standing},
+    timing::MEMBER_SILENT,
+};
+use lanternfall_model::{NodeId, VOTERS, wire};
+
+enum Step {
+    Change(Membership),
+    /// The owner is the one to go. Its successor carries on.
+    HandOver(Replica),
+}
+
+impl Owner {
+    /// Whether the member's node has said that this copy is gone for good.
+    fn has_lost(&self, member: &Member) -> bool {
+        self.standings.get(&member.replica.node).is_some_and(|standing| standing.has_lost(member))
+    }
+}
+
+impl Standing {
+    fn has_lost(&self, member: &Member) -> bool {
+        self.disk != member.disk || self.dropped >= member.replica.seat
+    }
+}
+
+impl Group {
+    pub fn set_target(&mut self, cx: &mut Context, target: Vec<NodeId>) {
+        if !is_target(&target) {
+            cx.note(format!("shard {} needs {VOTERS} different members, not {target:?}", self.shard));
+        } else if let Some(owner) = &mut self.owner {
+            owner.next_target = Some(target);
+            self.reconfigure(cx);
+        }
+    }
+
+    pub fn on_standing(&mut self, cx: &mut Context, node: NodeId, standing: Standing) {
+        if let Some(owner) = &mut self.owner {
+            owner.standings.insert(node, standing);
+        }
+        if let Some(member) = self.membership.newest_on(node)
+            && !standing.has_lost(&member)
+            && standing.held < member.replica.seat
+        {
+            self.offer_first_copy(cx, member.replica);
+        }
+    }
+
+    pub(super) fn is_reconfiguring(&self) -> bool {
+        self.raft.has_pending_conf() || self.membership.is_joint()
+    }
+
+    pub(super) fn reconfigure(&mut self, cx: &mut Context) {
+        let Some(owner) = self.owner.as_ref().filter(|owner| owner.is_reigning && !self.raft.has_pending_conf()) else {
+            return;
+        };
+        match self.next_step(cx, owner) {
+            Some(Step::Change(next)) => {
+                self.raft.pending_conf_index = self.last_index() + 1;
+                self.propose(EntryKind::Membership, wire::encode(&next).into());
+            }
+            Some(Step::HandOver(successor)) => self.hand_over(cx, successor),
+            None => {}
+        }
+    }
+
+    fn next_step(&self, cx: &mut Context, owner: &Owner) -> Option<Step> {
+        let current = &self.membership;
+        if current.is_joint() {
+            return Some(Step::Change(Membership { outgoing: Vec::new(), ..current.clone() }));
+        }
+        if let Some(target) = owner.next_target.as_ref().filter(|&target| *target != current.target) {
+            return Some(Step::Change(Membership { target: target.clone(), ..current.clone() }));
+        }
+        let is_wanted = |member: &Member| current.target.contains(&member.replica.node) && !owner.has_lost(member);
+        if !current.learners.iter().all(is_wanted) {
+            let learners = current.learners.iter().copied().filter(is_wanted).collect();
+            return Some(Step::Change(Membership { learners, ..current.clone() }));
+        }
+        if let Some(learner) = current.learners.iter().find(|learner| self.is_keeping_up(cx, owner, learner.replica)) {
+            return self.promote(cx, owner, *learner);
+        }
+        // One newcomer at a time, unless it has gone silent.
+        let is_filling = |learner: &Member| {
+            owner.peer(learner.replica).is_some_and(|peer| cx.since(peer.last_sign()) < MEMBER_SILENT)
+                || self.snapshots.is_sending_to(learner.replica)
+        };
+        if current.learners.iter().any(is_filling) {
+            return None;
+        }
+        for &node in current.target.iter().filter(|&&node| current.newest_on(node).is_none_or(|it| owner.has_lost(&it)))
+        {
+            let Some(standing) = owner.standings.get(&node) else {
+                self.send(cx, Replica { node, seat: 0 }, Body::Ask);
+                continue;
+            };
+            let mut next = current.clone();
+            next.learners.push(Member { replica: Replica { node, seat: next.next_seat }, disk: standing.disk });
+            next.next_seat += 1;
+            return Some(Step::Change(next));
+        }
+        None
+    }
+
+    fn promote(&self, cx: &Context, owner: &Owner, learner: Member) -> Option<Step> {
+        let current = &self.membership;
+        let on_same_node = current.voters.iter().find(|voter| voter.replica.node == learner.replica.node);
+        let unwanted = current.voters.iter().filter(|voter| !current.target.contains(&voter.replica.node));
+        // The dead go first, and the owner last.
+        let leaver = on_same_node.or(unwanted.min_by_key(|voter| {
+            (voter.replica == self.me, owner.peer(voter.replica).is_some_and(|peer| peer.is_live(cx)))
+        }))?;
+        if leaver.replica == self.me {
+            return self.successor(cx, owner, Health::Working).map(Step::HandOver);
+        }
+        Some(Step::Change(Membership {
+            voters: current.voters.iter().map(|voter| if voter == leaver { learner } else { *voter }).collect(),
+            outgoing: current.voters.clone(),
+            learners: current.learners.iter().copied().filter(|other| *other != learner).collect(),
+            ..current.clone()
+        }))
+    }
+
+    /// Applies a committed change.
+    pub(super) fn adopt(&mut self, cx: &mut Context, next: Option<Membership>) {
+        let Some(next) = next else { return };
+        if let Some(change) = self.membership.change_to(&next)
+            && let Err(error) = self.raft.apply_conf_change(&change)
+        {
+            return cx.note(format!("shard {} skipped an impossible change of members: {error}", self.shard));
+        }
+        let previous = std::mem::replace(&mut self.membership, next);
+        self.list_peers(cx);
+        self.greet_members(cx);
+        self.beat(cx, true);
+        if self.owner.is_some() {
+            for leaver in previous.members().filter(|member| !self.membership.contains(member.replica)) {
+                self.send(cx, leaver.replica, Body::Removed(Box::new(self.membership.clone())));
+            }
+        }
+        if self.membership.contains(self.me) {
+            self.reconfigure(cx);
+        } else {
+            self.end(cx, Some(self.membership.clone()));
+        }
+    }
+}

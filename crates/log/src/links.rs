@@ -1,0 +1,136 @@
+//! Guard 1: believe only the current boot of each peer, and only what it says to this boot.
+//!
+//! Boot ids are random, so they do not show which is later, and a late packet may come from any of them. A new boot is
+//! accepted only when it answers our challenge, which changes with each acceptance. A boot that had ended before its
+//! successor was accepted never saw the new challenge.
+
+use crate::message::{Health, Item, Message};
+use lanternfall_model::{Map, NodeId};
+use std::collections::VecDeque;
+
+/// A message is closed once it carries this much.
+const MESSAGE_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+struct Link {
+    boot: Option<u64>,
+    meetings: u32,
+    their_challenge: u64,
+    health: Health,
+    /// A challenge from a boot that has not been accepted, which the next message answers.
+    stranger: Option<u64>,
+    items: Vec<Item>,
+    is_queued: bool,
+}
+
+pub enum Verdict {
+    Stale,
+    Current,
+    /// All that was known of the peer's logs is void.
+    NewBoot,
+}
+
+pub struct Links {
+    boot: u64,
+    links: Map<NodeId, Link>,
+    queued: Vec<NodeId>,
+    sealed: VecDeque<(NodeId, Message)>,
+}
+
+impl Links {
+    pub fn new(boot: u64) -> Links {
+        Links { boot, links: Map::default(), queued: Vec::new(), sealed: VecDeque::new() }
+    }
+
+    pub fn judge(&mut self, from: NodeId, message: &Message) -> Verdict {
+        let link = self.links.entry(from).or_default();
+        let challenge = message.boot.wrapping_add(message.meetings.into());
+        let answered = message.answer.wrapping_sub(self.boot);
+        if link.boot == Some(message.boot) && answered <= link.meetings.into() {
+            link.their_challenge = challenge;
+            link.health = message.health;
+            Verdict::Current
+        } else if answered == u64::from(link.meetings) {
+            link.boot = Some(message.boot);
+            link.meetings += 1;
+            link.their_challenge = challenge;
+            link.health = message.health;
+            link.items.clear();
+            self.queue(from);
+            Verdict::NewBoot
+        } else {
+            link.stranger = Some(challenge);
+            self.queue(from);
+            Verdict::Stale
+        }
+    }
+
+    fn queue(&mut self, to: NodeId) -> &mut Link {
+        let link = self.links.entry(to).or_default();
+        if !std::mem::replace(&mut link.is_queued, true) {
+            self.queued.push(to);
+        }
+        link
+    }
+
+    /// Before the two have met, the item is dropped and a greeting goes in its place.
+    pub fn send(&mut self, to: NodeId, item: Item) {
+        let link = self.queue(to);
+        if link.boot.is_some() {
+            link.items.push(item);
+        }
+    }
+
+    /// Meets a peer ahead of need, so that an election does not wait for it.
+    pub fn greet(&mut self, to: NodeId) {
+        if self.links.get(&to).is_none_or(|link| link.boot.is_none()) {
+            self.queue(to);
+        }
+    }
+
+    pub fn health(&self, node: NodeId) -> Health {
+        self.links.get(&node).map_or(Health::Unfit, |link| link.health)
+    }
+
+    pub fn has_unsealed(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    /// Packs what was sent since the last call.
+    pub fn seal(&mut self, health: Health) {
+        for to in self.queued.drain(..) {
+            let link = self.links.get_mut(&to).expect("a queued link exists");
+            link.is_queued = false;
+            let (boot, meetings) = (self.boot, link.meetings);
+            let mut pack =
+                |answer, items| self.sealed.push_back((to, Message { boot, meetings, answer, health, items }));
+            if let Some(challenge) = link.stranger.take() {
+                pack(challenge, Vec::new());
+                if link.items.is_empty() {
+                    continue;
+                }
+            }
+            let mut items = std::mem::take(&mut link.items);
+            while let Some(count) = fill(&items) {
+                let rest = items.split_off(count);
+                pack(link.their_challenge, std::mem::replace(&mut items, rest));
+            }
+            // An answer that no challenge can equal by more than chance, even if boot ids are small numbers.
+            pack(if link.boot.is_some() { link.their_challenge } else { !boot }, items);
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<(NodeId, Message)> {
+        self.sealed.pop_front()
+    }
+}
+
+/// How many items go in the first message, if they need more than one.
+fn fill(items: &[Item]) -> Option<usize> {
+    let mut bytes = 0;
+    items.iter().position(|item| {
+        let before = bytes;
+        bytes += item.body.payload_bytes();
+        before > 0 && bytes > MESSAGE_BYTES
+    })
+}

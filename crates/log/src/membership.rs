@@ -1,0 +1,172 @@
+//! Who belongs to a group. Every change is a log entry that holds the whole new membership.
+//!
+//! A member is one copy of a shard on one disk. Its seat number is never given out again in that group, and a disk
+//! remembers the seats that it has given up. So a node may start a copy for a seat exactly when the seat names its
+//! disk and is not one of those: it cannot have voted or saved anything in that seat.
+
+use lanternfall_model::{NodeId, VOTERS};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use serde::{Deserialize, Serialize};
+
+/// Counts up from 1 in each group. 0 means none.
+pub type Seat = u32;
+/// Drawn at random when a node starts on an empty or damaged disk.
+pub type DiskId = u64;
+
+/// A member's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: NodeId,
+    pub seat: Seat,
+}
+
+impl Replica {
+    pub fn raft_id(self) -> u64 {
+        u64::from(self.seat) << 32 | u64::from(self.node)
+    }
+
+    pub fn from_raft_id(id: u64) -> Replica {
+        Replica { node: id as NodeId, seat: (id >> 32) as Seat }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: Replica,
+    pub disk: DiskId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub voters: Vec<Member>,
+    /// During a joint change, the voters before it. Otherwise empty.
+    pub outgoing: Vec<Member>,
+    pub learners: Vec<Member>,
+    /// The nodes that should be the voters, the preferred owner first. Any owner works towards it.
+    pub target: Vec<NodeId>,
+    pub next_seat: Seat,
+}
+
+impl Membership {
+    pub fn founding(disks: &[(NodeId, DiskId)]) -> Membership {
+        let seated =
+            disks.iter().zip(1..).map(|(&(node, disk), seat)| Member { replica: Replica { node, seat }, disk });
+        Membership {
+            voters: seated.collect(),
+            outgoing: Vec::new(),
+            learners: Vec::new(),
+            target: disks.iter().map(|&(node, _)| node).collect(),
+            next_seat: disks.len() as Seat + 1,
+        }
+    }
+
+    /// Whether raft-rs can be given this membership. Checked on all that come from outside.
+    pub fn is_valid(&self) -> bool {
+        let seats: Vec<Seat> = self.members().map(|member| member.replica.seat).collect();
+        self.voters.len() == VOTERS
+            && [0, VOTERS].contains(&self.outgoing.len())
+            && self.learners.len() <= VOTERS
+            && is_target(&self.target)
+            && is_distinct(&seats)
+            && is_distinct(&self.outgoing)
+            && seats.iter().all(|seat| (1..self.next_seat).contains(seat))
+            && self.next_seat < Seat::MAX
+    }
+
+    /// Each member once.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.all_voters().chain(&self.learners)
+    }
+
+    pub fn all_voters(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(self.outgoing.iter().filter(|member| !self.voters.contains(member)))
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    pub fn is_voter(&self, replica: Replica) -> bool {
+        self.all_voters().any(|member| member.replica == replica)
+    }
+
+    pub fn contains(&self, replica: Replica) -> bool {
+        self.members().any(|member| member.replica == replica)
+    }
+
+    pub fn seats(&self, replica: Replica, disk: DiskId) -> bool {
+        self.members().any(|member| *member == Member { replica, disk })
+    }
+
+    /// Whether `replica` was a member once and never will be again.
+    pub fn has_removed(&self, replica: Replica) -> bool {
+        (1..self.next_seat).contains(&replica.seat) && !self.contains(replica)
+    }
+
+    /// A node has two seats while the one on its lost disk is being replaced.
+    pub fn newest_on(&self, node: NodeId) -> Option<Member> {
+        self.members().filter(|member| member.replica.node == node).max_by_key(|member| member.replica.seat).copied()
+    }
+
+    /// Orders members by who should own the shard.
+    pub fn preference(&self, replica: Replica) -> (usize, Seat) {
+        (self.target.iter().position(|&node| node == replica.node).unwrap_or(VOTERS), replica.seat)
+    }
+
+    /// The greatest value that a quorum has reached.
+    pub fn quorum_value(&self, value: impl Fn(Replica) -> u64) -> u64 {
+        let of = |voters: &[Member]| {
+            let mut values: [u64; VOTERS] = std::array::from_fn(|at| value(voters[at].replica));
+            values.sort_unstable();
+            values[(VOTERS - 1) / 2]
+        };
+        if self.is_joint() { of(&self.voters).min(of(&self.outgoing)) } else { of(&self.voters) }
+    }
+
+    pub fn conf_state(&self) -> ConfState {
+        let ids = |members: &[Member]| members.iter().map(|member| member.replica.raft_id()).collect();
+        ConfState {
+            voters: ids(&self.voters),
+            voters_outgoing: ids(&self.outgoing),
+            learners: ids(&self.learners),
+            ..ConfState::default()
+        }
+    }
+
+    /// The step from this membership to `next` in raft-rs's terms, unless it concerns only the target.
+    pub fn change_to(&self, next: &Membership) -> Option<ConfChangeV2> {
+        if self.is_joint() {
+            return Some(ConfChangeV2::default());
+        }
+        let single = |change_type, member: &Member| ConfChangeSingle {
+            change_type,
+            node_id: member.replica.raft_id(),
+            ..ConfChangeSingle::default()
+        };
+        let promoted = next.voters.iter().filter(|member| !self.voters.contains(member));
+        let added = next.learners.iter().filter(|member| !self.learners.contains(member));
+        let removed = self.members().filter(|member| !next.voters.contains(member) && !next.learners.contains(member));
+        let changes: Vec<_> = (promoted.map(|member| single(ConfChangeType::AddNode, member)))
+            .chain(added.map(|member| single(ConfChangeType::AddLearnerNode, member)))
+            .chain(removed.map(|member| single(ConfChangeType::RemoveNode, member)))
+            .collect();
+        let transition = if next.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+        (!changes.is_empty()).then(|| ConfChangeV2 { transition, changes: changes.into(), ..ConfChangeV2::default() })
+    }
+}
+
+/// What a disk remembers of a copy that it no longer keeps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub seat: Seat,
+    /// The membership that removed it, to show to members that missed their own removal.
+    pub removed_by: Option<Membership>,
+}
+
+pub fn is_target(nodes: &[NodeId]) -> bool {
+    nodes.len() == VOTERS && is_distinct(nodes)
+}
+
+fn is_distinct<T: PartialEq>(items: &[T]) -> bool {
+    items.iter().enumerate().all(|(at, item)| !items[..at].contains(item))
+}

@@ -1,0 +1,227 @@
+//! What nodes say to each other about their groups. raft-rs's protobuf types stay off the network.
+
+use crate::membership::{DiskId, Membership, Seat};
+use bytes::Bytes;
+use lanternfall_model::{Micros, ShardId, wire};
+use serde::{Deserialize, Serialize};
+
+/// What one node has to say to another after one step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) boot: u64,
+    /// How many boots of the receiver the sender has met. Added to `boot`, it makes the sender's challenge.
+    pub(crate) meetings: u32,
+    /// The receiver's challenge, as the sender last saw it.
+    pub(crate) answer: u64,
+    pub(crate) health: Health,
+    pub(crate) items: Vec<Item>,
+}
+
+/// How fit a node is to be handed a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// Its disk is stalled, or it is retiring.
+    #[default]
+    Unfit,
+    Working,
+    Steady,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Item {
+    pub shard: ShardId,
+    pub from: Seat,
+    pub to: Seat,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Append(Append),
+    Appended(Appended),
+    Beat(Beat),
+    Echo(Echo),
+    Canvass(Canvass),
+    Ballot(Ballot),
+    /// Asks for a `Report`.
+    Inquire,
+    Report {
+        term: u64,
+        has_owner: bool,
+    },
+    /// Asks the preferred member to check its links, and to `Accept` if it could win an election.
+    Offer {
+        term: u64,
+    },
+    Accept {
+        term: u64,
+    },
+    /// The owner has given up its lease. Campaign once your log reaches `last_index`.
+    TakeOver {
+        term: u64,
+        last_index: u64,
+    },
+    /// Asks a node, member or not, for its `Standing`.
+    Ask,
+    Standing(Standing),
+    /// A committed membership that the receiver is no longer in.
+    Removed(Box<Membership>),
+    Chunk(Chunk),
+    ChunkAck(ChunkAck),
+}
+
+impl Body {
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Body::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
+            Body::Chunk(chunk) => chunk.data.len(),
+            _ => 0,
+        }
+    }
+}
+
+/// A place in a group's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: u64,
+    pub kind: EntryKind,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    Data,
+    /// The first entry of a term.
+    Opening,
+    Membership,
+}
+
+impl Entry {
+    pub fn membership(&self) -> Option<Membership> {
+        wire::decode(&self.data).ok().filter(Membership::is_valid)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub term: u64,
+    /// The owner's clock when it sent this.
+    pub stamp: Micros,
+    pub after: Position,
+    pub commit: u64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Appended {
+    pub term: u64,
+    /// The newest stamp heard in this term, or 0.
+    pub stamp: Micros,
+    pub index: u64,
+    /// If nothing was appended after `index`, where the two logs might agree.
+    pub refusal: Option<Position>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub term: u64,
+    pub stamp: Micros,
+    pub commit: u64,
+    /// How far the follower's log is known to agree with the owner's.
+    pub matched: u64,
+    /// The last index sent to the follower.
+    pub sent: u64,
+}
+
+/// Answers a `Beat` at once, without waiting for the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub term: u64,
+    pub stamp: Micros,
+    /// The beat's `sent`, unless answers to appends are still waiting for the disk.
+    pub sent: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Round {
+    /// Raft's pre-vote, which changes nothing.
+    Trial,
+    Election,
+    /// An election that the last owner asked for, which promises do not hold up.
+    Handover,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Canvass {
+    pub round: Round,
+    pub term: u64,
+    pub last: Position,
+    pub commit: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ballot {
+    pub is_trial: bool,
+    pub term: u64,
+    pub granted: bool,
+    pub commit: Position,
+}
+
+/// What a node has of a shard. It also answers anything addressed to a seat that the node does not hold.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub disk: DiskId,
+    pub held: Seat,
+    /// The last seat that this disk has given up.
+    pub dropped: Seat,
+    /// Whether the sender knows of a membership without the receiver's node.
+    pub moved_on: bool,
+}
+
+/// A piece of a snapshot file. An empty one only asks for a `ChunkAck`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Tells this file from others, even at the same index.
+    pub file: u64,
+    pub index: u64,
+    pub total: u64,
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkAck {
+    pub file: u64,
+    /// The bytes received without a gap.
+    pub received: u64,
+    /// The receiver has all that the snapshot holds.
+    pub done: bool,
+}
+
+/// No real term or index comes near this, and sums of smaller ones cannot overflow.
+pub const COUNTER_MAX: u64 = 1 << 60;
+
+impl Position {
+    /// Where every group's log starts: its first snapshot.
+    pub const ORIGIN: Position = Position { term: 1, index: 1 };
+
+    pub fn is_valid(self) -> bool {
+        (1..COUNTER_MAX).contains(&self.term) && (1..COUNTER_MAX).contains(&self.index)
+    }
+}
+
+impl Append {
+    /// raft-rs trusts its input, and would panic on some that is not.
+    pub fn is_valid(&self) -> bool {
+        let terms = self.entries.iter().map(|entry| entry.term);
+        self.after.is_valid()
+            && [self.after.term].into_iter().chain(terms).chain([self.term]).is_sorted()
+            && self.entries.iter().all(|entry| entry.kind != EntryKind::Membership || entry.membership().is_some())
+    }
+}

@@ -1,0 +1,177 @@
+//! How a node gains and loses copies: received snapshots, forks and removals.
+
+use super::Log;
+use crate::{
+    Event, Machine,
+    disk::{Job, Record, RecoveredLog, SnapshotMeta, snapshot_name},
+    group::Group,
+    membership::{Member, Replica, Seat, Tombstone},
+    message::{Body, Chunk, ChunkAck, Item, Position, Standing},
+    transfer::Receiving,
+};
+use lanternfall_model::{SECOND, ShardId};
+use std::io;
+
+/// No further snapshot is taken in while this many bytes are on their way.
+const RECEIVING_BYTES_MAX: u64 = 48 << 20;
+
+impl<M: Machine> Log<M> {
+    fn dropped_seat(&self, shard: ShardId) -> Seat {
+        self.tombstones.get(&shard).map_or(0, |tombstone| tombstone.seat)
+    }
+
+    fn reply(&mut self, shard: ShardId, from: Seat, to: Replica, body: Body) {
+        self.cx.links.send(to.node, Item { shard, from, to: to.seat, body });
+    }
+
+    pub(super) fn send_standing(&mut self, shard: ShardId, to: Replica) {
+        let group = self.groups.all.get(&shard);
+        let is_unsettled = self.installing.contains(&shard) || group.is_some_and(|group| group.ending.is_some());
+        if is_unsettled || !self.cx.wal.is_identity_durable() {
+            return;
+        }
+        let moved_on = match group {
+            Some(group) => group.membership().newest_on(to.node).is_none(),
+            None => self.tombstones.get(&shard).is_some_and(|tombstone| tombstone.removed_by.is_some()),
+        };
+        let held = group.map_or(0, |group| group.replica().seat);
+        let standing = Standing { disk: self.cx.wal.disk(), held, dropped: self.dropped_seat(shard), moved_on };
+        self.reply(shard, held, to, Body::Standing(standing));
+    }
+
+    /// Tells a member that it has been removed, if this node knows that.
+    pub(super) fn send_removal(&mut self, shard: ShardId, to: Replica) {
+        let known = match self.groups.all.get(&shard) {
+            Some(group) => Some((group.replica().seat, group.membership())),
+            None => self.tombstones.get(&shard).and_then(|dead| Some((dead.seat, dead.removed_by.as_ref()?))),
+        };
+        if let Some((seat, membership)) = known.filter(|(_, membership)| membership.has_removed(to)) {
+            self.reply(shard, seat, to, Body::Removed(Box::new(membership.clone())));
+        }
+    }
+
+    /// Whether some group can be rebuilt only by replaying this shard's log, which must then stay as it is.
+    pub(super) fn is_needed_for_replay(&self, shard: ShardId) -> bool {
+        !self.orphans.is_empty() || self.groups.all.values().any(|group| group.unsaved_parent() == Some(shard))
+    }
+
+    pub(super) fn on_chunk(&mut self, shard: ShardId, from: Replica, seat: Seat, chunk: Chunk) {
+        let (now, group) = (self.cx.now, self.groups.all.get(&shard));
+        if seat <= self.dropped_seat(shard) || group.is_some_and(|it| it.replica().seat != seat || it.ending.is_some())
+        {
+            return;
+        }
+        let is_installing = self.installing.contains(&shard);
+        if !is_installing && group.is_some_and(|group| group.committed() >= chunk.index) {
+            self.receiving.remove(&shard);
+            return self.reply(
+                shard,
+                seat,
+                from,
+                Body::ChunkAck(ChunkAck { file: chunk.file, received: 0, done: true }),
+            );
+        }
+        if !is_installing && (now < self.bulk_retry_at || self.is_needed_for_replay(shard)) {
+            return;
+        }
+        let current = self.receiving.get(&shard);
+        if current.is_none_or(|current| current.id != chunk.file) {
+            let others = self.receiving.iter().filter(|(other, _)| **other != shard);
+            let is_full = others.fold(0, |sum, (_, other)| other.total().saturating_add(sum)) >= RECEIVING_BYTES_MAX;
+            if is_installing || is_full || current.is_some_and(|current| current.from != from) {
+                let wait = ChunkAck { file: chunk.file, received: 0, done: false };
+                // Only a sender that has stalled and asks is answered, so that it tries again slowly.
+                return if chunk.data.is_empty() {
+                    self.reply(shard, seat, from, Body::ChunkAck(wait))
+                };
+            }
+            self.receiving.insert(shard, Receiving::new(from, &chunk, now));
+        }
+        let receiving = self.receiving.get_mut(&shard).expect("found or inserted above");
+        let (file, ack) = (receiving.accept(now, chunk), receiving.ack(false));
+        self.reply(shard, seat, from, Body::ChunkAck(ack));
+        if let Some(file) = file {
+            self.installing.insert(shard);
+            if let Some(group) = self.groups.touch(shard) {
+                group.set_installing(true);
+            }
+            let member = Member { replica: Replica { node: self.cx.node, seat }, disk: self.cx.wal.disk() };
+            self.jobs.push_back(Job::Install { shard, member, file });
+        }
+    }
+
+    pub(super) fn installed(&mut self, shard: ShardId, seat: Seat, result: io::Result<(SnapshotMeta, M, u64)>) {
+        self.installing.remove(&shard);
+        let receiving = self.receiving.remove(&shard);
+        let mut group = self.groups.touch(shard);
+        if let Some(group) = &mut group {
+            group.set_installing(false);
+        }
+        let (meta, machine, bytes) = match result {
+            Ok(installed) => installed,
+            Err(error) => return self.bulk_failed(format!("cannot save a new copy of shard {shard}: {error}")),
+        };
+        match group {
+            Some(group) if group.ending.is_some() || !group.is_behind(meta.position) => return,
+            Some(group) => {
+                group.install(&mut self.cx, meta, bytes);
+                self.events.push_back(Event::Restored { shard, machine });
+            }
+            None => {
+                let (position, is_preferred) = (meta.position, meta.membership.target[0] == self.cx.node);
+                let mut group = Group::new(&mut self.cx, meta, Some(bytes), RecoveredLog::empty(seat, position));
+                if position == Position::ORIGIN {
+                    group.start_new(&self.cx, is_preferred.then_some(SECOND));
+                    // The other founders answer that they have no copy, and are sent one.
+                    group.inquire(&mut self.cx);
+                }
+                self.add_group(shard, group, machine);
+            }
+        }
+        if let Some(receiving) = receiving {
+            self.reply(shard, seat, receiving.from, Body::ChunkAck(receiving.ack(true)));
+        }
+    }
+
+    /// Starts group `child` with the members of `parent`. Every member calls it, straight after the `Committed` event
+    /// that splits the shard, and again if it replays that entry. `Restored` follows if the group is new here.
+    pub fn fork(&mut self, parent: ShardId, child: ShardId, machine: M) {
+        let is_known = self.groups.all.contains_key(&child) || self.installing.contains(&child);
+        let dropped = self.dropped_seat(child);
+        let Some(group) = self.groups.touch(parent).filter(|_| !is_known) else { return };
+        let me = group.replica();
+        let is_seated = group.membership().voters.iter().any(|voter| voter.replica == me) && me.seat > dropped;
+        if is_seated && self.orphans.get(&child).is_none_or(|log| log.seat == me.seat) {
+            let group = group.fork(&mut self.cx, child, self.orphans.remove(&child));
+            self.add_group(child, group, machine);
+            self.may_need_snapshot = true;
+        }
+    }
+
+    /// Once all that the disk held has been replayed, a log that no fork has claimed has lost its snapshot.
+    pub(super) fn settle_orphans(&mut self) {
+        if !self.orphans.is_empty() && self.deliverable.is_empty() && self.events.is_empty() {
+            for (shard, log) in std::mem::take(&mut self.orphans) {
+                self.bury(shard, Tombstone { seat: log.seat, removed_by: None });
+            }
+        }
+    }
+
+    fn bury(&mut self, shard: ShardId, tombstone: Tombstone) {
+        self.cx.wal.push(Record::Dropped(shard, Box::new(tombstone.clone())));
+        self.tombstones.insert(shard, tombstone);
+    }
+
+    pub(super) fn drop_ended(&mut self) {
+        let ended = self.groups.all.iter().filter_map(|(&shard, group)| Some((shard, group.ending.clone()?)));
+        for (shard, tombstone) in ended.collect::<Vec<_>>() {
+            if !self.is_needed_for_replay(shard) && !self.installing.contains(&shard) {
+                self.groups.all.remove(&shard);
+                self.receiving.remove(&shard);
+                self.jobs.push_back(Job::Remove(vec![snapshot_name(shard, tombstone.seat)]));
+                self.bury(shard, tombstone);
+                self.events.push_back(Event::Dropped { shard });
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! How a new cluster's groups come to exist, and why an empty disk in an old cluster founds nothing.
+//!
+//! Only a group's first member founds it, and only once the other three have said that their disks have never held it.
+//! It seats those very disks, and they get their copies as any newcomer would. A disk remembers the shards that it has
+//! given up, so this holds even after a group has moved away from all its founders.
+
+use super::Log;
+use crate::{
+    Founding, GroupStatus, Machine,
+    disk::{Job, SnapshotMeta},
+    membership::{DiskId, Membership, is_target},
+    message::{Body, Item, Position, Standing},
+};
+use lanternfall_model::{NodeId, ShardId, VOTERS};
+use std::{collections::BTreeMap, io};
+
+/// Founders are asked at every tick at first, and then once in `SLOW_TICKS`.
+const EAGER_TICKS: u64 = 64;
+const SLOW_TICKS: u64 = 4;
+
+/// A founding group of which this disk has never had a copy.
+pub struct Awaited<M> {
+    members: Vec<NodeId>,
+    /// Kept by the first member, for as long as the group may be new.
+    machine: Option<M>,
+    blank_disks: BTreeMap<NodeId, DiskId>,
+}
+
+impl<M> Awaited<M> {
+    pub fn status(&self, shard: ShardId) -> GroupStatus {
+        let (voters, learners, silent) = (self.members.clone(), Vec::new(), Vec::new());
+        GroupStatus { shard, term: 0, leader: None, voters, learners, silent, caught_up: false }
+    }
+}
+
+const fn ask(shard: ShardId) -> Item {
+    Item { shard, from: 0, to: 0, body: Body::Ask }
+}
+
+impl<M: Machine> Log<M> {
+    pub(super) fn await_founding(&mut self, founding: Vec<Founding<M>>) -> io::Result<()> {
+        for Founding { shard, members, machine } in founding {
+            if !is_target(&members) {
+                let cause = format!("shard {shard} needs {VOTERS} different members, not {members:?}");
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+            }
+            // A copy that was lost, and not removed, is expected back.
+            let tombstone = self.tombstones.get(&shard);
+            let has_left = tombstone.is_some_and(|tombstone| tombstone.removed_by.is_some());
+            if members.contains(&self.cx.node) && !self.groups.all.contains_key(&shard) && !has_left {
+                let may_found = members[0] == self.cx.node && tombstone.is_none() && !self.orphans.contains_key(&shard);
+                let machine = may_found.then_some(machine);
+                self.awaited.insert(shard, Awaited { members, machine, blank_disks: BTreeMap::new() });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn ask_founders(&mut self) {
+        if self.ticks < EAGER_TICKS || self.ticks.is_multiple_of(SLOW_TICKS) {
+            for (&shard, awaited) in &self.awaited {
+                for &node in awaited.members.iter().filter(|&&node| node != self.cx.node) {
+                    self.cx.links.send(node, ask(shard));
+                }
+            }
+        }
+    }
+
+    /// Asks a node that has just been met, and forgets what its earlier boot said.
+    pub(super) fn ask_founder(&mut self, node: NodeId) {
+        for (&shard, awaited) in self.awaited.iter_mut().filter(|(_, awaited)| awaited.members.contains(&node)) {
+            awaited.blank_disks.remove(&node);
+            self.cx.links.send(node, ask(shard));
+        }
+    }
+
+    pub(super) fn on_founder_standing(&mut self, shard: ShardId, node: NodeId, standing: Standing) {
+        let Some(awaited) = self.awaited.get_mut(&shard).filter(|awaited| awaited.members.contains(&node)) else {
+            return;
+        };
+        if standing.moved_on {
+            self.awaited.remove(&shard);
+            return;
+        }
+        if standing.held != 0 || standing.dropped != 0 {
+            awaited.machine = None;
+            return;
+        }
+        awaited.blank_disks.insert(node, standing.disk);
+        awaited.blank_disks.insert(self.cx.node, self.cx.wal.disk());
+        if let Some(machine) = &awaited.machine
+            && awaited.blank_disks.len() == VOTERS
+            && self.cx.wal.is_identity_durable()
+            && self.cx.now >= self.bulk_retry_at
+            && self.installing.insert(shard)
+        {
+            let disks: Vec<_> = awaited.members.iter().map(|node| (*node, awaited.blank_disks[node])).collect();
+            let meta = SnapshotMeta { shard, position: Position::ORIGIN, membership: Membership::founding(&disks) };
+            self.jobs.push_back(Job::Found { meta, seat: 1, machine: machine.clone() });
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! The [`Log`]: routes input to groups, and runs those that it touched.
+
+mod copies;
+mod founding;
+mod saving;
+
+use crate::{
+    Config, Disk, DiskDone, DiskJob, Event, Founding, GroupStatus, Machine, Message,
+    context::Context,
+    disk::{self, Job, Recovered, RecoveredLog},
+    group::{Delivery, Group},
+    links::Verdict,
+    membership::{Replica, Tombstone},
+    message::{Body, EntryKind, Item},
+    timing::TICK,
+    transfer::Receiving,
+};
+use bytes::Bytes;
+use founding::Awaited;
+use lanternfall_model::{Micros, NodeId, ShardId};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+};
+
+/// Peers that have not been met yet are greeted once in this many ticks.
+const GREETING_TICKS: u64 = 4;
+
+/// The groups, and which of them have something to do in the next step.
+#[derive(Default)]
+struct Groups {
+    all: BTreeMap<ShardId, Box<Group>>,
+    dirty: Vec<ShardId>,
+}
+
+impl Groups {
+    fn touch(&mut self, shard: ShardId) -> Option<&mut Group> {
+        let group = self.all.get_mut(&shard)?;
+        if !std::mem::replace(&mut group.is_dirty, true) {
+            self.dirty.push(shard);
+        }
+        Some(group)
+    }
+
+    /// Runs `action` on every group, and touches those for which it returns true.
+    fn touch_each(&mut self, mut action: impl FnMut(&mut Group) -> bool) {
+        for (&shard, group) in &mut self.all {
+            if action(group) && !std::mem::replace(&mut group.is_dirty, true) {
+                self.dirty.push(shard);
+            }
+        }
+    }
+}
+
+pub struct Log<M> {
+    cx: Context,
+    groups: Groups,
+    tombstones: BTreeMap<ShardId, Tombstone>,
+    /// Logs found without a snapshot, until the replay of their parents has had its chance to claim them.
+    orphans: BTreeMap<ShardId, RecoveredLog>,
+    awaited: BTreeMap<ShardId, Awaited<M>>,
+    receiving: BTreeMap<ShardId, Receiving>,
+    installing: BTreeSet<ShardId>,
+    events: VecDeque<Event<M>>,
+    deliverable: VecDeque<ShardId>,
+    jobs: VecDeque<Job<M>>,
+    /// One snapshot is encoded at a time, since each holds on to an old state.
+    is_snapshotting: bool,
+    may_need_snapshot: bool,
+    /// No large file is attempted before this, after one has failed.
+    bulk_retry_at: Micros,
+    ticks: u64,
+    next_tick: Micros,
+    next_timer: Micros,
+}
+
+impl<M: Machine> Log<M> {
+    /// Reads the disk, before the core starts. What it held comes out as events.
+    ///
+    /// `founding` is the same at every start. An empty disk founds those groups only if the cluster is new.
+    pub fn open(config: Config, founding: Vec<Founding<M>>, disk: &mut dyn Disk, now: Micros) -> io::Result<Log<M>> {
+        let Recovered { wal, copies, orphans, tombstones, notes } = disk::recover(&config, disk, now)?;
+        let mut log = Log {
+            cx: Context::new(&config, wal, now),
+            groups: Groups::default(),
+            tombstones,
+            orphans,
+            awaited: BTreeMap::new(),
+            receiving: BTreeMap::new(),
+            installing: BTreeSet::new(),
+            events: VecDeque::new(),
+            deliverable: VecDeque::new(),
+            jobs: VecDeque::new(),
+            is_snapshotting: false,
+            may_need_snapshot: false,
+            bulk_retry_at: 0,
+            ticks: 0,
+            next_tick: now,
+            next_timer: now,
+        };
+        log.cx.notes.extend(notes);
+        for (snapshot, recovered) in copies {
+            let shard = snapshot.meta.shard;
+            let group = Group::new(&mut log.cx, snapshot.meta, Some(snapshot.bytes), recovered);
+            log.add_group(shard, group, snapshot.machine);
+        }
+        log.await_founding(founding)?;
+        Ok(log)
+    }
+
+    fn add_group(&mut self, shard: ShardId, group: Group, machine: M) {
+        self.groups.all.insert(shard, Box::new(group));
+        self.groups.touch(shard);
+        self.awaited.remove(&shard);
+        self.events.push_back(Event::Restored { shard, machine });
+        self.deliverable.push_back(shard);
+    }
+
+    /// Messages may be lost, repeated or reordered.
+    pub fn receive(&mut self, now: Micros, from: NodeId, message: Message) {
+        self.cx.now = self.cx.now.max(now);
+        if from == self.cx.node {
+            return;
+        }
+        match self.cx.links.judge(from, &message) {
+            Verdict::Stale => return,
+            Verdict::Current => {}
+            Verdict::NewBoot => {
+                self.groups.touch_each(|group| {
+                    group.peer_rebooted(from);
+                    true
+                });
+                self.ask_founder(from);
+            }
+        }
+        for item in message.items {
+            self.route(from, item);
+        }
+    }
+
+    fn route(&mut self, node: NodeId, item: Item) {
+        let Item { shard, from, to, body } = item;
+        let from = Replica { node, seat: from };
+        if !self.orphans.is_empty() && (self.orphans.contains_key(&shard) || matches!(body, Body::Removed(_))) {
+            return;
+        }
+        let group = self.groups.touch(shard).filter(|group| group.ending.is_none());
+        match (body, group) {
+            (Body::Ask, _) => self.send_standing(shard, from),
+            (Body::Standing(standing), Some(group)) => {
+                group.on_standing(&mut self.cx, node, standing);
+                self.may_need_snapshot = true;
+            }
+            (Body::Standing(standing), None) => self.on_founder_standing(shard, node, standing),
+            _ if from.seat == 0 || to == 0 => {}
+            (Body::Removed(_), group) if group.as_ref().is_none_or(|group| group.replica().seat != to) => {}
+            // Only a committed change gives this node a later seat, so the group is done with the earlier one.
+            (_, Some(group)) if group.replica().seat < to && self.orphans.is_empty() => group.end(&mut self.cx, None),
+            (Body::Chunk(chunk), _) => self.on_chunk(shard, from, to, chunk),
+            (body, Some(group)) if group.replica().seat == to => {
+                if group.membership().has_removed(from) && !matches!(body, Body::Removed(_)) {
+                    self.send_removal(shard, from);
+                } else {
+                    group.receive(&mut self.cx, from, body);
+                }
+            }
+            _ => {
+                self.send_removal(shard, from);
+                self.send_standing(shard, from);
+            }
+        }
+    }
+
+    pub fn disk_done(&mut self, now: Micros, done: DiskDone<M>) {
+        self.cx.now = self.cx.now.max(now);
+        self.finish_job(done.0);
+    }
+
+    /// Appends an entry to a shard that this node leads. If it cannot, `Deposed` follows.
+    pub fn propose(&mut self, shard: ShardId, data: Bytes) {
+        if let Some(group) = self.groups.touch(shard) {
+            group.propose(EntryKind::Data, data);
+        }
+    }
+
+    /// Runs timers, and turns all input since the last step into events, messages and disk jobs.
+    pub fn step(&mut self, now: Micros) {
+        self.cx.now = self.cx.now.max(now);
+        if self.cx.now >= self.next_timer {
+            self.run_timers();
+        }
+        self.settle_orphans();
+        let mut has_ending = false;
+        for shard in self.groups.dirty.drain(..) {
+            let Some(group) = self.groups.all.get_mut(&shard) else { continue };
+            group.is_dirty = false;
+            group.flush(&mut self.cx);
+            has_ending |= group.ending.is_some();
+            self.next_timer = self.next_timer.min(group.deadline());
+            if group.can_deliver() && !self.deliverable.contains(&shard) {
+                self.deliverable.push_back(shard);
+            }
+        }
+        if has_ending {
+            self.drop_ended();
+        }
+        if self.cx.wal.can_write() {
+            self.start_write();
+        }
+        if self.cx.links.has_unsealed() {
+            let health = self.cx.health();
+            self.cx.links.seal(health);
+        }
+    }
+
+    fn run_timers(&mut self) {
+        let now = self.cx.now;
+        let is_tick = now >= self.next_tick;
+        if is_tick {
+            self.next_tick = now + TICK;
+            self.may_need_snapshot = true;
+            self.receiving.retain(|shard, receiving| self.installing.contains(shard) || !receiving.is_abandoned(now));
+            self.ask_founders();
+            self.tend_disk();
+            if self.ticks.is_multiple_of(GREETING_TICKS) {
+                self.groups.all.values().for_each(|group| group.greet_members(&mut self.cx));
+            }
+            self.ticks += 1;
+        }
+        self.next_timer = self.next_tick;
+        self.groups.touch_each(|group| {
+            group.run_timers(&mut self.cx, is_tick);
+            true
+        });
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event<M>> {
+        loop {
+            if let Some(shard) = self.cx.deposed.pop_front() {
+                return Some(Event::Deposed { shard });
+            }
+            if let Some(event) = self.events.pop_front() {
+                return Some(event);
+            }
+            let Some(&shard) = self.deliverable.front() else { return self.poll_snapshot_wanted() };
+            let group = self.groups.all.get_mut(&shard);
+            let Some(group) = group else {
+                self.deliverable.pop_front();
+                continue;
+            };
+            let delivery = group.deliver(&mut self.cx);
+            if group.needs_flush() || group.ending.is_some() {
+                self.groups.touch(shard);
+            }
+            match delivery {
+                Some(Delivery::Entry(data)) => return Some(Event::Committed { shard, data }),
+                Some(Delivery::Leading { term }) => return Some(Event::Leading { shard, term }),
+                None => self.deliverable.pop_front(),
+            };
+        }
+    }
+
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.cx.links.poll()
+    }
+
+    pub fn poll_disk_job(&mut self) -> Option<DiskJob<M>> {
+        self.jobs.pop_front().map(DiskJob)
+    }
+
+    /// A line for the operator's log: damage found at start, or a failing disk.
+    pub fn poll_note(&mut self) -> Option<String> {
+        self.cx.notes.pop_front()
+    }
+
+    /// When `step` is next needed if nothing arrives.
+    pub fn deadline(&self) -> Micros {
+        let has_work = !self.groups.dirty.is_empty() || self.cx.links.has_unsealed() || self.cx.wal.can_write();
+        if has_work { self.cx.now } else { self.next_timer }
+    }
+
+    /// Whether no other node can own the shard at `now`.
+    pub fn holds_lease(&self, shard: ShardId, now: Micros) -> bool {
+        self.groups.all.get(&shard).is_some_and(|group| group.holds_lease(now))
+    }
+
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.groups.all.get(&shard)?.leader()
+    }
+
+    /// On the owner: moves the group to these four voters, the preferred owner first, one replacement at a time.
+    ///
+    /// The wish is logged, and later owners carry it out. It is lost if this owner is deposed first, so repeat the call
+    /// until the status shows these voters. Repeating costs nothing.
+    pub fn set_members(&mut self, shard: ShardId, members: Vec<NodeId>) {
+        if let Some(group) = self.groups.touch(shard) {
+            group.set_target(&mut self.cx, members);
+        }
+    }
+
+    /// Hands every shard to another member and takes none back, before a clean stop.
+    pub fn retire(&mut self) {
+        self.cx.is_retiring = true;
+        self.groups.touch_each(|group| {
+            group.consider_handover(&mut self.cx);
+            true
+        });
+    }
+
+    /// Includes the founding groups of which this node still expects a copy.
+    pub fn status(&self) -> Vec<GroupStatus> {
+        let held = self.groups.all.values().map(|group| group.status(&self.cx));
+        held.chain(self.awaited.iter().map(|(&shard, awaited)| awaited.status(shard))).collect()
+    }
+}

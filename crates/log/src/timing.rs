@@ -1,0 +1,42 @@
+//! Every span of time that the protocol depends on.
+
+use lanternfall_model::{MS, Micros, SECOND};
+
+/// All of a node's groups send heartbeats and do their chores on one tick, so that they share packets and wake-ups.
+pub const TICK: Micros = 75 * MS;
+/// A follower that has echoed a stamp this young needs no heartbeat.
+pub const FRESH_STAMP: Micros = 50 * MS;
+
+/// A lease lasts this long from a stamp that two followers have echoed.
+pub const LEASE: Micros = 250 * MS;
+/// A member neither votes nor campaigns for this long after it hears an owner, or after it starts.
+pub const PROMISE: Micros = 280 * MS;
+// The promise outlasts the lease even if the owner's clock is 1% slow and the follower's 1% fast.
+const _: () = assert!(LEASE * 101 < PROMISE * 99);
+
+/// The first in line campaigns after this much silence, and each of the others one `STAGGER` later.
+pub const ELECTION: Micros = 300 * MS;
+pub const STAGGER: Micros = 80 * MS;
+/// A member that has not heard an owner for this long tells those who ask that there is none.
+pub const OWNER_MISSED: Micros = 200 * MS;
+/// An owner that has not heard a quorum for this long steps down.
+pub const QUORUM_MISSED: Micros = 400 * MS;
+/// An owner that has not heard a member for this long does not count on it.
+pub const MEMBER_MISSED: Micros = 300 * MS;
+/// After this long, the status calls the member silent.
+pub const MEMBER_SILENT: Micros = SECOND;
+
+/// How long an owner waits for its successor to take over.
+pub const HANDOVER: Micros = 300 * MS;
+/// How long the preferred member must have answered without a gap before it gets the shard back.
+pub const RETURN_AFTER: Micros = 2 * SECOND;
+
+/// A write that takes this long makes a node unfit to be handed a shard.
+pub const DISK_SLOW: Micros = 200 * MS;
+/// After this long an owner hands over, if another member's disk has been steady.
+pub const DISK_STALLED: Micros = 450 * MS;
+/// After this long an owner steps down whatever the others' disks do, and a follower takes no more entries.
+pub const DISK_STUCK: Micros = 2 * SECOND;
+/// How long a disk must go without a slow write to count as steady.
+pub const DISK_CALM: Micros = 3 * SECOND;
+pub const DISK_RETRY: Micros = 100 * MS;

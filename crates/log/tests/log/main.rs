@@ -1,0 +1,4 @@
+//! The log under a seeded simulator of its own, with a state machine that is only a hash of its entries.
+
+mod random;
+mod sim;

@@ -1,0 +1,153 @@
+//! One seed picks a cluster and its faults. After healing, every shard must be whole, at home and committing.
+//!
+//! `SEEDS=0..20000 cargo test --release -p lanternfall-log random` runs more.
+
+use crate::sim::{MemoryDisk, Random, SPLIT, Setup, Sim};
+use lanternfall_model::{MS, NodeId, SECOND, ShardId};
+use std::{
+    panic::catch_unwind,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+struct Storm {
+    sim: Sim,
+    /// The one node whose disk may lose what it has synced, until it has been repaired.
+    victim: NodeId,
+    old_disk: MemoryDisk,
+    next_shard: u8,
+}
+
+fn setup(random: &mut Random) -> Setup {
+    Setup {
+        nodes: random.pick(&[4, 5, 5, 6, 9]),
+        shards: random.pick(&[1, 1, 2, 4]),
+        round_trip: random.pick(&[200, 2 * MS, 40 * MS]),
+        jitter: random.pick(&[0, MS, 20 * MS]),
+        loss_percent: random.pick(&[0, 0, 1, 10]),
+        repeat_percent: random.pick(&[0, 5]),
+        snapshot_after_bytes: random.pick(&[1 << 10, 16 << 10, 1 << 20]),
+        snapshot_bytes: random.pick(&[10, 10, 5_000, 300_000]),
+        proposal_gap: random.pick(&[5 * MS, 30 * MS, 500 * MS]),
+        entry_bytes: random.pick(&[10, 700]),
+    }
+}
+
+impl Storm {
+    fn strike(&mut self) {
+        let sim = &mut self.sim;
+        let nodes = sim.setup.nodes;
+        let shards: Vec<ShardId> = sim.histories.keys().copied().chain([0]).collect();
+        let shard = sim.random.pick(&shards);
+        let [any, other] = [(); 2].map(|()| sim.random.below(nodes.into()) as NodeId);
+        let id = sim.owner(shard).filter(|_| sim.random.chance(50)).unwrap_or(any);
+        let span = sim.random.pick(&[100 * MS, 400 * MS, 3 * SECOND]);
+        let until = sim.now + sim.random.below(span);
+        let fault = sim.random.below(24);
+        sim.say(format_args!("fault {fault} on {id} and {other}, shard {shard}"));
+        match fault {
+            0 => sim.kill(id),
+            1 => sim.cut_power(id),
+            2 | 3 => {
+                sim.cut_power(id);
+                sim.start(id);
+            }
+            4 => {
+                (0..nodes).for_each(|id| sim.cut_power(id));
+                sim.start_all();
+            }
+            5 => sim.node(id).paused_until = until,
+            6 => sim.node(id).disk_stuck_until = until,
+            7 => sim.node(id).disk.is_full = true,
+            8 => sim.node(id).sync_time = sim.random.pick(&[MS, 30 * MS, 300 * MS]),
+            9 => drop(sim.cuts.insert((id, other))),
+            10 => (0..nodes).for_each(|other| sim.cut_both_ways(id, other)),
+            11 => sim.cuts.extend((0..nodes).map(|other| if any % 2 == 0 { (id, other) } else { (other, id) })),
+            12 => self.old_disk = sim.node(self.victim).disk.clone(),
+            13 => sim.replace_disk(self.victim, self.old_disk.clone()),
+            14 => sim.replace_disk(self.victim, MemoryDisk::default()),
+            15 => {
+                sim.cut_power(self.victim);
+                sim.nodes[self.victim as usize].disk.corrupt(&mut sim.random);
+                sim.start(self.victim);
+            }
+            16 | 17 => {
+                let mut members: Vec<NodeId> = (0..nodes).collect();
+                members.sort_by_cached_key(|_| sim.random.below(1000));
+                members.truncate(4);
+                sim.owner(shard).inspect(|&owner| sim.process(owner).log.set_members(shard, members));
+            }
+            18 => {
+                self.next_shard += 1;
+                let split = vec![SPLIT, self.next_shard];
+                sim.owner(shard).inspect(|&owner| sim.process(owner).log.propose(shard, split.into()));
+            }
+            19 => sim.node(id).process.iter_mut().for_each(|process| process.log.retire()),
+            _ => heal(sim),
+        }
+        if fault == 19 {
+            sim.run_for(until - sim.now);
+            sim.kill(id);
+        }
+    }
+}
+
+fn heal(sim: &mut Sim) {
+    sim.cuts.clear();
+    for node in &mut sim.nodes {
+        (node.paused_until, node.disk_stuck_until, node.sync_time, node.disk.is_full) = (0, 0, MS, false);
+    }
+    sim.start_all();
+}
+
+fn run(seed: u64) {
+    let setup = setup(&mut Random::new(!seed));
+    let loss_percent = setup.loss_percent;
+    let mut storm = Storm { sim: Sim::new(seed, setup), victim: 0, old_disk: MemoryDisk::default(), next_shard: 10 };
+    storm.sim.say(format_args!("{:?}", storm.sim.setup));
+    for _ in 0..3 {
+        let sim = &mut storm.sim;
+        storm.victim = sim.random.below(sim.setup.nodes.into()) as NodeId;
+        storm.old_disk = sim.node(storm.victim).disk.clone();
+        sim.setup.loss_percent = loss_percent;
+        let pace = sim.random.pick(&[30 * MS, 300 * MS, SECOND]);
+        for _ in 0..20 {
+            let pause = storm.sim.random.below(pace);
+            storm.sim.run_for(pause);
+            storm.strike();
+        }
+        let sim = &mut storm.sim;
+        sim.say("healing");
+        sim.setup.loss_percent = 0;
+        heal(sim);
+        sim.settle();
+        let before: Vec<_> = sim.histories.iter().map(|(&shard, history)| (shard, history.acknowledged)).collect();
+        sim.wait(10 * SECOND, 20 * MS, |sim| {
+            before.iter().all(|(shard, was)| sim.histories[shard].acknowledged > *was)
+        });
+        sim.settle();
+    }
+}
+
+#[test]
+fn random_faults_lose_nothing_and_heal() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS=first..end");
+    let (next, end): (_, u64) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
+    let failed = Mutex::new(Vec::new());
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().unwrap().get().div_ceil(2) {
+            scope.spawn(|| {
+                for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
+                    if catch_unwind(|| run(seed)).is_err() {
+                        println!("seed {seed} failed");
+                        failed.lock().unwrap().push(seed);
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(failed.into_inner().unwrap(), [0; 0], "these seeds failed");
+}

@@ -1,0 +1,339 @@
+//! A cluster of logs on virtual time. Every step checks that leases do not overlap, that no copy diverges, and that
+//! whoever holds a lease has all that was ever acknowledged. Set `TRACE=1` to see events, or `TRACE=2` for messages.
+
+mod disk;
+mod node;
+
+pub use disk::MemoryDisk;
+use lanternfall_log::{Config, Founding, GroupStatus, Lane, Log};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId, wire};
+pub use node::{Chain, SPLIT};
+use node::{History, Node, Process};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
+
+pub struct Random(u64);
+
+impl Random {
+    pub fn new(seed: u64) -> Random {
+        Random(seed << 32)
+    }
+
+    pub fn below(&mut self, bound: u64) -> u64 {
+        self.0 += 1;
+        xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes()) % bound
+    }
+
+    pub fn chance(&mut self, percent: u64) -> bool {
+        self.below(100) < percent
+    }
+
+    pub fn pick<T: Clone>(&mut self, items: &[T]) -> T {
+        items[self.below(items.len() as u64) as usize].clone()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub nodes: NodeId,
+    /// Shard `s` starts on nodes `s` to `s + 3`, counted round the cluster.
+    pub shards: ShardId,
+    pub round_trip: Micros,
+    /// A random extra delay, which reorders messages.
+    pub jitter: Micros,
+    pub loss_percent: u64,
+    pub repeat_percent: u64,
+    pub snapshot_after_bytes: u64,
+    pub snapshot_bytes: usize,
+    /// Each owner proposes to each of its shards about this often. 0 is never.
+    pub proposal_gap: Micros,
+    pub entry_bytes: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Setup {
+        Setup {
+            nodes: 5,
+            shards: 1,
+            round_trip: MS,
+            jitter: 0,
+            loss_percent: 0,
+            repeat_percent: 0,
+            snapshot_after_bytes: 16 << 10,
+            snapshot_bytes: 100,
+            proposal_gap: 10 * MS,
+            entry_bytes: 200,
+        }
+    }
+}
+
+pub struct Sim {
+    pub setup: Setup,
+    pub random: Random,
+    pub now: Micros,
+    pub nodes: Vec<Node>,
+    /// Directed links that lose everything.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    pub histories: BTreeMap<ShardId, History>,
+    pub messages_sent: u64,
+    /// Applied to each frame as it is sent.
+    pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
+    network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
+    next_proposal: Micros,
+    trace: u32,
+}
+
+impl Sim {
+    pub fn new(seed: u64, setup: Setup) -> Sim {
+        let mut sim = Sim {
+            nodes: (0..setup.nodes).map(|_| Node { sync_time: MS, ..Node::default() }).collect(),
+            setup,
+            random: Random::new(seed),
+            now: 0,
+            cuts: BTreeSet::new(),
+            histories: BTreeMap::new(),
+            messages_sent: 0,
+            garble: None,
+            network: BTreeMap::new(),
+            next_proposal: 0,
+            trace: std::env::var("TRACE").map_or(0, |level| level.parse().unwrap()),
+        };
+        sim.start_all();
+        sim
+    }
+
+    pub fn settled(seed: u64, setup: Setup) -> Sim {
+        let mut sim = Sim::new(seed, setup);
+        sim.settle();
+        sim
+    }
+
+    pub fn say(&self, text: impl std::fmt::Display) {
+        if self.trace > 0 {
+            println!("{:10.3} {text}", self.now as f64 / 1000.0);
+        }
+    }
+
+    pub fn node(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id as usize]
+    }
+
+    pub fn process(&mut self, id: NodeId) -> &mut Process {
+        self.node(id).process.as_mut().unwrap()
+    }
+
+    pub fn try_start(&mut self, id: NodeId) -> io::Result<()> {
+        self.say(format_args!("start {id}"));
+        let founding = (0..self.setup.shards).map(|shard| Founding {
+            shard,
+            members: (0..4).map(|rank| (shard + rank) % self.setup.nodes).collect(),
+            machine: Chain::new(shard.into(), &self.setup),
+        });
+        let boot = self.random.below(u64::MAX);
+        let config = Config { node: id, boot, snapshot_after_bytes: self.setup.snapshot_after_bytes };
+        let node = &mut self.nodes[id as usize];
+        (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
+        let clock = node.clock(self.now);
+        let log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
+        let (chains, owned, inbox, lanes) = Default::default();
+        (node.process, node.paused_until) = (Some(Process { log, chains, owned, inbox, lanes }), 0);
+        Ok(())
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        if self.node(id).process.is_none() {
+            self.try_start(id).unwrap();
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        (0..self.setup.nodes).for_each(|id| self.start(id));
+    }
+
+    /// Ends the process part of the way through its disk jobs.
+    pub fn kill(&mut self, id: NodeId) {
+        self.say(format_args!("kill {id}"));
+        let node = &mut self.nodes[id as usize];
+        for mut lane in node.process.take().into_iter().flat_map(|process| process.lanes) {
+            node.disk.fuse = Some(self.random.below(6));
+            drop(lane.pop_front().map(|(_, job)| job.run(&mut node.disk)));
+        }
+        node.disk.fuse = None;
+    }
+
+    pub fn cut_power(&mut self, id: NodeId) {
+        self.kill(id);
+        self.nodes[id as usize].disk.cut_power(&mut self.random);
+    }
+
+    pub fn replace_disk(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.kill(id);
+        self.node(id).disk = disk;
+        self.start(id);
+    }
+
+    pub fn cut_both_ways(&mut self, one: NodeId, other: NodeId) {
+        self.cuts.extend([(one, other), (other, one)]);
+    }
+
+    fn lease_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        let holds =
+            move |node: &Node| node.process.as_ref().is_some_and(|it| it.log.holds_lease(shard, node.clock(self.now)));
+        (0..).zip(&self.nodes).filter(move |(_, node)| holds(node)).map(|(id, _)| id)
+    }
+
+    pub fn owner(&self, shard: ShardId) -> Option<NodeId> {
+        self.lease_holders(shard).next()
+    }
+
+    pub fn status(&self, id: NodeId) -> Vec<GroupStatus> {
+        self.nodes[id as usize].process.as_ref().map_or(Vec::new(), |process| process.log.status())
+    }
+
+    pub fn owner_status(&self, shard: ShardId) -> Option<GroupStatus> {
+        self.status(self.owner(shard)?).into_iter().find(|group| group.shard == shard)
+    }
+
+    /// Whether every shard has an owner and four full copies, and no other node thinks that it has a part in it.
+    pub fn is_whole(&self) -> bool {
+        let statuses: Vec<_> = (0..self.setup.nodes).map(|id| self.status(id)).collect();
+        (0..self.setup.shards).chain(self.histories.keys().copied()).all(|shard| {
+            let Some(truth) = self.owner_status(shard) else { return false };
+            truth.learners.is_empty()
+                && (0..).zip(&statuses).all(|(id, groups)| match groups.iter().find(|group| group.shard == shard) {
+                    Some(it) => {
+                        it.caught_up && it.term == truth.term && it.voters == truth.voters && it.voters.contains(&id)
+                    }
+                    None => !truth.voters.contains(&id),
+                })
+        })
+    }
+
+    pub fn is_settled(&self) -> bool {
+        let is_home = |shard| self.owner_status(shard).is_some_and(|it| it.leader == Some(it.voters[0]));
+        self.histories.keys().copied().all(is_home) && self.is_whole()
+    }
+
+    pub fn settle(&mut self) {
+        self.wait(60 * SECOND, 20 * MS, Sim::is_settled);
+    }
+
+    /// Gives how long it took for `condition` to hold, looking once in each `stride`.
+    #[track_caller]
+    pub fn wait(&mut self, limit: Micros, stride: Micros, condition: impl Fn(&Sim) -> bool) -> Micros {
+        let start = self.now;
+        while !condition(self) {
+            if self.now - start > limit {
+                let statuses = (0..self.setup.nodes).flat_map(|id| self.status(id).into_iter().map(move |it| (id, it)));
+                panic!("no progress{}", statuses.map(|status| format!("\n{status:?}")).collect::<String>());
+            }
+            self.run_for(stride);
+        }
+        self.now - start
+    }
+
+    pub fn run_for(&mut self, span: Micros) {
+        let end = self.now + span;
+        let mut spins = 0;
+        loop {
+            let (wake, id) = self.nodes.iter().map(Node::next_wake).zip(0..).min().unwrap();
+            let arrival = self.network.first_key_value().map_or(Micros::MAX, |(key, _)| key.0);
+            let proposal = if self.setup.proposal_gap == 0 { Micros::MAX } else { self.next_proposal };
+            let next = wake.min(arrival).min(proposal).max(self.now);
+            if next > end {
+                self.now = end;
+                return;
+            }
+            spins = if next == self.now { spins + 1 } else { 0 };
+            assert!(spins < 100_000, "time has stopped");
+            self.now = next;
+            if arrival <= next {
+                let (from, to, frame) = self.network.pop_first().unwrap().1;
+                if let (Some(process), Ok(message)) = (&mut self.nodes[to as usize].process, wire::decode(&frame)) {
+                    process.inbox.push((from, message));
+                }
+            } else if proposal <= next {
+                self.propose_everywhere();
+            } else {
+                self.step(id);
+            }
+        }
+    }
+
+    fn propose_everywhere(&mut self) {
+        self.next_proposal = self.now + 1 + self.random.below(2 * self.setup.proposal_gap);
+        let running = self.nodes.iter_mut().filter(|node| node.paused_until <= self.now);
+        for process in running.filter_map(|node| node.process.as_mut()) {
+            for &shard in &process.owned {
+                let mut data = self.random.below(u64::MAX).to_le_bytes().to_vec();
+                data.resize(8 + self.random.below(2 * self.setup.entry_bytes) as usize, 0);
+                process.log.propose(shard, if self.random.chance(1) { Vec::new() } else { data }.into());
+            }
+        }
+    }
+
+    fn step(&mut self, id: NodeId) {
+        let (now, level) = (self.now, self.trace);
+        let trace = |text: String| {
+            if level > 0 {
+                println!("{:10.3}   {id}: {text:.400}", now as f64 / 1000.0);
+            }
+        };
+        let node = &mut self.nodes[id as usize];
+        let (clock, process) = (node.clock(now), node.process.as_mut().unwrap());
+        node.steps += 1;
+        for (from, message) in process.inbox.drain(..) {
+            if level > 1 {
+                trace(format!("from {from} {}", format!("{message:?}").split_once("health").unwrap().1));
+            }
+            process.log.receive(clock, from, message);
+        }
+        for lane in &mut process.lanes {
+            if let Some((_, job)) = lane.pop_front_if(|(at, _)| now >= node.disk_stuck_until.max(*at)) {
+                process.log.disk_done(clock, job.run(&mut node.disk));
+            }
+        }
+        process.log.step(clock);
+        process.take_events(id, &mut self.histories, trace);
+        while let Some(note) = process.log.poll_note() {
+            trace(note.clone());
+            node.notes.push(note);
+        }
+        while let Some(job) = process.log.poll_disk_job() {
+            let (lane, syncs) = if job.lane() == Lane::Commit { (0, 1) } else { (1, 3) };
+            let lane = &mut process.lanes[lane];
+            let took = syncs * (node.sync_time / 2 + self.random.below(node.sync_time));
+            lane.push_back((lane.back().map_or(now, |(at, _)| now.max(*at)) + took, job));
+        }
+        while let Some((to, message)) = process.log.poll_message() {
+            for _ in 0..1 + u64::from(self.random.chance(self.setup.repeat_percent)) {
+                self.messages_sent += 1;
+                if to < self.setup.nodes
+                    && !self.cuts.contains(&(id, to))
+                    && !self.random.chance(self.setup.loss_percent)
+                {
+                    let is_very_late = self.setup.repeat_percent > 0 && self.random.below(200) == 0;
+                    let extra = self.random.below(if is_very_late { 3 * SECOND } else { self.setup.jitter + 1 });
+                    let mut frame = wire::encode(&message);
+                    self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
+                    self.network.insert((now + self.setup.round_trip / 2 + extra, self.messages_sent), (id, to, frame));
+                }
+            }
+        }
+        self.check_leases(id);
+    }
+
+    fn check_leases(&self, id: NodeId) {
+        let node = &self.nodes[id as usize];
+        let process = node.process.as_ref().unwrap();
+        for (&shard, chain) in
+            process.chains.iter().filter(|(shard, _)| process.log.holds_lease(**shard, node.clock(self.now)))
+        {
+            assert!(process.owned.contains(&shard), "a lease without `Leading`");
+            assert_eq!(self.lease_holders(shard).count(), 1, "leases of shard {shard} overlap");
+            assert!(chain.count >= self.histories[&shard].acknowledged, "shard {shard} lost an acknowledged entry");
+        }
+    }
+}
