@@ -3,16 +3,29 @@
 //! The gateway is an ordinary client of the cluster. It runs beside a node's core, connects as an operator, and tells
 //! owners whose request each one is, so the core alone decides who may do what to an object.
 
+mod bulk;
+mod caller;
+mod cluster;
+mod failure;
+mod gather;
+mod keys;
+mod listen;
 mod log_ring;
+mod logs;
+mod metrics;
+mod objects;
+mod routes;
+mod scripts;
 mod tokens;
+mod watch;
 
 pub use log_ring::LogRing;
 pub use tokens::{Grant, Tokens};
 
-use lanternfall_client::ClusterFile;
-use lanternfall_model::NodeId;
+use lanternfall_client::{Client, ClusterFile, Options};
+use lanternfall_model::{Code, Error, Map, NodeId};
 use lanternfall_world::Status;
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 /// What the gateway needs from the node that it runs in.
 pub trait LocalNode: Send + Sync + 'static {
@@ -30,9 +43,51 @@ pub struct Config {
     pub logs: Arc<LogRing>,
     /// Makes the API HTTPS. It must not demand a client certificate.
     pub tls: Option<Arc<rustls::ServerConfig>>,
+    /// Addresses to dial in place of those in the map.
+    pub via: Map<String, String>,
+}
+
+/// How long the core may take to give its status before it counts as stuck.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_RETRY: Duration = Duration::from_millis(20);
+
+struct Gateway {
+    config: Config,
+    client: Client,
+    gatherer: gather::Gatherer,
+    overview: cluster::Overview,
+    latency: metrics::Latency,
+    streams: watch::Streams,
+}
+
+type Shared = axum::extract::State<Arc<Gateway>>;
+
+impl Gateway {
+    async fn status(&self) -> Result<Status, Error> {
+        let status = tokio::time::timeout(STATUS_TIMEOUT, self.config.local.status()).await;
+        status.ok().and_then(Result::ok).ok_or_else(|| Code::Refused.because("the node's core is not running"))
+    }
 }
 
 /// Serves for ever, on any tokio runtime with I/O and time.
-pub async fn serve(_listener: std::net::TcpListener, _config: Config) -> io::Result<()> {
-    todo!()
+pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Result<()> {
+    let options = Options { home: Some(config.node), via: config.via.clone(), ..Options::default() };
+    let client = loop {
+        match Client::connect_with(&config.cluster, options.clone()).await {
+            Ok(client) => break client,
+            // The node is still reading its disk.
+            Err(error) if error.code == Code::Refused => tokio::time::sleep(CONNECT_RETRY).await,
+            Err(error) => return Err(io::Error::other(error)),
+        }
+    };
+    let tls = config.tls.clone();
+    let gateway = Gateway {
+        gatherer: gather::Gatherer::new(&config.cluster).map_err(io::Error::other)?,
+        overview: Default::default(),
+        latency: Default::default(),
+        streams: Default::default(),
+        config,
+        client,
+    };
+    listen::accept_for_ever(listener, tls, routes::router(Arc::new(gateway))).await
 }

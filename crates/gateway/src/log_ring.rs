@@ -1,8 +1,125 @@
+//! A node's recent script log, in memory. Each creator has a ring, so that a flood pushes out only its own lines.
+
+use lanternfall_model::{Map, Name, NodeId};
 use lanternfall_world::LogLine;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+
+const BYTES_PER_CREATOR: usize = 1 << 20;
+const BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filter {
+    pub creator: Option<Name>,
+    pub script: Option<Name>,
+    pub object: Option<Name>,
+    pub since_ms: Option<u64>,
+    pub limit: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub node: NodeId,
+    /// Rises with each line of a node, also across its restarts.
+    pub seq: u64,
+    #[serde(flatten)]
+    pub line: LogLine,
+}
+
+/// The last line seen from each node.
+pub type Cursor = BTreeMap<NodeId, u64>;
 
 #[derive(Default)]
-pub struct LogRing {}
+struct Ring {
+    lines: VecDeque<(u64, LogLine)>,
+    bytes: usize,
+}
+
+fn weight(line: &LogLine) -> usize {
+    size_of::<LogLine>() + line.text.len()
+}
+
+impl Ring {
+    /// Drops the oldest lines until the rest fit, and says how many bytes that freed.
+    fn shrink_to(&mut self, bytes: usize) -> usize {
+        let before = self.bytes;
+        while let Some((_, line)) = self.lines.pop_front_if(|_| self.bytes > bytes) {
+            self.bytes -= weight(&line);
+        }
+        before - self.bytes
+    }
+}
+
+#[derive(Default)]
+struct Rings {
+    by_creator: Map<Name, Ring>,
+    bytes: usize,
+    last_seq: u64,
+}
+
+#[derive(Default)]
+pub struct LogRing(Mutex<Rings>);
 
 impl LogRing {
-    pub fn push(&self, _line: LogLine) {}
+    pub fn push(&self, line: LogLine) {
+        let rings = &mut *self.0.lock().expect("no holder of the lock panics");
+        rings.last_seq = (rings.last_seq + 1).max(line.unix_ms * 1_000);
+        rings.bytes += weight(&line);
+        let ring = rings.by_creator.entry(line.creator.clone()).or_default();
+        ring.bytes += weight(&line);
+        ring.lines.push_back((rings.last_seq, line));
+        rings.bytes -= ring.shrink_to(BYTES_PER_CREATOR);
+        if rings.bytes > BYTES {
+            let share = BYTES * 3 / 4 / rings.by_creator.len();
+            rings.by_creator.retain(|_, ring| {
+                rings.bytes -= ring.shrink_to(share);
+                ring.lines.shrink_to_fit();
+                ring.bytes > 0
+            });
+        }
+    }
+
+    /// The newest `limit` lines past `after` that match, oldest first.
+    pub(crate) fn select(&self, node: NodeId, filter: &Filter, after: u64) -> Vec<Entry> {
+        let limit = filter.limit.map_or(usize::MAX, |limit| limit as usize);
+        let fits = |wanted: &Option<Name>, name: &Name| wanted.as_ref().is_none_or(|wanted| wanted == name);
+        let rings = self.0.lock().expect("no holder of the lock panics");
+        let mut found = Vec::new();
+        for (_, ring) in rings.by_creator.iter().filter(|(creator, _)| fits(&filter.creator, creator)) {
+            let newest_first = ring.lines.iter().rev().take_while(|(seq, _)| *seq > after);
+            let matching = newest_first.filter(|(_, line)| {
+                fits(&filter.script, &line.script)
+                    && fits(&filter.object, &line.object)
+                    && Some(line.unix_ms) >= filter.since_ms
+            });
+            found.extend(matching.take(limit));
+        }
+        found.sort_unstable_by_key(|(seq, _)| *seq);
+        let newest = &found[found.len().saturating_sub(limit)..];
+        newest.iter().map(|(seq, line)| Entry { node, seq: *seq, line: line.clone() }).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(creator: &str, text: String) -> LogLine {
+        LogLine { unix_ms: 1, creator: creator.into(), script: "s".into(), object: "o".into(), is_error: false, text }
+    }
+
+    #[test]
+    fn floods_stay_within_the_limit_and_spare_a_quiet_creator() {
+        let ring = LogRing::default();
+        ring.push(line("quiet", "hello".into()));
+        for count in 0..40_000 {
+            ring.push(line(&format!("loud{}", count % 40), "x".repeat(1_000)));
+        }
+        let all = ring.select(1, &Filter::default(), 0);
+        assert!(all.iter().map(|entry| weight(&entry.line)).sum::<usize>() <= BYTES);
+        let quiet = ring.select(1, &Filter { creator: Some("quiet".into()), ..Filter::default() }, 0);
+        assert_eq!(quiet.iter().map(|entry| &*entry.line.text).collect::<Vec<_>>(), ["hello"]);
+        assert_eq!(ring.select(1, &Filter::default(), all[all.len() - 3].seq).len(), 2);
+    }
 }

@@ -79,6 +79,7 @@ pub enum Command {
     Follow(Name, Arc<Feed>),
     Unfollow(Name, Arc<Feed>),
     Announce(Name, Vec<Name>),
+    OwnerOf(Name, oneshot::Sender<NodeId>),
     Opened,
     Frame(NodeId, Vec<u8>),
     /// With the reason, if the connection never opened.
@@ -192,6 +193,7 @@ impl Driver {
             }
             Command::Unfollow(id, feed) => self.audiences.leave(&mut self.session, id, &feed),
             Command::Announce(region, ids) => self.session.announce(&region, ids),
+            Command::OwnerOf(id, asker) => _ = asker.send(self.session.owner_of(&id)),
             Command::Opened => self.rejection = None,
             Command::Frame(node, frame) => {
                 if let Err(error) = self.session.handle_frame(now, node, &frame) {

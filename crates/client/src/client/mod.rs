@@ -217,6 +217,18 @@ impl Client {
         self.call(id, Op::Transfers { limit }, pick!(Reply::Transfers(records) => records))
     }
 
+    /// The node that owns the object now, or would if it existed.
+    pub async fn owner(&self, id: &str) -> Result<NodeId, Error> {
+        // Only a serving owner answers a read, so the route is right afterwards.
+        match self.call(id, Op::Get { items: false }, Some).await {
+            Err(error) if error.code != Code::NotFound => return Err(error),
+            _ => {}
+        }
+        let (asker, owner) = oneshot::channel();
+        self.shared.mailbox.post(Command::OwnerOf(id.into(), asker));
+        owner.await.map_err(|_| Code::Timeout.because("the client's runtime has stopped"))
+    }
+
     /// Hints that `region`'s scripts will soon read these objects, as when avatars enter it.
     pub fn announce(&self, region: &str, ids: Vec<Name>) {
         self.shared.mailbox.post(Command::Announce(region.into(), ids));

@@ -123,6 +123,11 @@ impl Session {
         self.routes.map()
     }
 
+    /// The node last known to own the object, or a guess.
+    pub fn owner_of(&self, id: &str) -> NodeId {
+        self.routes.route(self.routes.shard_of(id)).node
+    }
+
     pub fn submit(&mut self, now: Micros, tag: u64, call: Call) {
         // A view without items, or one cut down for another holder, cannot stand in for a full one.
         let is_own = call.extra.as_ref().is_none_or(|extra| extra.acting_for.is_none());
@@ -200,7 +205,7 @@ impl Session {
     /// Hints that `region`'s scripts will soon read these objects. Malformed ids are left out.
     pub fn announce(&mut self, region: &str, mut ids: Vec<Name>) {
         ids.retain(|id| check_id(id).is_ok());
-        let owner = self.routes.route(self.routes.shard_of(region)).node;
+        let owner = self.owner_of(region);
         for ids in ids.chunks(IDS_PER_MESSAGE) {
             self.outbox.put(owner, &ToNode::Announce { ids: ids.to_vec() });
         }

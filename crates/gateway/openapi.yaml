@@ -1,0 +1,501 @@
+openapi: 3.1.0
+info:
+  title: Lanternfall
+  version: "1"
+  description: >
+    Every node answers for every object. Times are in milliseconds. Request bodies are read as JSON whatever their
+    Content-Type says. A request that changes something applies once under its Idempotency-Key, on any node.
+servers: [{ url: / }]
+security: [{ token: [] }]
+paths:
+  /v1/scripts/{name}:
+    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
+    put:
+      operationId: deployScript
+      summary: Deploy a script. Objects keep their state, and suspended handlers finish on the old code.
+      parameters: [$ref: "#/components/parameters/key"]
+      requestBody: { required: true, content: { text/plain: { schema: { type: string } } } }
+      responses:
+        "200": { $ref: "#/components/responses/Deployed" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: getScript
+      summary: A script's current source.
+      responses:
+        "200":
+          description: The source.
+          content:
+            application/json:
+              schema: { type: object, required: [name, source], properties: { name: { type: string }, source: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/scripts/{name}/rollback:
+    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
+    post:
+      operationId: rollBackScript
+      summary: Make a script's previous source the current one.
+      parameters: [$ref: "#/components/parameters/key"]
+      responses:
+        "200": { $ref: "#/components/responses/Deployed" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects:
+    post:
+      operationId: loadObjects
+      summary: Create objects from JSON Lines. Each line is a NewObject with an id, and succeeds or fails alone.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody: { required: true, content: { application/jsonl: { schema: { type: string } } } }
+      responses:
+        "200":
+          description: Every line was created.
+          content:
+            application/json:
+              schema: { type: object, required: [created], properties: { created: { type: integer } } }
+        default:
+          description: The first bad line's error, with what was created.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [error]
+                properties:
+                  error: { $ref: "#/components/schemas/Error" }
+                  created: { type: integer }
+                  failed: { type: integer }
+                  lines: { type: integer, description: How many lines were read. }
+                  failures:
+                    type: array
+                    maxItems: 1000
+                    items:
+                      $ref: "#/components/schemas/Error"
+                      required: [line]
+                      properties: { line: { type: integer }, id: { type: [string, "null"] } }
+  /v1/objects/{id}:
+    parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+    put:
+      operationId: createObject
+      summary: Create an object.
+      parameters: [$ref: "#/components/parameters/key"]
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/NewObject" } } } }
+      responses:
+        "200":
+          description: Created and saved.
+          content:
+            application/json:
+              schema: { type: object, required: [id, version], properties: { id: { type: string }, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: getObject
+      summary: Read an object, from its owner or, with max_age_ms, from this node's replica.
+      parameters:
+        - { name: max_age_ms, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: min_version, in: query, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200": { description: The object., content: { application/json: { schema: { $ref: "#/components/schemas/Object" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: writeObject
+      summary: Change fields. Operators can also mint and burn items.
+      parameters: [$ref: "#/components/parameters/key"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                set: { type: object, description: A null removes its field. }
+                add: { type: object, additionalProperties: { type: number } }
+                if_version: { type: integer }
+                mint: { $ref: "#/components/schemas/Items" }
+                burn: { $ref: "#/components/schemas/Items" }
+      responses:
+        "200":
+          description: Saved.
+          content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteObject
+      summary: Delete an object.
+      parameters: [$ref: "#/components/parameters/key"]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/events/{name}:
+    post:
+      operationId: sendEvent
+      summary: Run one of the object's handlers.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                avatar: { type: string }
+                args: {}
+                offer:
+                  type: object
+                  additionalProperties: false
+                  properties: { give: { $ref: "#/components/schemas/Items" }, want: { $ref: "#/components/schemas/Items" } }
+      responses:
+        "200":
+          description: What the handler returned.
+          content:
+            application/json:
+              schema: { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/owner:
+    get:
+      operationId: getOwner
+      summary: The nodes that keep an object, or would if it existed.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: Node ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, followers]
+                properties: { node: { type: integer }, followers: { type: array, items: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/transfers:
+    get:
+      operationId: listTransfers
+      summary: An object's recent transfers, newest first.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/limit", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: The transfers, from this object's side.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transfers]
+                properties:
+                  transfers:
+                    type: array
+                    items:
+                      type: object
+                      required: [with, gave, got, version, unix_ms]
+                      properties:
+                        with: { type: string }
+                        gave: { $ref: "#/components/schemas/Items" }
+                        got: { $ref: "#/components/schemas/Items" }
+                        version: { type: integer }
+                        unix_ms: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/watch:
+    get:
+      operationId: watchObject
+      summary: Follow an object, starting with a fresh view.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200": { $ref: "#/components/responses/Updates" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/watch:
+    get:
+      operationId: watchObjects
+      summary: Follow up to 1,000 objects on one stream. They need not exist yet.
+      parameters:
+        - { name: ids, in: query, required: true, explode: false, schema: { type: array, items: { type: string } } }
+      responses:
+        "200": { $ref: "#/components/responses/Updates" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/transfers:
+    post:
+      operationId: transfer
+      summary: Move `give` from one object to another and `take` back, all or nothing.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [from, to]
+              properties:
+                from: { type: string }
+                to: { type: string }
+                give: { $ref: "#/components/schemas/Items" }
+                take: { $ref: "#/components/schemas/Items" }
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from_version, to_version]
+                properties: { from_version: { type: integer }, to_version: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/objects:
+    get:
+      operationId: listRegion
+      summary: A region's ids, in order.
+      parameters:
+        - $ref: "#/components/parameters/region"
+        - { name: after, in: query, description: The previous page's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page. `next` is null on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids, next]
+                properties: { ids: { type: array, items: { type: string } }, next: { type: [string, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{region}/announce:
+    post:
+      operationId: announce
+      summary: Hint that avatars have entered a region, so that its scripts' first reads of them do not wait.
+      parameters: [$ref: "#/components/parameters/region"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 1000, items: { type: string } } } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/logs:
+    get:
+      operationId: getLogs
+      summary: The newest prints and errors of the caller's scripts, from all nodes, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/creator"
+        - $ref: "#/components/parameters/script"
+        - $ref: "#/components/parameters/object"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The lines, and the nodes that did not answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lines, unreachable]
+                properties:
+                  lines: { type: array, items: { $ref: "#/components/schemas/LogLine" } }
+                  unreachable: { type: array, items: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/logs/watch:
+    get:
+      operationId: watchLogs
+      summary: The same lines, and then new ones as they come.
+      parameters:
+        - $ref: "#/components/parameters/creator"
+        - $ref: "#/components/parameters/script"
+        - $ref: "#/components/parameters/object"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Server-sent events. `line` is a LogLine; `missed` says that a flood was cut short.
+          content: { text/event-stream: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: What each of the caller's scripts has used, summed over the nodes since each started.
+      parameters: [$ref: "#/components/parameters/creator"]
+      responses:
+        "200":
+          description: The sums, and the nodes that did not answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scripts, unreachable]
+                properties:
+                  scripts:
+                    type: array
+                    items:
+                      type: object
+                      required: [creator, script, handlers, suspensions, errors, cpu_ns]
+                      properties: { creator: { type: string }, script: { type: string } }
+                      additionalProperties: { type: integer }
+                  unreachable: { type: array, items: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      summary: Make a token. Operators only.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Holder" } } } }
+      responses:
+        "200":
+          description: The token, and an id that names it without giving it away.
+          content:
+            application/json:
+              schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/whoami:
+    get:
+      operationId: whoAmI
+      summary: What the caller's token says.
+      responses:
+        "200":
+          description: Its holder and id.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Holder", required: [id], properties: { id: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Every node, with its load if it is up. Operators only.
+      responses:
+        "200":
+          description: The cluster as this node sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, shards, map_version]
+                properties:
+                  nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+                  shards: { type: integer }
+                  map_version: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics. Operators only.
+      responses:
+        "200": { description: Prometheus text., content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether this node's core is running.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether this node has caught up, and all of its shards have owners.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
+    name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    region: { name: region, in: path, required: true, schema: { type: string } }
+    key:
+      name: Idempotency-Key
+      in: header
+      description: Any string, remembered for 24 hours. Without one, the node makes one and returns it in this header.
+      schema: { type: string }
+    timeout: { name: timeout_ms, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 5000 } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000 } }
+    creator: { name: creator, in: query, description: Lets an operator name a creator., schema: { type: string } }
+    script: { name: script, in: query, schema: { type: string } }
+    object: { name: object, in: query, schema: { type: string } }
+    since: { name: since_ms, in: query, description: Unix time., schema: { type: integer } }
+  responses:
+    Done: { description: Done., content: { application/json: { schema: { type: object, maxProperties: 0 } } } }
+    Deployed:
+      description: Saved.
+      content:
+        application/json:
+          schema: { type: object, required: [name, hash], properties: { name: { type: string }, hash: { type: string } } }
+    Updates:
+      description: >
+        Server-sent events. `view` is an Object, or `{id, version, deleted: true}`. `emit` is `{id, name, data}`.
+        `missed` is `{id}`, and says that some emits may have been lost.
+      content: { text/event-stream: { schema: { type: string } } }
+    Error:
+      description: Any failure.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties: { error: { $ref: "#/components/schemas/Error" } }
+  schemas:
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          enum: [invalid, denied, not_found, exists, conflict, insufficient, expired, limit, script_error, overloaded, refused, stale, timeout]
+        message: { type: string }
+    Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
+    Holder:
+      type: object
+      required: [role, name]
+      properties: { role: { enum: [operator, game, creator] }, name: { type: string } }
+    NewObject:
+      type: object
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        script: { type: string }
+        state: { type: object }
+        items: { $ref: "#/components/schemas/Items" }
+        creator: { type: string }
+    Object:
+      type: object
+      additionalProperties: false
+      required: [id, script, creator, state, items, version, age_ms]
+      properties:
+        id: { type: string }
+        script: { type: [string, "null"] }
+        creator: { type: string }
+        state: { type: object, description: Fields that start with _ are shown only to the creator and operators. }
+        items: { $ref: "#/components/schemas/Items" }
+        version: { type: integer }
+        age_ms: { type: integer }
+    LogLine:
+      type: object
+      required: [node, seq, unix_ms, creator, script, object, is_error, text]
+      properties:
+        node: { type: integer }
+        seq: { type: integer, description: Rises with each line of one node. }
+        unix_ms: { type: integer }
+        creator: { type: string }
+        script: { type: string }
+        object: { type: string }
+        is_error: { type: boolean }
+        text: { type: string }
+    Node:
+      type: object
+      description: Counts are totals since the node started.
+      required: [id, up, http, address, machine, zone, cell]
+      properties:
+        id: { type: integer }
+        up: { type: boolean }
+        http: { type: string }
+        address: { type: string }
+        machine: { type: string }
+        zone: { type: string }
+        cell: { type: integer }
+        ready: { type: boolean }
+        owned: { type: integer, description: Shards. }
+        objects: { type: integer }
+        requests: { type: integer }
+        overloaded: { type: integer }
+        handlers_run: { type: integer }
+        takeovers: { type: integer }
+        replica_hits: { type: integer }
+        replica_misses: { type: integer }
+        cpu_s: { type: number }
+        memory_bytes: { type: [integer, "null"] }
+        p50_ms: { type: [number, "null"], description: Of this node's recent HTTP requests. }
+        p99_ms: { type: [number, "null"] }

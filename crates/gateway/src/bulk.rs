@@ -1,0 +1,194 @@
+//! `POST /v1/objects`: a stream of JSON Lines, each created as it arrives.
+//!
+//! Thousands of lines are under way at once, so a bad line cannot stop those after it at any exact place. Lines are
+//! therefore independent: every good one is created, and the answer names the bad ones.
+
+use crate::caller::{BODY_BYTES, BODY_TIMEOUT, Caller, parse_object, without_bom};
+use crate::failure::{Answer, status_of};
+use crate::{keys, objects::NewObject};
+use axum::Json;
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use lanternfall_client::{Call, Pipeline};
+use lanternfall_model::{Code, Error, Map, Name, Role, check_id};
+use serde::Serialize;
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
+
+const LINES_IN_FLIGHT: usize = 8_192;
+const BYTES_IN_FLIGHT: usize = 8 << 20;
+/// The gateway's one thread serves others between batches.
+const LINES_PER_BATCH: u64 = 512;
+const FAILURES_LISTED: usize = 1_000;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Serialize)]
+struct BadLine {
+    line: u64,
+    id: Option<Name>,
+    #[serde(flatten)]
+    error: Error,
+}
+
+struct Sent {
+    call: Call,
+    bytes: usize,
+    at: Instant,
+}
+
+struct Load {
+    caller: Caller,
+    pipeline: Pipeline,
+    /// By line number.
+    in_flight: Map<u64, Sent>,
+    bytes_in_flight: usize,
+    lines: u64,
+    created: u64,
+    failed: u64,
+    failures: BTreeMap<u64, BadLine>,
+    /// Set when an owner does not answer, since every further batch would wait as long.
+    has_stopped: bool,
+}
+
+pub async fn load(caller: Caller, body: Body) -> Answer {
+    caller.require(Role::Creator, "create objects")?;
+    let mut load = Load {
+        pipeline: caller.gateway.client.pipeline(),
+        caller,
+        in_flight: Map::default(),
+        bytes_in_flight: 0,
+        lines: 0,
+        created: 0,
+        failed: 0,
+        failures: BTreeMap::new(),
+        has_stopped: false,
+    };
+    load.read(body).await;
+    while !load.in_flight.is_empty() {
+        load.collect().await;
+    }
+    Ok(load.into_response())
+}
+
+impl Load {
+    async fn read(&mut self, body: Body) {
+        let mut chunks = body.into_data_stream();
+        let mut line = Vec::new();
+        loop {
+            let chunk = match timeout(BODY_TIMEOUT, chunks.next()).await {
+                Ok(Some(Ok(chunk))) => chunk,
+                Ok(None) if line.is_empty() => return,
+                Ok(None) => return self.take_line(&line),
+                Ok(Some(Err(_))) | Err(_) => {
+                    return self.fail(self.lines + 1, None, Code::Invalid.because("the body broke off here"));
+                }
+            };
+            for piece in chunk.split_inclusive(|byte| *byte == b'\n') {
+                if line.len() <= BODY_BYTES {
+                    line.extend_from_slice(piece);
+                }
+                if piece.ends_with(b"\n") {
+                    self.take_line(&line);
+                    line.clear();
+                    self.make_room().await;
+                    if self.has_stopped {
+                        return;
+                    }
+                }
+            }
+            self.pipeline.flush();
+        }
+    }
+
+    fn take_line(&mut self, text: &[u8]) {
+        self.lines += 1;
+        match self.parse(text) {
+            Ok(None) => {}
+            Ok(Some(call)) => self.send(self.lines, Sent { call, bytes: text.len(), at: Instant::now() }),
+            Err(error) => self.fail(self.lines, None, error),
+        }
+    }
+
+    fn parse(&self, text: &[u8]) -> Result<Option<Call>, Error> {
+        if text.len() > BODY_BYTES {
+            return Err(Code::Limit.because(format!("the line is longer than {BODY_BYTES} bytes")));
+        }
+        let text = without_bom(text).trim_ascii_end();
+        if text.is_empty() {
+            return Ok(None);
+        }
+        // Serde counts lines from the start of the text that it was given.
+        let invalid = |cause: serde_json::Error| Code::Invalid.because(cause.to_string().replace(" line 1 column ", " column "));
+        let mut new: NewObject = parse_object(text).map_err(invalid)?;
+        let id = new.id.take().ok_or_else(|| Code::Invalid.because("the object has no id"))?;
+        check_id(&id)?;
+        let call = self.caller.call(&id, new.into_op());
+        Ok(Some(match &self.caller.key {
+            // With the line in the key, an id that is listed twice gets `exists`, as it does without a key.
+            Some(key) => call.key(keys::caller_key(format!("{}#{}", keys::format(key), self.lines).as_bytes())),
+            None => call,
+        }))
+    }
+
+    fn send(&mut self, line: u64, sent: Sent) {
+        self.pipeline.submit(line, sent.call.clone());
+        self.bytes_in_flight += sent.bytes;
+        self.in_flight.insert(line, sent);
+    }
+
+    async fn make_room(&mut self) {
+        if self.lines.is_multiple_of(LINES_PER_BATCH) {
+            self.pipeline.flush();
+            tokio::task::yield_now().await;
+        }
+        while self.in_flight.len() >= LINES_IN_FLIGHT || self.bytes_in_flight >= BYTES_IN_FLIGHT {
+            self.collect().await;
+        }
+    }
+
+    async fn collect(&mut self) {
+        let (mut outcomes, mut again) = (Vec::new(), Vec::new());
+        self.pipeline.drain(&mut outcomes).await;
+        for (line, outcome) in outcomes {
+            let sent = self.in_flight.remove(&line).expect("each line has one outcome");
+            self.bytes_in_flight -= sent.bytes;
+            match outcome {
+                Ok(_) => self.created += 1,
+                Err(error) if error.code == Code::Overloaded && sent.at.elapsed() < self.caller.timeout() => {
+                    again.push((line, sent));
+                }
+                Err(error) => {
+                    self.has_stopped |= matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded);
+                    self.fail(line, Some(sent.call.object), error);
+                }
+            }
+        }
+        if !again.is_empty() {
+            sleep(OVERLOAD_PAUSE).await;
+            again.into_iter().for_each(|(line, sent)| self.send(line, sent));
+        }
+    }
+
+    fn fail(&mut self, line: u64, id: Option<Name>, error: Error) {
+        self.failed += 1;
+        self.failures.insert(line, BadLine { line, id, error });
+        if self.failures.len() > FAILURES_LISTED {
+            self.failures.pop_last();
+        }
+    }
+
+    fn into_response(self) -> Response {
+        let Load { created, failed, lines, has_stopped, .. } = self;
+        let failures: Vec<BadLine> = self.failures.into_values().collect();
+        let Some(BadLine { line, error, .. }) = failures.first() else {
+            return Json(json!({ "created": created })).into_response();
+        };
+        let rest = if has_stopped { format!(", and nothing after line {lines} was tried") } else { String::new() };
+        let error = error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
+        let body = json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
+        (status_of(error.code), Json(body)).into_response()
+    }
+}

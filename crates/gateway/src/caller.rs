@@ -1,0 +1,143 @@
+//! What every request shares: its token, deadline, key and body, and its way to an owner.
+
+use crate::failure::{Answer, Failure};
+use crate::{Gateway, keys};
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequestParts, Query};
+use axum::http::{StatusCode, header, request::Parts};
+use axum::response::{IntoResponse, Response};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Extra, Key, Op, Reply};
+use lanternfall_model::{Code, Error, Principal, Role, limits};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+
+pub const BODY_BYTES: usize = 1 << 20;
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
+const TIMEOUT_MS: u32 = 5_000;
+const BOM: &[u8] = "\u{feff}".as_bytes();
+
+/// A request whose token is good.
+pub struct Caller {
+    pub gateway: Arc<Gateway>,
+    pub holder: Principal,
+    pub token_id: u64,
+    pub key: Option<Key>,
+    timeout_ms: Option<u32>,
+}
+
+#[derive(Deserialize)]
+struct Deadline {
+    timeout_ms: Option<u64>,
+}
+
+impl FromRequestParts<Arc<Gateway>> for Caller {
+    type Rejection = Response;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Caller, Response> {
+        let Query(deadline) = Query::try_from_uri(&parts.uri).map_err(IntoResponse::into_response)?;
+        Caller::new(parts, deadline, gateway).map_err(IntoResponse::into_response)
+    }
+}
+
+fn bearer_token(parts: &Parts) -> Option<&str> {
+    let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+impl Caller {
+    fn new(parts: &Parts, deadline: Deadline, gateway: &Arc<Gateway>) -> Answer<Caller> {
+        let grant = bearer_token(parts)
+            .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
+            .and_then(|token| gateway.config.tokens.check(token))
+            .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })?;
+        let timeout_ms = match deadline.timeout_ms {
+            Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
+            Some(ms) if ms > limits::TIMEOUT_MS.into() => {
+                Err(Code::Limit.because(format!("timeout_ms can be at most {}", limits::TIMEOUT_MS)))?
+            }
+            ms => ms.map(|ms| ms as u32),
+        };
+        let key = parts.headers.get(keys::HEADER).map(keys::parse).transpose()?;
+        Ok(Caller { gateway: gateway.clone(), holder: grant.holder, token_id: grant.id, key, timeout_ms })
+    }
+
+    pub fn timeout_ms(&self) -> u32 {
+        self.timeout_ms.unwrap_or(TIMEOUT_MS)
+    }
+
+    pub fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms().into())
+    }
+
+    /// For what the gateway does itself. Owners check the rest. Operators always may.
+    pub fn require(&self, role: Role, action: &str) -> Result<(), Error> {
+        if self.holder.role == role || self.holder.role == Role::Operator {
+            return Ok(());
+        }
+        Err(Code::Denied.because(format!("a {} token cannot {action}", json!(self.holder.role).as_str().unwrap_or(""))))
+    }
+
+    pub fn call(&self, object: &str, op: Op) -> Call {
+        // A transfer gives up on its other side a little early, so that the verdict arrives in time.
+        let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
+        let extra = Extra { key: None, acting_for: Some(self.holder.clone()), timeout_ms };
+        Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
+    }
+
+    pub async fn read(&self, object: &str, op: Op) -> Result<Reply, Error> {
+        self.gateway.client.request(self.call(object, op)).await
+    }
+
+    /// Makes a change under the caller's key or a new one, and answers with what `show` makes of the reply.
+    pub async fn change<T: serde::Serialize>(&self, object: &str, op: Op, show: impl FnOnce(Reply) -> Option<T>) -> Answer {
+        let (client, call) = (&self.gateway.client, self.call(object, op));
+        let (outcome, made_key) = match &self.key {
+            Some(key) => (client.request(call.key(key.clone())).await, None),
+            None => {
+                let (answer, key) = client.request_with_made_key(call);
+                (answer.await, Some(key.await.unwrap_or_else(|_| keys::unused())))
+            }
+        };
+        let answer = outcome.and_then(|reply| show(reply).ok_or_else(unexpected)).map(Json).map_err(Failure::from);
+        Ok((made_key.map(|key| [(keys::HEADER, keys::format(&key))]), answer).into_response())
+    }
+}
+
+pub fn unexpected() -> Error {
+    Code::Invalid.because("the owner answered with another kind of reply")
+}
+
+pub fn without_bom(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix(BOM).unwrap_or(bytes)
+}
+
+pub async fn read_body(body: Body) -> Result<Bytes, Error> {
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(cause)) if cause.is::<LengthLimitError>() => {
+            Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")))
+        }
+        Ok(Err(_)) | Err(_) => Err(Code::Invalid.because("the request's body did not arrive whole")),
+    }
+}
+
+/// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
+pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
+    let body = read_body(body).await?;
+    let text = without_bom(&body);
+    let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
+    parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
+}
+
+/// Serde would also fill a struct from a list, by position.
+pub fn parse_object<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
+    if !text.trim_ascii_start().starts_with(b"{") {
+        return Err(serde::de::Error::custom("expected a JSON object"));
+    }
+    serde_json::from_slice(text)
+}

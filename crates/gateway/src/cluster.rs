@@ -1,0 +1,104 @@
+//! The state of this node and of the cluster, for operators.
+
+use crate::caller::Caller;
+use crate::failure::Answer;
+use crate::gather::{NODES_ASKED_DIRECTLY, Question};
+use crate::{Gateway, Shared, metrics};
+use axum::Json;
+use axum::extract::State;
+use lanternfall_model::{Code, Error, Map, NodeId, Role};
+use lanternfall_world::Status;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+/// How long a large cluster's overview is served again, however many consoles are open.
+const OVERVIEW_LIFE: Duration = Duration::from_secs(2);
+
+/// Counts are totals since the node started.
+#[derive(Serialize, Deserialize)]
+pub struct NodeLoad {
+    id: NodeId,
+    ready: bool,
+    /// How many shards it owns.
+    owned: usize,
+    objects: u64,
+    requests: u64,
+    overloaded: u64,
+    handlers_run: u64,
+    takeovers: u64,
+    replica_hits: u64,
+    replica_misses: u64,
+    cpu_s: f64,
+    memory_bytes: Option<u64>,
+    /// Of recent HTTP requests, if there were any.
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+}
+
+impl NodeLoad {
+    pub fn of(gateway: &Gateway, status: &Status) -> NodeLoad {
+        let counters = &status.counters;
+        NodeLoad {
+            id: status.node,
+            ready: status.ready,
+            owned: status.owned.len(),
+            objects: status.owned.iter().map(|shard| shard.objects).sum(),
+            requests: counters.requests,
+            overloaded: counters.overloaded,
+            handlers_run: counters.handlers_run,
+            takeovers: counters.takeovers,
+            replica_hits: counters.replica_hits,
+            replica_misses: counters.replica_misses,
+            cpu_s: metrics::cpu_seconds(),
+            memory_bytes: metrics::resident_bytes(),
+            p50_ms: gateway.latency.recent_ms(0.5),
+            p99_ms: gateway.latency.recent_ms(0.99),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Overview(tokio::sync::Mutex<Option<(Instant, Value)>>);
+
+pub async fn overview(caller: Caller) -> Answer<Json<Value>> {
+    caller.require(Role::Operator, "see the cluster")?;
+    let gateway = &caller.gateway;
+    if gateway.client.map().nodes.len() <= NODES_ASKED_DIRECTLY {
+        return Ok(Json(survey(gateway).await?));
+    }
+    let mut kept = gateway.overview.0.lock().await;
+    if let Some((_, overview)) = kept.as_ref().filter(|(at, _)| at.elapsed() < OVERVIEW_LIFE) {
+        return Ok(Json(overview.clone()));
+    }
+    let overview = survey(gateway).await?;
+    *kept = Some((Instant::now(), overview.clone()));
+    Ok(Json(overview))
+}
+
+async fn survey(gateway: &Gateway) -> Result<Value, Error> {
+    let map = gateway.client.map();
+    let gathered = gateway.gather(&Question::Load).await?;
+    let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
+    let nodes = map.nodes.iter().map(|info| {
+        let mut node = json!(info);
+        node["up"] = loads.contains_key(&info.id).into();
+        if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
+            fields.extend(load);
+        }
+        node
+    });
+    Ok(json!({ "nodes": nodes.collect::<Vec<_>>(), "shards": map.shards.len(), "map_version": map.version }))
+}
+
+pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {
+    gateway.status().await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
+    if !gateway.status().await?.ready {
+        Err(Code::Refused.because("this node is catching up, or one of its shards has no owner"))?;
+    }
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,227 @@
+//! The routes that each become one request to an object's owner.
+
+use crate::caller::{Caller, read_json, unexpected};
+use crate::failure::Answer;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query};
+use lanternfall_client::Peek;
+use lanternfall_model::protocol::{Create, ObjectView, Op, Reply, Supply, Transfer, Write};
+use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Principal, Role, check_id, check_name, limits};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+/// A well-formed object id. The runtime's own objects have ids that are not, so they stay out of reach.
+#[derive(Deserialize)]
+pub struct Id(Name);
+
+impl Id {
+    pub fn checked(&self) -> Result<&str, Error> {
+        check_id(&self.0).map(|()| &*self.0)
+    }
+}
+
+/// The view as `holder` may see it. Peeks and follows are made as the operator, so they come with private fields.
+pub fn visible_to(holder: &Principal, mut view: ObjectView) -> ObjectView {
+    if !holder.controls(&view.creator) {
+        view.state = view.state.public();
+    }
+    for table in [&mut view.state, &mut view.items.0].into_iter().filter(|table| table.is_nil()) {
+        *table = Packed::EMPTY_MAP;
+    }
+    view
+}
+
+pub async fn read_fresh(caller: &Caller, id: &str) -> Result<ObjectView, Error> {
+    match caller.read(id, Op::Get { items: true }).await? {
+        Reply::Object(view) => Ok(*view),
+        _ => Err(unexpected()),
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Bound {
+    max_age_ms: Option<u64>,
+    #[serde(default)]
+    min_version: u64,
+}
+
+pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>) -> Answer<Json<ObjectView>> {
+    let id = id.checked()?;
+    let view = match bound.max_age_ms {
+        None | Some(0) => read_fresh(&caller, id).await?,
+        Some(max_age_ms) => {
+            let peek = Peek::new(id, max_age_ms.try_into().unwrap_or(u32::MAX));
+            caller.gateway.client.peek(Peek { min_version: bound.min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
+        }
+    };
+    if view.version < bound.min_version {
+        Err(Code::Stale.because(format!("{id} is at version {}, which is below min_version", view.version)))?;
+    }
+    Ok(Json(visible_to(&caller.holder, view)))
+}
+
+/// The body of a `PUT`, or a line of a bulk load.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewObject {
+    pub id: Option<Name>,
+    script: Option<Name>,
+    state: Packed,
+    items: Items,
+    creator: Option<Name>,
+}
+
+impl NewObject {
+    pub fn into_op(self) -> Op {
+        let NewObject { script, state, items, creator, .. } = self;
+        Op::Create(Box::new(Create { script, state, items, creator }))
+    }
+}
+
+fn version_of(reply: Reply) -> Option<u64> {
+    if let Reply::Version(version) = reply { Some(version) } else { None }
+}
+
+pub async fn create(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
+    let (id, new) = (id.checked()?, read_json::<NewObject>(body).await?);
+    if let Some(other) = new.id.as_ref().filter(|other| *other != id) {
+        Err(Code::Invalid.because(format!("the body's id {other:?} is not the path's, {id:?}")))?;
+    }
+    caller.change(id, new.into_op(), |reply| Some(json!({ "id": id, "version": version_of(reply)? }))).await
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Patch {
+    set: Packed,
+    add: Packed,
+    if_version: Option<u64>,
+    mint: Option<Items>,
+    burn: Option<Items>,
+}
+
+pub async fn write(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
+    let (id, Patch { set, add, if_version, mint, burn }) = (id.checked()?, read_json(body).await?);
+    let write = Write { set, add, if_version };
+    let op = match (mint, burn) {
+        (None, None) => Op::Write(write),
+        (mint, burn) => {
+            Op::Supply(Box::new(Supply { write, mint: mint.unwrap_or_default(), burn: burn.unwrap_or_default() }))
+        }
+    };
+    caller.change(id, op, |reply| Some(json!({ "version": version_of(reply)? }))).await
+}
+
+pub async fn delete(caller: Caller, Path(id): Path<Id>) -> Answer {
+    caller.change(id.checked()?, Op::Delete, |_| Some(json!({}))).await
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct EventBody {
+    avatar: Option<Name>,
+    args: Packed,
+    offer: Option<Offer>,
+}
+
+#[derive(Serialize)]
+struct Handled {
+    result: Packed,
+    version: u64,
+}
+
+pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Body) -> Answer {
+    let (id, EventBody { avatar, args, offer }) = (id.checked()?, read_json(body).await?);
+    let show = |reply| if let Reply::Result { result, version } = reply { Some(Handled { result, version }) } else { None };
+    caller.change(id, Op::Event { name, args, avatar, offer }, show).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TransferBody {
+    from: Id,
+    to: Id,
+    #[serde(default)]
+    give: Items,
+    #[serde(default)]
+    take: Items,
+}
+
+pub async fn transfer(caller: Caller, body: Body) -> Answer {
+    let TransferBody { from, to, give, take } = read_json(body).await?;
+    let op = Op::Transfer(Box::new(Transfer { to: to.checked()?.into(), give, take }));
+    let show = |reply| {
+        let Reply::Transferred { from_version, to_version } = reply else { return None };
+        Some(json!({ "from_version": from_version, "to_version": to_version }))
+    };
+    caller.change(from.checked()?, op, show).await
+}
+
+pub async fn owner(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
+    let (id, client) = (id.checked()?, caller.gateway.client.with_timeout(caller.timeout()));
+    let node = client.owner(id).await?;
+    let mut followers = client.map().shard_of(id).members.clone();
+    followers.retain(|member| *member != node);
+    Ok(Json(json!({ "node": node, "followers": followers })))
+}
+
+#[derive(Deserialize)]
+pub struct Page {
+    #[serde(default)]
+    after: Name,
+    limit: Option<u32>,
+}
+
+pub fn page_size(limit: Option<u32>, default: u32) -> Result<u32, Error> {
+    match limit.unwrap_or(default) {
+        0 => Err(Code::Invalid.because("limit must be at least 1")),
+        limit if limit as usize > limits::LIST_PAGE => {
+            Err(Code::Limit.because(format!("limit can be at most {}", limits::LIST_PAGE)))
+        }
+        limit => Ok(limit),
+    }
+}
+
+pub async fn transfers(caller: Caller, Path(id): Path<Id>, Query(page): Query<Page>) -> Answer<Json<Value>> {
+    match caller.read(id.checked()?, Op::Transfers { limit: page_size(page.limit, 100)? }).await? {
+        Reply::Transfers(transfers) => Ok(Json(json!({ "transfers": transfers }))),
+        _ => Err(unexpected().into()),
+    }
+}
+
+fn checked_region(region: &Id) -> Result<&str, Error> {
+    if region.0.contains(':') {
+        check_name("region", &region.0)?;
+    }
+    region.checked()
+}
+
+pub async fn list(caller: Caller, Path(region): Path<Id>, Query(page): Query<Page>) -> Answer<Json<Value>> {
+    let limit = page_size(page.limit, limits::LIST_PAGE as u32)?;
+    match caller.read(checked_region(&region)?, Op::List { after: page.after, limit }).await? {
+        Reply::Ids(ids) => Ok(Json(json!({ "next": ids.last().filter(|_| ids.len() == limit as usize), "ids": ids }))),
+        _ => Err(unexpected().into()),
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Arrivals {
+    ids: Vec<Name>,
+}
+
+pub fn check_ids(ids: &[Name]) -> Result<(), Error> {
+    if ids.len() > limits::READ_ALL_IDS {
+        return Err(Code::Limit.because(format!("a request can name at most {} ids", limits::READ_ALL_IDS)));
+    }
+    ids.iter().try_for_each(|id| check_id(id))
+}
+
+pub async fn announce(caller: Caller, Path(region): Path<Id>, body: Body) -> Answer<Json<Value>> {
+    caller.require(Role::Game, "announce avatars")?;
+    let Arrivals { ids } = read_json(body).await?;
+    check_ids(&ids)?;
+    caller.gateway.client.announce(checked_region(&region)?, ids);
+    Ok(Json(json!({})))
+}

@@ -1,0 +1,95 @@
+//! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
+
+use crate::caller::{Caller, read_json};
+use crate::failure::{Answer, Failure};
+use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, scripts, watch};
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use lanternfall_model::{Code, Name, Principal, Role};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{sync::Arc, time::Instant};
+
+const OPENAPI: &str = include_str!("../openapi.yaml");
+const REJECTION_BYTES: usize = 64 << 10;
+
+pub fn router(gateway: Arc<Gateway>) -> Router {
+    let api = Router::new()
+        .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy))
+        .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
+        .route("/v1/objects", post(bulk::load))
+        .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
+        .route("/v1/objects/{id}/events/{name}", post(objects::event))
+        .route("/v1/objects/{id}/owner", get(objects::owner))
+        .route("/v1/objects/{id}/transfers", get(objects::transfers))
+        .route("/v1/objects/{id}/watch", get(watch::one))
+        .route("/v1/watch", get(watch::many))
+        .route("/v1/transfers", post(objects::transfer))
+        .route("/v1/regions/{region}/objects", get(objects::list))
+        .route("/v1/regions/{region}/announce", post(objects::announce))
+        .route("/v1/logs", get(logs::recent))
+        .route("/v1/logs/watch", get(logs::follow))
+        .route("/v1/usage", get(logs::usage))
+        .route("/v1/tokens", post(issue_token))
+        .route("/v1/whoami", get(whoami))
+        .route("/v1/cluster", get(cluster::overview))
+        .route(gather::PATH, post(gather::answer_peer))
+        .route("/metrics", get(metrics::scrape))
+        .route("/healthz", get(cluster::health))
+        .route("/readyz", get(cluster::readiness))
+        .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
+        .with_state(gateway.clone());
+    // Nested as a fallback, so that the layer also sees what the router itself refuses.
+    Router::new().fallback_service(api).layer(from_fn_with_state(gateway, finish))
+}
+
+/// Times the request, gives every error the one shape, and returns the caller's key.
+async fn finish(State(gateway): Shared, request: Request, next: Next) -> Response {
+    let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
+    let key = request.headers().get(keys::HEADER).cloned();
+    let mut response = next.run(request).await;
+    let status = response.status();
+    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if status.is_client_error() && !is_json {
+        let (mut parts, body) = response.into_parts();
+        let error = match status {
+            StatusCode::NOT_FOUND => Code::NotFound.because(format!("there is no route {}", uri.path())),
+            StatusCode::METHOD_NOT_ALLOWED => Code::Invalid.because(format!("{} does not take {method}", uri.path())),
+            _ => {
+                let reason = axum::body::to_bytes(body, REJECTION_BYTES).await.unwrap_or_default();
+                Code::Invalid.because(String::from_utf8_lossy(&reason))
+            }
+        };
+        response = Failure { status, error }.into_response();
+        response.headers_mut().extend(parts.headers.remove(header::ALLOW).map(|allow| (header::ALLOW, allow)));
+    }
+    response.headers_mut().extend(key.map(|key| (keys::HEADER, key)));
+    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if uri.path().starts_with("/v1/objects/") || uri.path() == "/v1/transfers" {
+        gateway.latency.record(started.elapsed());
+    }
+    response
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewToken {
+    role: Role,
+    name: Name,
+}
+
+async fn issue_token(caller: Caller, body: Body) -> Answer<Json<Value>> {
+    caller.require(Role::Operator, "make tokens")?;
+    let NewToken { role, name } = read_json(body).await?;
+    let (token, id) = caller.gateway.config.tokens.issue(&Principal { role, name })?;
+    Ok(Json(json!({ "token": token, "id": format!("{id:016x}") })))
+}
+
+async fn whoami(caller: Caller) -> Json<Value> {
+    Json(json!({ "role": caller.holder.role, "name": caller.holder.name, "id": format!("{:016x}", caller.token_id) }))
+}

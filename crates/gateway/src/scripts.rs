@@ -1,0 +1,53 @@
+//! Deploying, reading and rolling back scripts.
+
+use crate::caller::{Caller, read_body, unexpected, without_bom};
+use crate::failure::Answer;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, Error, Name, Role, check_name, limits, script_object_id};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+#[derive(Deserialize)]
+pub struct Whose {
+    /// Lets an operator work on a creator's script.
+    creator: Option<Name>,
+}
+
+fn script_id(caller: &Caller, name: &str, whose: Whose) -> Result<Name, Error> {
+    caller.require(Role::Creator, "work on scripts")?;
+    check_name("script", name)?;
+    let creator = whose.creator.as_deref().or(caller.holder.creator()).unwrap_or_default();
+    check_name("creator", creator)?;
+    Ok(script_object_id(creator, name))
+}
+
+fn show(name: &str, reply: Reply) -> Option<Value> {
+    let Reply::Deployed { hash } = reply else { return None };
+    Some(json!({ "name": name, "hash": hash }))
+}
+
+pub async fn deploy(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>, body: Body) -> Answer {
+    let id = script_id(&caller, &name, whose)?;
+    let body = read_body(body).await?;
+    let source = str::from_utf8(without_bom(&body))
+        .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?
+        .replace("\r\n", "\n");
+    if source.len() > limits::SOURCE_BYTES {
+        Err(Code::Limit.because(format!("the script's source is larger than {} bytes", limits::SOURCE_BYTES)))?;
+    }
+    caller.change(&id, Op::Deploy { source }, |reply| show(&name, reply)).await
+}
+
+pub async fn rollback(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
+    caller.change(&script_id(&caller, &name, whose)?, Op::Rollback, |reply| show(&name, reply)).await
+}
+
+pub async fn source(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
+    match caller.read(&script_id(&caller, &name, whose)?, Op::Source).await? {
+        Reply::Result { result, .. } => Ok(Json(json!({ "name": name, "source": result }))),
+        _ => Err(unexpected().into()),
+    }
+}

@@ -1,0 +1,1 @@
+../crates/gateway/openapi.yaml
