@@ -271,6 +271,7 @@ paths:
       operationId: getLogs
       summary: The newest prints and errors of the caller's scripts, from all nodes, oldest first.
       parameters:
+        - { name: after, in: query, description: An earlier answer's cursor. Gives the lines that follow it., schema: { type: string } }
         - $ref: "#/components/parameters/creator"
         - $ref: "#/components/parameters/script"
         - $ref: "#/components/parameters/object"
@@ -283,8 +284,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [lines, unreachable]
+                required: [lines, cursor, unreachable]
                 properties:
+                  cursor: { type: string }
                   lines: { type: array, items: { $ref: "#/components/schemas/LogLine" } }
                   unreachable: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
@@ -300,7 +302,7 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: Server-sent events. `line` is a LogLine; `missed` says that a flood was cut short.
+          description: Server-sent events. Each `line` is a LogLine.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/usage:

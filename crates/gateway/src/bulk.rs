@@ -121,7 +121,8 @@ impl Load {
             return Ok(None);
         }
         // Serde counts lines from the start of the text that it was given.
-        let invalid = |cause: serde_json::Error| Code::Invalid.because(cause.to_string().replace(" line 1 column ", " column "));
+        let invalid =
+            |cause: serde_json::Error| Code::Invalid.because(cause.to_string().replace(" line 1 column ", " column "));
         let mut new: NewObject = parse_object(text).map_err(invalid)?;
         let id = new.id.take().ok_or_else(|| Code::Invalid.because("the object has no id"))?;
         check_id(&id)?;
@@ -187,8 +188,10 @@ impl Load {
             return Json(json!({ "created": created })).into_response();
         };
         let rest = if has_stopped { format!(", and nothing after line {lines} was tried") } else { String::new() };
-        let error = error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
-        let body = json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
+        let error =
+            error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
+        let body =
+            json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
         (status_of(error.code), Json(body)).into_response()
     }
 }

@@ -94,7 +94,12 @@ impl Caller {
     }
 
     /// Makes a change under the caller's key or a new one, and answers with what `show` makes of the reply.
-    pub async fn change<T: serde::Serialize>(&self, object: &str, op: Op, show: impl FnOnce(Reply) -> Option<T>) -> Answer {
+    pub async fn change<T: serde::Serialize>(
+        &self,
+        object: &str,
+        op: Op,
+        show: impl FnOnce(Reply) -> Option<T>,
+    ) -> Answer {
         let (client, call) = (&self.gateway.client, self.call(object, op));
         let (outcome, made_key) = match &self.key {
             Some(key) => (client.request(call.key(key.clone())).await, None),

@@ -3,14 +3,14 @@
 //! Nothing is exchanged until someone asks. In a large cluster the nodes are split into about √N groups, and one
 //! member asks the rest of each and merges their answers, so no node opens more than about 2√N connections.
 
+use crate::Gateway;
 use crate::caller::{Caller, read_json};
 use crate::cluster::NodeLoad;
 use crate::failure::Answer;
 use crate::log_ring::{Cursor, Entry, Filter};
-use crate::Gateway;
+use axum::Json;
 use axum::body::Body;
 use axum::http::{Request, header};
-use axum::Json;
 use futures_util::future::join_all;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
@@ -32,7 +32,7 @@ const GATHERS_AT_ONCE: usize = 64;
 pub enum Question {
     Load,
     Usage { creator: Option<Name> },
-    Logs { filter: Filter, after: Cursor },
+    Logs { filter: Filter, after: Option<Cursor> },
 }
 
 /// Some nodes' answers, merged.
@@ -41,6 +41,8 @@ pub struct Gathered {
     pub loads: Vec<NodeLoad>,
     pub scripts: Vec<ScriptUse>,
     pub lines: Vec<Entry>,
+    /// Where each node's log ends.
+    pub ends: Cursor,
     pub unreachable: Vec<NodeId>,
 }
 
@@ -51,6 +53,7 @@ impl Gathered {
             all.loads.extend(part.loads);
             all.scripts.extend(part.scripts);
             all.lines.extend(part.lines);
+            all.ends.extend(part.ends);
             all.unreachable.extend(part.unreachable);
         }
         all.scripts.sort_by(|one, other| (&one.creator, &one.script).cmp(&(&other.creator, &other.script)));
@@ -64,9 +67,8 @@ impl Gathered {
             }
             is_same
         });
-        if let Question::Logs { filter: Filter { limit: Some(limit), .. }, .. } = question {
-            all.lines.sort_by_key(|entry| (entry.seq, entry.node));
-            all.lines.drain(..all.lines.len().saturating_sub(*limit as usize));
+        if let Question::Logs { filter, after } = question {
+            filter.keep_page(&mut all.lines, after.is_some(), |entry| entry.seq);
         }
         all
     }
@@ -138,7 +140,9 @@ impl Gateway {
                 own.scripts.retain(|script| creator.as_ref().is_none_or(|creator| *creator == script.creator));
             }
             Question::Logs { filter, after } => {
-                own.lines = self.config.logs.select(node, filter, after.get(&node).copied().unwrap_or(0));
+                let after = after.as_ref().map(|after| after.get(&node).copied().unwrap_or(0));
+                let (lines, end) = self.config.logs.select(node, filter, after);
+                (own.lines, own.ends) = (lines, Cursor::from([(node, end)]));
             }
         }
         Ok(own)
@@ -148,7 +152,7 @@ impl Gateway {
         let map = self.client.map();
         let host = map.node(to)?.http.split_once("://")?.1.trim_end_matches('/');
         let mut question = question.clone();
-        if let Question::Logs { after, .. } = &mut question {
+        if let Question::Logs { after: Some(after), .. } = &mut question {
             after.retain(|node, _| nodes.contains(node));
         }
         let request = Request::post(PATH)

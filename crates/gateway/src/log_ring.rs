@@ -18,6 +18,15 @@ pub struct Filter {
     pub limit: Option<u32>,
 }
 
+impl Filter {
+    /// Sorts `lines`, and keeps `limit` of them from one end.
+    pub fn keep_page<T>(&self, lines: &mut Vec<T>, from_oldest: bool, seq: impl Fn(&T) -> u64) {
+        lines.sort_unstable_by_key(seq);
+        let excess = self.limit.map_or(0, |limit| lines.len().saturating_sub(limit as usize));
+        if from_oldest { lines.truncate(lines.len() - excess) } else { drop(lines.drain(..excess)) }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub node: NodeId,
@@ -80,24 +89,22 @@ impl LogRing {
         }
     }
 
-    /// The newest `limit` lines past `after` that match, oldest first.
-    pub(crate) fn select(&self, node: NodeId, filter: &Filter, after: u64) -> Vec<Entry> {
-        let limit = filter.limit.map_or(usize::MAX, |limit| limit as usize);
+    /// The lines that match, oldest first: the first `limit` past `after`, or without it the last `limit`.
+    /// Also the number of the node's last line.
+    pub(crate) fn select(&self, node: NodeId, filter: &Filter, after: Option<u64>) -> (Vec<Entry>, u64) {
         let fits = |wanted: &Option<Name>, name: &Name| wanted.as_ref().is_none_or(|wanted| wanted == name);
         let rings = self.0.lock().expect("no holder of the lock panics");
         let mut found = Vec::new();
         for (_, ring) in rings.by_creator.iter().filter(|(creator, _)| fits(&filter.creator, creator)) {
-            let newest_first = ring.lines.iter().rev().take_while(|(seq, _)| *seq > after);
-            let matching = newest_first.filter(|(_, line)| {
+            let newest_first = ring.lines.iter().rev().take_while(|(seq, _)| Some(*seq) > after);
+            found.extend(newest_first.filter(|(_, line)| {
                 fits(&filter.script, &line.script)
                     && fits(&filter.object, &line.object)
                     && Some(line.unix_ms) >= filter.since_ms
-            });
-            found.extend(matching.take(limit));
+            }));
         }
-        found.sort_unstable_by_key(|(seq, _)| *seq);
-        let newest = &found[found.len().saturating_sub(limit)..];
-        newest.iter().map(|(seq, line)| Entry { node, seq: *seq, line: line.clone() }).collect()
+        filter.keep_page(&mut found, after.is_some(), |(seq, _)| *seq);
+        (found.iter().map(|(seq, line)| Entry { node, seq: *seq, line: line.clone() }).collect(), rings.last_seq)
     }
 }
 
@@ -116,10 +123,10 @@ mod tests {
         for count in 0..40_000 {
             ring.push(line(&format!("loud{}", count % 40), "x".repeat(1_000)));
         }
-        let all = ring.select(1, &Filter::default(), 0);
+        let all = ring.select(1, &Filter::default(), None).0;
         assert!(all.iter().map(|entry| weight(&entry.line)).sum::<usize>() <= BYTES);
-        let quiet = ring.select(1, &Filter { creator: Some("quiet".into()), ..Filter::default() }, 0);
+        let quiet = ring.select(1, &Filter { creator: Some("quiet".into()), ..Filter::default() }, None).0;
         assert_eq!(quiet.iter().map(|entry| &*entry.line.text).collect::<Vec<_>>(), ["hello"]);
-        assert_eq!(ring.select(1, &Filter::default(), all[all.len() - 3].seq).len(), 2);
+        assert_eq!(ring.select(1, &Filter::default(), Some(all[all.len() - 3].seq)).0.len(), 2);
     }
 }

@@ -1,8 +1,9 @@
 //! What creators can learn of their scripts, from all nodes: log lines and usage.
 
+use crate::Gateway;
 use crate::caller::Caller;
 use crate::failure::Answer;
-use crate::gather::Question;
+use crate::gather::{Gathered, Question};
 use crate::log_ring::{Cursor, Filter};
 use crate::objects::page_size;
 use crate::watch::{event, respond};
@@ -10,6 +11,7 @@ use axum::Json;
 use axum::extract::Query;
 use futures_util::{StreamExt, stream};
 use lanternfall_model::{Code, Error, Name, Role, limits};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -34,37 +36,59 @@ fn checked(caller: &Caller, filter: Filter) -> Result<Filter, Error> {
     Ok(Filter { creator: creator_for(caller, filter.creator)?, limit: Some(page_size(filter.limit, LINES)?), ..filter })
 }
 
-pub async fn recent(caller: Caller, Query(filter): Query<Filter>) -> Answer<Json<Value>> {
-    let question = Question::Logs { filter: checked(&caller, filter)?, after: Cursor::new() };
-    let gathered = caller.gateway.gather(&question).await?;
-    Ok(Json(json!({ "lines": gathered.lines, "unreachable": gathered.unreachable })))
+#[derive(Deserialize)]
+pub struct After {
+    after: Option<String>,
+}
+
+fn format_cursor(cursor: &Cursor) -> String {
+    let parts = cursor.iter().filter(|(_, seq)| **seq > 0).map(|(node, seq)| format!("_{node:x}-{seq:x}"));
+    format!("c{}", parts.collect::<String>())
+}
+
+fn parse_cursor(text: &str) -> Result<Cursor, Error> {
+    let parse_part = |part: &str| {
+        let (node, seq) = part.split_once('-')?;
+        Some((u32::from_str_radix(node, 16).ok()?, u64::from_str_radix(seq, 16).ok()?))
+    };
+    let mut parts = text.split('_');
+    let cursor = (parts.next() == Some("c")).then(|| parts.map(parse_part).collect()).flatten();
+    cursor.ok_or_else(|| Code::Invalid.because("after must be the cursor of an earlier answer"))
+}
+
+/// One page of lines, and the cursor that gives the next.
+async fn page(gateway: &Gateway, filter: &Filter, after: Option<Cursor>) -> Result<(Gathered, Cursor), Error> {
+    let gathered = gateway.gather(&Question::Logs { filter: filter.clone(), after: after.clone() }).await?;
+    let mut cursor = after.clone().unwrap_or_else(|| gathered.ends.clone());
+    if after.is_some() {
+        cursor.extend(gathered.lines.iter().map(|entry| (entry.node, entry.seq)));
+    }
+    Ok((gathered, cursor))
+}
+
+pub async fn recent(
+    caller: Caller,
+    Query(filter): Query<Filter>,
+    Query(After { after }): Query<After>,
+) -> Answer<Json<Value>> {
+    let (filter, after) = (checked(&caller, filter)?, after.as_deref().map(parse_cursor).transpose()?);
+    let (Gathered { lines, unreachable, .. }, cursor) = page(&caller.gateway, &filter, after).await?;
+    Ok(Json(json!({ "lines": lines, "cursor": format_cursor(&cursor), "unreachable": unreachable })))
 }
 
 pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     let filter = checked(&caller, filter)?;
     let place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
-    // The caller's limit is for the lines from before, which the first round finds.
-    let backlog = filter.limit.map(|limit| limit as usize);
+    let (backlog, cursor) = page(&caller.gateway, &filter, None).await?;
     let filter = Filter { limit: Some(limits::LIST_PAGE as u32), ..filter };
-    let start = (caller.gateway.clone(), filter, Cursor::new(), backlog);
-    let rounds = stream::unfold(start, async |(gateway, mut filter, mut after, backlog)| {
-        if backlog.is_none() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        let question = Question::Logs { filter: filter.clone(), after: after.clone() };
-        let lines = gateway.gather(&question).await.map(|gathered| gathered.lines).unwrap_or_default();
-        after.extend(lines.iter().map(|entry| (entry.node, entry.seq)));
-        let mut events = Vec::new();
-        if lines.len() == limits::LIST_PAGE {
-            // Older lines were left out of this round, and must not turn up in the next.
-            filter.since_ms = Some(lines[0].line.unix_ms);
-            events.extend(backlog.is_none().then(|| event("missed", &json!({}))));
-        }
-        let skipped = backlog.map_or(0, |backlog| lines.len().saturating_sub(backlog));
-        events.extend(lines[skipped..].iter().map(|entry| event("line", entry)));
-        Some((stream::iter(events), (gateway, filter, after, None)))
+    let later = stream::unfold((caller.gateway.clone(), filter, cursor), async |(gateway, filter, cursor)| {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let next = page(&gateway, &filter, Some(cursor.clone())).await;
+        let (gathered, cursor) = next.unwrap_or((Gathered::default(), cursor));
+        Some((stream::iter(gathered.lines), (gateway, filter, cursor)))
     });
-    Ok(respond(&caller, place, rounds.flatten()))
+    let lines = stream::iter(backlog.lines).chain(later.flatten());
+    Ok(respond(&caller, place, lines.map(|entry| event("line", &entry))))
 }
 
 pub async fn usage(caller: Caller, Query(filter): Query<Filter>) -> Answer<Json<Value>> {

@@ -57,7 +57,8 @@ impl Latency {
     pub fn recent_ms(&self, quantile: f64) -> Option<f64> {
         let [present, before] = self.timings().windows;
         let rank = (present.iter().chain(&before).sum::<u64>() as f64 * quantile).ceil().max(1.0) as u64;
-        let bucket = running_totals(present.iter().zip(before).map(|(one, other)| one + other)).position(|sum| sum >= rank);
+        let bucket =
+            running_totals(present.iter().zip(before).map(|(one, other)| one + other)).position(|sum| sum >= rank);
         bucket.map(|bucket| LATENCY_BOUNDS_MS[bucket.min(LATENCY_BOUNDS_MS.len() - 1)])
     }
 }

@@ -52,7 +52,11 @@ pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>)
         None | Some(0) => read_fresh(&caller, id).await?,
         Some(max_age_ms) => {
             let peek = Peek::new(id, max_age_ms.try_into().unwrap_or(u32::MAX));
-            caller.gateway.client.peek(Peek { min_version: bound.min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
+            caller
+                .gateway
+                .client
+                .peek(Peek { min_version: bound.min_version, timeout_ms: caller.timeout_ms(), ..peek })
+                .await?
         }
     };
     if view.version < bound.min_version {
@@ -133,7 +137,8 @@ struct Handled {
 
 pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Body) -> Answer {
     let (id, EventBody { avatar, args, offer }) = (id.checked()?, read_json(body).await?);
-    let show = |reply| if let Reply::Result { result, version } = reply { Some(Handled { result, version }) } else { None };
+    let show =
+        |reply| if let Reply::Result { result, version } = reply { Some(Handled { result, version }) } else { None };
     caller.change(id, Op::Event { name, args, avatar, offer }, show).await
 }
 

@@ -43,7 +43,8 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))
         .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
-        .with_state(gateway.clone());
+        .with_state(gateway.clone())
+        .merge(lanternfall_console::router());
     // Nested as a fallback, so that the layer also sees what the router itself refuses.
     Router::new().fallback_service(api).layer(from_fn_with_state(gateway, finish))
 }

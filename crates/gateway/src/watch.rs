@@ -74,7 +74,9 @@ fn events(following: Following, holder: Principal, shown: Option<u64>) -> impl S
             Ok(Update::View { id, version, .. }) => {
                 Some(event("view", &json!({ "id": id, "version": version, "deleted": true })))
             }
-            Ok(Update::Emit { id, name, data }) => Some(event("emit", &json!({ "id": id, "name": name, "data": data }))),
+            Ok(Update::Emit { id, name, data }) => {
+                Some(event("emit", &json!({ "id": id, "name": name, "data": data })))
+            }
             Ok(Update::Missed { id }) => Some(event("missed", &json!({ "id": id }))),
             Err(error) => Some(event("error", &json!({ "error": error }))),
         })

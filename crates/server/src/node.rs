@@ -80,6 +80,7 @@ pub fn run(config: Config) -> Result<()> {
         local: Arc::new(mailer.clone()),
         logs: logs.clone(),
         tls: tls.as_ref().map(|tls| tls.http.clone()),
+        via: config.via.clone().into_iter().collect(),
     };
     let resolver = resolver(start_gateway(http_listener, gateway)?, mailer.clone());
     let identity = Identity { node: config.node, layout: layout(&config.founding), tokens, tls };
