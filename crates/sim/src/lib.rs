@@ -1,5 +1,18 @@
-//! The fault simulator. `docs/simulator.md` describes it.
+//! The fault simulator: the real core, real Luau, the real disk format and real client sessions on virtual time.
+//!
+//! [`Cluster`] is the simulated machinery, which tests can script. [`run_seed`] draws a scenario, a workload and faults
+//! from one number, plays them on a cluster, and has the checkers judge the history. `docs/simulator.md` says more.
 
+mod chance;
+mod check;
 pub mod cluster;
+mod faults;
+mod history;
+mod report;
+mod run;
+mod scenario;
+mod workload;
 
 pub use cluster::{Cluster, Setup};
+pub use report::{Report, Tally, Violation};
+pub use run::{Options, run_seed};

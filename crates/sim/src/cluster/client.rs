@@ -54,6 +54,10 @@ impl Cluster {
         0..self.clients.len()
     }
 
+    pub fn is_lossy(&self, client: ClientIndex) -> bool {
+        self.clients[client].lossy
+    }
+
     /// Starts a call. No time passes.
     pub fn submit(&mut self, client: ClientIndex, call: Call) -> RequestId {
         let id = self.record(client, call.object.clone());
@@ -118,6 +122,7 @@ impl Cluster {
                     let request = &mut self.requests[tag as usize];
                     assert!(request.outcome.replace(outcome).is_none(), "request {tag} was answered twice");
                     request.answered_at = self.now;
+ self.answered.push(tag as usize);
                 }
                 session::Event::KeyMade { tag, key } => self.requests[tag as usize].made_key = Some(key),
                 followed => self.clients[client].followed.push((self.now, followed)),

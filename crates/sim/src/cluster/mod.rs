@@ -112,6 +112,8 @@ pub struct Cluster {
     pub network: Network,
     /// Every request of every client, in the order of submission.
     pub requests: Vec<Request>,
+    /// The requests that have an outcome, in the order in which they got it.
+    pub answered: Vec<RequestId>,
     /// The lines for creators' logs, from all nodes.
     pub logs: Vec<LogLine>,
     /// Faults and changes of owner, with their true times.
@@ -136,6 +138,7 @@ impl Cluster {
         let mut cluster = Cluster {
             network: Network::default(),
             requests: Vec::new(),
+            answered: Vec::new(),
             logs: Vec::new(),
             story: Vec::new(),
             now: 0,

@@ -1,0 +1,75 @@
+//! Promise 5: with one node paused, dead or cut off, only those who need its objects are delayed. They get an answer
+//! or a timeout by their deadline, and its objects answer again within a second.
+//!
+//! The failed node is also a backup of other shards and may be the home of the script, and that excuses nothing.
+
+use super::Verdict;
+use crate::faults::Victim;
+use crate::history::{Attempt, History, Party};
+use crate::workload::{Action, Bound, Part};
+use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
+
+pub fn check(history: &History) -> Verdict {
+    let Some(victim) = &history.victim else { return Ok(()) };
+    let scenario = history.scenario;
+    // Two commits and a few round trips, at their slowest.
+    let unhindered = 30 * MS + 10 * scenario.delay + 8 * scenario.disk_delay + 12 * scenario.step_delay;
+    for attempt in history.all_attempts() {
+        let step = &history.plan.steps[attempt.tag];
+        let (took, name) = (attempt.ended - attempt.began, || history.name(attempt.tag));
+        let by_client = matches!(attempt.by, Party::Client(_));
+        let host_failed = is_victims(history, victim, &step.host);
+        if by_client && host_failed && never_queues(&step.action) {
+            let waited = attempt.ended.saturating_sub(attempt.began.max(victim.since));
+            require!(waited <= SECOND, "{} waited {} ms for the failover", name(), waited / MS);
+        }
+        if host_failed {
+            continue;
+        }
+        if let Some(deadline) = deadline(history, attempt).filter(|_| !by_client) {
+            require!(took <= deadline + unhindered, "{} took {} ms, past its deadline", name(), took / MS);
+        }
+        if needs_victim(history, victim, &step.action, &step.host) {
+            continue;
+        }
+        require!(!never_queues(&step.action) || took <= unhindered, "{} took {} ms from {} ms, and needs no failed node", name(), took / MS, attempt.began / MS);
+        let demanding = step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
+        let unavailable = matches!(attempt.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded));
+        require!(demanding || !unavailable, "{} needs no failed node, and got {:?}", name(), attempt.error);
+    }
+    Ok(())
+}
+
+fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {
+    victim.shards.contains(&history.cluster.map().shard_of(object).id)
+}
+
+/// Whether the step waits for no lock, reservation or other script, nor for a view fresher than the network allows.
+fn never_queues(action: &Action) -> bool {
+    matches!(action, Action::Read { part: Part::State, bound: Bound::Fresh | Bound::Default, .. } | Action::Write { coins: 0, .. })
+}
+
+fn deadline(history: &History, attempt: &Attempt) -> Option<Micros> {
+    let step = &history.plan.steps[attempt.tag];
+    let timed = matches!(step.action, Action::Read { .. } | Action::Write { guarded: false, .. } | Action::Call { .. } | Action::Trade { .. });
+    timed.then(|| u64::from(step.timeout_ms.unwrap_or(limits::DEFAULT_TIMEOUT_MS)) * MS * 102 / 100)
+}
+
+fn needs_victim(history: &History, victim: &Victim, action: &Action, host: &Name) -> bool {
+    let failed = |object: &Name| is_victims(history, victim, object);
+    // Items that a failed node's trade has reserved are its business too.
+    let trades_with_failed = |object: &Name| {
+        history.plan.steps.iter().any(|step| match &step.action {
+            Action::Trade { with, .. } => (step.host == *object && failed(with)) || (with == object && failed(&step.host)),
+            _ => false,
+        })
+    };
+    match action {
+        Action::Read { ids, part, .. } => ids.iter().any(|id| failed(id) || (*part != Part::State && trades_with_failed(id))),
+        Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && trades_with_failed(id)),
+        Action::Trade { with, .. } => failed(with) || trades_with_failed(with) || trades_with_failed(host),
+        // These can queue behind any handler of their object. Their own steps are judged one by one.
+        Action::Call { .. } | Action::Lock { .. } | Action::Handler(_) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,66 @@
+//! One checker for each promise and each rule. They are written from the documents, share nothing with the core, and
+//! judge times by the simulator's true clock.
+//!
+//! They skip what the documents leave open: a step that timed out may or may not have applied, and emits and watch
+//! views may be missed.
+
+/// Fails the checker with a message.
+macro_rules! require {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+mod age;
+mod emits;
+mod errors;
+mod follows;
+mod handlers;
+mod init;
+mod isolation;
+mod keys;
+mod locks;
+mod offers;
+mod once;
+mod order;
+pub mod progress;
+mod readers;
+mod refusals;
+pub mod saved;
+mod sends;
+mod survival;
+mod timers;
+mod transfers;
+mod turns;
+mod watches;
+
+use crate::history::History;
+
+pub type Verdict = Result<(), String>;
+type Checker = fn(&History) -> Verdict;
+
+/// Those that read a finished history. `saved` and `progress` judge while the run goes on.
+pub const CHECKERS: [(&str, Checker); 20] = [
+    ("survival", survival::check),
+    ("once", once::check),
+    ("refusals", refusals::check),
+    ("keys", keys::check),
+    ("transfers", transfers::check),
+    ("offers", offers::check),
+    ("order", order::check),
+    ("readers", readers::check),
+    ("age", age::check),
+    ("turns", turns::check),
+    ("locks", locks::check),
+    ("handlers", handlers::check),
+    ("sends", sends::check),
+    ("timers", timers::check),
+    ("watches", watches::check),
+    ("init", init::check),
+    ("emits", emits::check),
+    ("follows", follows::check),
+    ("errors", errors::check),
+    ("isolation", isolation::check),
+];

@@ -1,0 +1,93 @@
+//! Promise 2: an object's changes apply in one order, which its versions number, and which keeps each session's order.
+
+use super::Verdict;
+use crate::history::{History, Party, Sight};
+use crate::workload::{Action, Bound, Tag};
+use lanternfall_model::{Map, Name};
+use std::collections::BTreeMap;
+
+/// What the views of one object say of one step.
+#[derive(Default)]
+struct Bounds<'a> {
+    first_with: Option<&'a Sight>,
+    last_without: Option<&'a Sight>,
+}
+
+type Timeline<'a> = BTreeMap<(&'a Name, Tag), Bounds<'a>>;
+
+pub fn check(history: &History) -> Verdict {
+    let mut timeline = Timeline::new();
+    let mut by_version: Vec<&Sight> = history.sights.iter().collect();
+    by_version.sort_by_key(|sight| sight.version);
+    for sight in by_version {
+        for tag in &sight.shows {
+            timeline.entry((&sight.object, *tag)).or_default().first_with.get_or_insert(sight);
+        }
+        for tag in sight.lacks.iter().filter(|tag| history.happened[**tag]) {
+            timeline.entry((&sight.object, *tag)).or_default().last_without = Some(sight);
+        }
+    }
+    for ((_, tag), bounds) in &timeline {
+        if let (Some(with), Some(without)) = (bounds.first_with, bounds.last_without) {
+            require!(without.version < with.version, "{with} shows {}, and {without} does not", history.name(*tag));
+        }
+    }
+    check_acknowledged_versions(history, &timeline)?;
+    check_sessions(history, &timeline)
+}
+
+fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdict {
+    for attempt in history.all_attempts() {
+        let tag = attempt.tag;
+        for (object, version) in &attempt.versions {
+            let Some(Bounds { first_with, last_without }) = timeline.get(&(object, tag)) else { continue };
+            if let Some(sight) = last_without.filter(|sight| sight.version >= *version) {
+                return Err(format!("{} was answered with version {version}, but {sight} lacks it", history.name(tag)));
+            }
+            let is_write = matches!(history.plan.action(tag), Action::Write { .. });
+            if let Some(sight) = first_with.filter(|sight| is_write && sight.version < *version) {
+                return Err(format!("{} made version {version}, but {sight} has it already", history.name(tag)));
+            }
+            let Some(base) = attempt.base else { continue };
+            let between = history.sights.iter().find(|sight| sight.object == *object && (base + 1..*version).contains(&sight.version));
+            if let Some(sight) = between {
+                return Err(format!("{} went from version {base} to {version} past {sight}", history.name(tag)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The trace that a request leaves as it starts, if it leaves one then.
+fn opening(history: &History, request: Tag) -> Option<Tag> {
+    match history.plan.action(request) {
+        Action::Write { coins: 0, .. } => Some(request),
+        Action::Handler(handler) => handler.steps.first().copied().filter(|tag| matches!(history.plan.action(*tag), Action::Mark)),
+        _ => None,
+    }
+}
+
+fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
+    let mut latest: Map<_, Tag> = Map::default();
+    for sending in history.plan.sendings.iter().filter(|sending| !history.plan.steps[sending.tag].keyed) {
+        let object = &history.plan.steps[sending.tag].host;
+        let opening = opening(history, sending.tag).filter(|tag| history.happened[*tag]);
+        let earlier = latest.get(&(sending.client, object)).copied();
+        latest.extend(opening.map(|tag| ((sending.client, object), tag)));
+        let Some(earlier) = earlier else { continue };
+        let overtook = || format!("in client {}, {} overtook {}", sending.client, history.name(sending.tag), history.name(earlier));
+        if let Some(later) = opening {
+            let (with, without) = (timeline[&(object, later)].first_with, timeline[&(object, earlier)].last_without);
+            require!(with.zip(without).is_none_or(|(with, without)| without.version < with.version), "{}", overtook());
+            let place = |tag| history.diaries[object].iter().position(|entry| entry.tag == tag);
+            require!(place(earlier).zip(place(later)).is_none_or(|(earlier, later)| earlier < later), "{}", overtook());
+            let version = |tag| history.success(tag).filter(|it| matches!(it.by, Party::Client(_)))?.versions.first();
+            require!(version(earlier).zip(version(later)).is_none_or(|(earlier, later)| earlier.1 < later.1), "{}", overtook());
+        }
+        if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
+            let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);
+            require!(sight.is_none_or(|sight| !sight.lacks.contains(&earlier)), "{}", overtook());
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! After healing, the world comes to rest by itself: every copy catches up, every request is answered, and no
+//! reservation, handler, lock, timer, message or outcome is left in memory.
+
+use super::Verdict;
+use crate::cluster::Cluster;
+use lanternfall_model::{Micros, SECOND};
+use lanternfall_world::Gauges;
+
+const RECOVERY: Micros = 10 * SECOND;
+/// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
+const DRAINING: Micros = 120 * SECOND;
+
+pub fn await_ready(cluster: &mut Cluster) -> Verdict {
+    require!(cluster.poll_until(RECOVERY, Cluster::is_ready), "the cluster is not ready: {}", groups(cluster));
+    Ok(())
+}
+
+pub fn await_answers(cluster: &mut Cluster) -> Verdict {
+    let answered = cluster.run_until(DRAINING, |cluster| cluster.answered.len() == cluster.requests.len());
+    require!(answered, "a request hangs: {:?}", cluster.requests.iter().find(|request| request.outcome.is_none()));
+    Ok(())
+}
+
+pub fn await_rest(cluster: &mut Cluster) -> Verdict {
+    let resting = cluster.poll_until(DRAINING, |cluster| cluster.is_ready() && busy(cluster, is_working).is_empty());
+    require!(resting, "the world does not come to rest: {:?} {}", busy(cluster, is_working), groups(cluster));
+    Ok(())
+}
+
+/// With no reads, watches or follows left, replicas and subscriptions lapse as well.
+pub fn await_idle(cluster: &mut Cluster, scripts: u64) -> Verdict {
+    let nodes = cluster.nodes().len() as u64;
+    let holds = |gauges: &Gauges| gauges.watches > 0 || gauges.replicas > scripts || gauges.subscriptions_served > scripts * nodes;
+    let idle = cluster.poll_until(DRAINING, |cluster| busy(cluster, holds).is_empty());
+    require!(idle, "memory does not return to its idle level: {:?}", busy(cluster, holds));
+    Ok(())
+}
+
+fn is_working(gauges: &Gauges) -> bool {
+    let Gauges { queued_tasks, suspended_handlers, gated_outputs, queued_messages, open_trades, locks, .. } = *gauges;
+    queued_tasks + suspended_handlers + gated_outputs + queued_messages + open_trades + locks + gauges.unheard_outcomes + gauges.timers > 0
+}
+
+fn busy(cluster: &Cluster, is_busy: impl Fn(&Gauges) -> bool) -> Vec<(u32, Gauges)> {
+    let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
+    statuses.filter(|status| is_busy(&status.gauges)).map(|status| (status.node, status.gauges)).collect()
+}
+
+fn groups(cluster: &Cluster) -> String {
+    let unready = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).filter(|status| !status.ready);
+    unready.map(|status| format!("\n  node {}: {:?}", status.node, status.groups)).collect()
+}

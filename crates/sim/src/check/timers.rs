@@ -1,0 +1,71 @@
+//! A timer fires unless it was replaced or cancelled, and never early, whatever the wall clocks say. Missed ticks fire
+//! once. A sleep is never short either.
+
+use super::Verdict;
+use crate::history::{Entry, History, SCRIPT_TICK};
+use crate::workload::{Action, Tag};
+use lanternfall_model::{MS, Map, Micros};
+
+/// The least true time that a wait of `ms` can seem to take: clocks may run 1% fast, and count whole milliseconds.
+fn shortest(ms: u64) -> Micros {
+    (ms * MS * 99 / 100).saturating_sub(2 * SCRIPT_TICK)
+}
+
+pub fn check(history: &History) -> Verdict {
+    for diary in history.diaries.values() {
+        check_alarms(history, diary)?;
+        check_ticks(history, diary)?;
+    }
+    for attempt in history.all_attempts() {
+        if let Action::Sleep { ms } = history.plan.action(attempt.tag) {
+            let slept = attempt.ended - attempt.began;
+            require!(slept >= shortest(*ms), "{} slept only {} ms", history.name(attempt.tag), slept / MS);
+        }
+    }
+    Ok(())
+}
+
+/// The `After` step whose handler opens with this mark.
+fn alarm_behind(history: &History, mark: Tag) -> Option<Tag> {
+    let handler = history.plan.steps[mark].parent?;
+    history.plan.steps[handler].parent.filter(|_| history.plan.handler(handler).is_some_and(|it| it.steps[0] == mark))
+}
+
+fn check_alarms(history: &History, diary: &[Entry]) -> Verdict {
+    let mut armed: Map<&str, &Entry> = Map::default();
+    for entry in diary {
+        match history.plan.action(entry.tag) {
+            Action::After { name, .. } => drop(armed.insert(name, entry)),
+            Action::Cancel { name } => drop(armed.remove(name)),
+            _ => {}
+        }
+        let Some(alarm) = alarm_behind(history, entry.tag) else { continue };
+        let Action::After { name, ms, .. } = history.plan.action(alarm) else { continue };
+        let Some(set) = armed.remove(name).filter(|set| set.tag == alarm) else {
+            return Err(format!("{} fired at {} ms, when it was not set", history.name(alarm), entry.at / MS));
+        };
+        require!(entry.at >= set.at + shortest(*ms), "{} fired after {} ms", history.name(alarm), (entry.at - set.at) / MS);
+    }
+    armed.values().next().map_or(Ok(()), |set| Err(format!("{} never fired", history.name(set.tag))))
+}
+
+fn check_ticks(history: &History, diary: &[Entry]) -> Verdict {
+    // The current timer, with the times of its setting and of each tick.
+    let (mut timer, mut times, mut ticks_left) = (0, Vec::new(), 0);
+    for entry in diary {
+        let Action::Every { ms, times: ticks } = history.plan.action(entry.tag) else { continue };
+        if entry.signature != 0 {
+            (timer, times, ticks_left) = (entry.tag, vec![entry.at], *ticks);
+            continue;
+        }
+        let name = || history.name(entry.tag);
+        require!(timer == entry.tag && ticks_left > 0, "{} ticked at {} ms, when it was not set", name(), entry.at / MS);
+        let on_time = entry.at >= times[0] + shortest(ms * times.len() as u64);
+        let spaced = times.len() < 3 || entry.at >= times[times.len() - 2] + shortest(*ms);
+        require!(on_time && spaced, "{} ticked too soon at {}, after {times:?}", name(), entry.at);
+        times.push(entry.at);
+        ticks_left -= 1;
+    }
+    require!(ticks_left == 0, "{} stopped ticking", history.name(timer));
+    Ok(())
+}

@@ -1,0 +1,305 @@
+//! The faults of one seed. Times are drawn beforehand, and targets when the time comes, so that they can be owners.
+//!
+//! Only one assumption of the design is kept: a disk is damaged only when no other is waiting for repair.
+
+use crate::chance::{Mix, spread};
+use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
+use crate::scenario::{Scenario, Trouble};
+use crate::workload::Plan;
+use fastrand::Rng;
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND, Set, ShardId, limits};
+use std::collections::BTreeMap;
+
+const DRIFT_PER_MILLION: i64 = 10_000;
+const LONG_FAULT: Micros = limits::RESEND_WINDOW_MS * MS + 60 * SECOND;
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Crash,
+    CrashAll,
+    Pause,
+    PauseInStep,
+    Retire,
+    Isolate,
+    Partition,
+    OneWay,
+    CutLink,
+    SlowLink,
+    Weather,
+    SlowDisk,
+    StuckDisk,
+    FullDisk,
+    CopyDisk,
+    OldDisk,
+    EmptyDisk,
+    CorruptDisk,
+    Drift,
+    WallJump,
+}
+
+const USUAL_MIX: [(Kind, usize); 20] = [
+    (Kind::Crash, 8),
+    (Kind::CrashAll, 2),
+    (Kind::Pause, 4),
+    (Kind::PauseInStep, 4),
+    (Kind::Retire, 1),
+    (Kind::Isolate, 4),
+    (Kind::Partition, 2),
+    (Kind::OneWay, 3),
+    (Kind::CutLink, 5),
+    (Kind::SlowLink, 4),
+    (Kind::Weather, 5),
+    (Kind::SlowDisk, 2),
+    (Kind::StuckDisk, 2),
+    (Kind::FullDisk, 2),
+    (Kind::CopyDisk, 2),
+    (Kind::OldDisk, 3),
+    (Kind::EmptyDisk, 2),
+    (Kind::CorruptDisk, 2),
+    (Kind::Drift, 2),
+    (Kind::WallJump, 1),
+];
+
+type Deed = Box<dyn FnOnce(&mut Faults, &mut Cluster)>;
+
+/// The one node that fails in a `Trouble::OneVictim` run.
+#[derive(Clone, Debug)]
+pub struct Victim {
+    pub since: Micros,
+    pub shards: Set<ShardId>,
+}
+
+pub struct Faults {
+    rng: Rng,
+    agenda: BTreeMap<(Micros, u64), Deed>,
+    deeds_made: u64,
+    actors: Vec<Name>,
+    disk_copies: Map<NodeId, SimDisk>,
+    /// Each damage to a disk so far.
+    pub damage: Vec<(Micros, NodeId)>,
+    pub victim: Option<Victim>,
+}
+
+impl Faults {
+    /// Plans the faults of a storm that begins now.
+    pub fn draw(scenario: &Scenario, plan: &Plan, cluster: &mut Cluster, rng: Rng) -> Faults {
+        let mut faults = Faults {
+            rng,
+            agenda: BTreeMap::new(),
+            deeds_made: 0,
+            actors: plan.actors.iter().map(|actor| actor.id.clone()).collect(),
+            disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
+            damage: Vec::new(),
+            victim: None,
+        };
+        for node in cluster.nodes() {
+            faults.drift(cluster, node);
+        }
+        let start = cluster.now();
+        if scenario.trouble == Trouble::OneVictim {
+            let at = start + faults.rng.u64(..scenario.storm / 2);
+            faults.at(at, Faults::fell_one_victim);
+            return faults;
+        }
+        let mix = Mix::draw(USUAL_MIX, &mut faults.rng);
+        for _ in 0..spread(&mut faults.rng, 2, 30) {
+            let rng = &mut faults.rng;
+            // Most faults strike while a request is on its way.
+            let after_request = plan.sendings[rng.usize(..plan.sendings.len())].at + rng.u64(..6 * (scenario.delay + scenario.disk_delay));
+            let at = if rng.u8(..4) == 0 { rng.u64(..scenario.storm) } else { after_request };
+            let (kind, span) = (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
+            faults.at(start + at, move |faults, cluster| faults.strike(cluster, kind, span));
+        }
+        if scenario.trouble == Trouble::LongStorm {
+            let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][faults.rng.usize(..4)];
+            cluster.network.weather = Weather { duplication: 0.05, lateness: LONG_FAULT, ..Weather::default() };
+            faults.at(start + scenario.storm / 2, move |faults, cluster| faults.strike(cluster, kind, LONG_FAULT));
+            faults.at(start + scenario.storm, |_, cluster| cluster.network.weather = Weather::default());
+            faults.at(start + scenario.storm + LONG_FAULT, |_, _| {});
+        }
+        faults
+    }
+
+    /// When the next fault begins or ends.
+    pub fn next_at(&self) -> Option<Micros> {
+        self.agenda.keys().next().map(|(at, _)| *at)
+    }
+
+    pub fn do_next(&mut self, cluster: &mut Cluster) {
+        if let Some((_, deed)) = self.agenda.pop_first() {
+            deed(self, cluster);
+        }
+    }
+
+    /// Ends whatever is left once the agenda is empty. Clocks stay wrong.
+    pub fn heal(cluster: &mut Cluster) {
+        cluster.tell("everything heals".into());
+        cluster.network.heal();
+        for node in cluster.nodes() {
+            let host = cluster.host_mut(node);
+            (host.disk.space, host.disk_slowness, host.disk_stuck_until) = (Space::Plenty, 0, 0);
+            cluster.resume(node);
+            cluster.start(node);
+        }
+    }
+
+    fn at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
+        self.deeds_made += 1;
+        self.agenda.insert((time, self.deeds_made), Box::new(deed));
+    }
+
+    fn target(&mut self, cluster: &Cluster) -> NodeId {
+        let owner = cluster.owner_of(&self.actors[self.rng.usize(..self.actors.len())]).filter(|_| self.rng.bool());
+        owner.or(self.rng.choice(cluster.nodes())).expect("a cluster has nodes")
+    }
+
+    fn fell_one_victim(&mut self, cluster: &mut Cluster) {
+        let node = self.target(cluster);
+        let owned = cluster.host(node).status().expect("nothing else has failed").owned;
+        self.victim = Some(Victim { since: cluster.now(), shards: owned.iter().map(|owned| owned.shard).collect() });
+        let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][self.rng.usize(..4)];
+        let span = self.rng.u64(100 * MS..4 * SECOND);
+        self.strike_node(cluster, node, kind, span);
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, kind: Kind, span: Micros) {
+        let node = self.target(cluster);
+        self.strike_node(cluster, node, kind, span);
+    }
+
+    fn strike_node(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, span: Micros) {
+        let (end, ms) = (cluster.now() + span, span / MS);
+        let (this, nodes) = (Address::Node(node), cluster.nodes());
+        let mut others: Vec<Address> = nodes.iter().filter(|other| **other != node).map(|other| (*other).into()).collect();
+        if self.rng.u8(..3) == 0 {
+            others.extend(cluster.clients().map(Address::Client));
+        }
+        self.rng.shuffle(&mut others);
+        match kind {
+            Kind::Crash => self.crash(cluster, node, end),
+            Kind::CrashAll => {
+                for node in nodes {
+                    let back = cluster.now() + self.rng.u64(..=span);
+                    self.crash(cluster, node, back);
+                }
+            }
+            Kind::Pause => cluster.pause(node, span),
+            Kind::PauseInStep => {
+                cluster.pause_in_step(node, span);
+                self.at(end, |_, _| {});
+            }
+            Kind::Retire => {
+                cluster.tell(format!("node {node} retires"));
+                cluster.host_mut(node).node_mut().into_iter().for_each(|core| core.retire());
+                cluster.wake(node);
+                self.at(end, move |faults, cluster| faults.crash(cluster, node, end + span));
+            }
+            Kind::Isolate => self.cut(cluster, vec![this], others, true, end),
+            Kind::Partition => {
+                let mut side = others.split_off(others.len() / 2 + 1);
+                side.push(this);
+                self.cut(cluster, side, others, true, end);
+            }
+            Kind::OneWay if self.rng.bool() => self.cut(cluster, vec![this], others, false, end),
+            Kind::OneWay => self.cut(cluster, others, vec![this], false, end),
+            Kind::CutLink => {
+                let both_ways = self.rng.bool();
+                self.cut(cluster, vec![this], vec![others[0]], both_ways, end);
+            }
+            Kind::SlowLink => {
+                let (other, delay) = (others[0], spread(&mut self.rng, 10 * MS, SECOND));
+                cluster.tell(format!("{this} to {other} is {} ms slower for {ms} ms", delay / MS));
+                cluster.network.slow_one_way(this, other, delay);
+                self.at(end, move |_, cluster| cluster.network.slow_one_way(this, other, 0));
+            }
+            Kind::Weather => {
+                let [loss, duplication, reordering] = [(); 3].map(|()| [0.0, 0.02, 0.1, 0.3][self.rng.usize(..4)]);
+                let weather = Weather { loss, duplication, reordering, lateness: spread(&mut self.rng, MS, 4 * SECOND) };
+                cluster.tell(format!("{weather:?} for {} ms", 3 * ms));
+                cluster.network.weather = weather;
+                self.at(end + 2 * span, |_, cluster| cluster.network.weather = Weather::default());
+            }
+            Kind::SlowDisk => {
+                let slowness = spread(&mut self.rng, 5 * MS, 500 * MS);
+                cluster.tell(format!("node {node}'s disk is {} ms slower for {ms} ms", slowness / MS));
+                cluster.host_mut(node).disk_slowness = slowness;
+                self.at(end, move |_, cluster| cluster.host_mut(node).disk_slowness = 0);
+            }
+            Kind::StuckDisk => {
+                cluster.tell(format!("node {node}'s disk is stuck for {ms} ms"));
+                cluster.host_mut(node).disk_stuck_until = end;
+                self.at(end, |_, _| {});
+            }
+            Kind::FullDisk => {
+                let space = if self.rng.bool() { Space::Full } else { Space::FullEvenInPlace };
+                cluster.tell(format!("node {node}'s disk is {space:?} for {ms} ms"));
+                cluster.host_mut(node).disk.space = space;
+                self.at(end, move |_, cluster| cluster.host_mut(node).disk.space = Space::Plenty);
+            }
+            Kind::CopyDisk => {
+                cluster.tell("the disks are copied".into());
+                self.disk_copies = nodes.into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect();
+            }
+            Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => self.damage_disk(cluster, node, kind, end),
+            Kind::Drift => self.drift(cluster, node),
+            Kind::WallJump => {
+                cluster.tell(format!("node {node}'s wall clock jumps"));
+                cluster.host_mut(node).clock.set_wall_error(self.rng.i64(-50..50));
+            }
+        }
+    }
+
+    fn crash(&mut self, cluster: &mut Cluster, node: NodeId, back_at: Micros) {
+        cluster.crash(node, if self.rng.bool() { Crash::Kill } else { Crash::PowerLoss });
+        self.at(back_at, move |_, cluster| cluster.start(node));
+    }
+
+    fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
+        let names = |side: &[Address]| side.iter().map(Address::to_string).collect::<Vec<_>>().join(", ");
+        let (arrow, ms) = (if both_ways { "<-x->" } else { "-x->" }, end.saturating_sub(cluster.now()) / MS);
+        cluster.tell(format!("{} {arrow} {} for {ms} ms", names(&from), names(&to)));
+        let mut links: Vec<_> = from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect();
+        if both_ways {
+            links.extend(links.clone().into_iter().map(|(from, to)| (to, from)));
+        }
+        links.iter().for_each(|(from, to)| cluster.network.cut_one_way(*from, *to));
+        self.at(end, move |_, cluster| links.into_iter().for_each(|(from, to)| cluster.network.mend_one_way(from, to)));
+    }
+
+    fn drift(&mut self, cluster: &mut Cluster, node: NodeId) {
+        let any = self.rng.i64(-DRIFT_PER_MILLION..=DRIFT_PER_MILLION);
+        let (drift, now) = ([-DRIFT_PER_MILLION, DRIFT_PER_MILLION, any][self.rng.usize(..3)], cluster.now());
+        cluster.host_mut(node).clock.set_drift(now, drift);
+        cluster.wake(node);
+    }
+
+    fn damage_disk(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, back_at: Micros) {
+        if self.damage.last().is_some_and(|(_, damaged)| *damaged != node && !is_repaired(cluster, *damaged)) {
+            return;
+        }
+        self.crash(cluster, node, back_at);
+        self.damage.push((cluster.now(), node));
+        let disk = &mut cluster.host_mut(node).disk;
+        let what = match kind {
+            Kind::OldDisk => {
+                *disk = self.disk_copies.get(&node).cloned().unwrap_or_default();
+                disk.space = Space::Plenty;
+                disk.lose_power(&mut self.rng);
+                "is an old copy".into()
+            }
+            Kind::EmptyDisk => {
+                *disk = SimDisk::default();
+                "is empty".into()
+            }
+            _ => format!("has {}", disk.corrupt(&mut self.rng)),
+        };
+        cluster.tell(format!("node {node}'s disk {what}"));
+    }
+}
+
+/// Whether the node is again a voter, with a full copy, in every group that it belongs to.
+fn is_repaired(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.host(node).status().is_some_and(|status| {
+        status.ready && status.groups.iter().all(|group| group.caught_up && group.voters.contains(&node) && group.learners.is_empty())
+    })
+}

@@ -1,0 +1,83 @@
+//! What a run has to say for itself.
+
+use crate::history::{History, Party};
+use crate::scenario::Scenario;
+use crate::workload::Action;
+use lanternfall_model::{MS, Micros, Name, ShardInfo};
+use std::fmt;
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub checker: &'static str,
+    pub message: String,
+}
+
+/// How much the checkers had to judge. A run that passes with little here has shown little.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub requests: u64,
+    pub steps_applied: u64,
+    pub trades_applied: u64,
+    pub views: u64,
+    pub errors: u64,
+    pub simulated: Micros,
+}
+
+pub struct Report {
+    pub scenario: Scenario,
+    pub homes: Vec<(Name, ShardInfo)>,
+    /// At most one from each checker. Empty if every promise held.
+    pub violations: Vec<Violation>,
+    pub tally: Tally,
+    /// The same in every replay of the seed.
+    pub digest: u64,
+    pub ended_at: Micros,
+    pub story: Vec<(Micros, String)>,
+}
+
+impl Tally {
+    pub(crate) fn of(history: &History) -> Tally {
+        let applied = || history.plan.tags().filter(|tag| history.happened[*tag]);
+        Tally {
+            requests: history.all_attempts().filter(|attempt| matches!(attempt.by, Party::Client(_))).count() as u64,
+            steps_applied: applied().count() as u64,
+            trades_applied: applied().filter(|tag| matches!(history.plan.action(*tag), Action::Trade { .. })).count() as u64,
+            views: history.sights.len() as u64,
+            errors: history.all_attempts().filter(|attempt| attempt.error.is_some()).count() as u64,
+            simulated: history.cluster.now(),
+        }
+    }
+
+    pub fn add(&mut self, other: &Tally) {
+        self.requests += other.requests;
+        self.steps_applied += other.steps_applied;
+        self.trades_applied += other.trades_applied;
+        self.views += other.views;
+        self.errors += other.errors;
+        self.simulated += other.simulated;
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Tally { requests, steps_applied, trades_applied, views, errors, simulated } = self;
+        let seconds = simulated / MS / 1000;
+        write!(f, "{requests} requests, {steps_applied} changes ({trades_applied} trades), {views} views and {errors} errors")?;
+        write!(f, " checked, in {seconds} simulated seconds")
+    }
+}
+
+/// The story of the run: its world, its faults in order, and what was broken.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:?}", self.scenario)?;
+        for (object, shard) in &self.homes {
+            writeln!(f, "  {object} is in shard {}, on nodes {:?}", shard.id, shard.members)?;
+        }
+        for (at, line) in &self.story {
+            writeln!(f, "{:>8} ms  {line}", at / MS)?;
+        }
+        writeln!(f, "{:>8} ms  the run ends, with digest {:016x}", self.ended_at / MS, self.digest)?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION of {}: {}", violation.checker, violation.message))
+    }
+}

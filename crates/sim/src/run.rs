@@ -1,0 +1,227 @@
+//! One seed from start to end: found a cluster, fill it, work it under faults, heal it, and judge what happened.
+
+use crate::check::{CHECKERS, Verdict, progress, saved};
+use crate::cluster::{Cluster, Crash, RequestId, event_op};
+use crate::faults::Faults;
+use crate::history::{Ending, History};
+use crate::report::{Report, Tally, Violation};
+use crate::scenario::{Scenario, Trouble};
+use crate::workload::{self, Action, Bound, Plan, Sending, Tag};
+use fastrand::Rng;
+use lanternfall_client::{Call, Peek};
+use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
+use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of};
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// Longer than the slowest watch's period.
+const QUIET: Micros = 700 * MS;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// In place of the number that the seed picks.
+    pub nodes: Option<u32>,
+    /// Prints every step, frame and answer.
+    pub trace: bool,
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    plan: &'a Plan,
+    cluster: &'a mut Cluster,
+    rng: Rng,
+    sent: BTreeMap<RequestId, Tag>,
+}
+
+pub fn run_seed(seed: u64, options: Options) -> Report {
+    let mut rng = Rng::with_seed(seed);
+    let scenario = Scenario::draw(seed, options.nodes, &mut rng);
+    let plan = workload::generate(&scenario, &mut rng.fork());
+    if options.trace {
+        plan.tags().for_each(|tag| println!("step {tag} on {}: {}", plan.steps[tag].host, plan.action(tag).summary()));
+    }
+    let mut cluster = scenario.build(options.trace);
+    let run = Run { scenario: &scenario, plan: &plan, cluster: &mut cluster, rng, sent: BTreeMap::new() };
+    let (tally, violations) = match catch_unwind(AssertUnwindSafe(|| run.play())) {
+        Ok(Ok(judged)) => judged,
+        Ok(Err(violation)) => (Tally::default(), vec![violation]),
+        Err(panic) => {
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            (Tally::default(), vec![Violation { checker: "panic", message: message.unwrap_or_default().into() }])
+        }
+    };
+    let homes = plan.actors.iter().map(|actor| &actor.id).chain(&plan.ghosts);
+    let homes = homes.map(|id| (id.clone(), cluster.map().shard_of(id).clone())).collect();
+    Report { scenario, homes, violations, tally, digest: cluster.digest(), ended_at: cluster.now(), story: cluster.story }
+}
+
+fn by(checker: &'static str, verdict: Verdict) -> Result<(), Violation> {
+    verdict.map_err(|message| Violation { checker, message })
+}
+
+/// On a healthy cluster, nothing may fail.
+fn served(what: &str, outcome: Outcome) -> Result<Reply, Violation> {
+    outcome.map_err(|error| Violation { checker: "progress", message: format!("{what} failed with {error}") })
+}
+
+impl Run<'_> {
+    fn play(mut self) -> Result<(Tally, Vec<Violation>), Violation> {
+        self.found()?;
+        let mut faults = Faults::draw(self.scenario, self.plan, self.cluster, self.rng.fork());
+        self.storm(&mut faults)?;
+        let ending = self.settle()?;
+        let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);
+        let violations = CHECKERS.iter().filter_map(|(checker, check)| by(checker, check(&history)).err()).collect();
+        let tally = Tally::of(&history);
+        if self.rng.u8(..50) == 0 {
+            self.let_go()?;
+        }
+        Ok((tally, violations))
+    }
+
+    fn lasting_objects(&self) -> impl Iterator<Item = &Name> + use<'_> {
+        self.plan.actors.iter().map(|actor| &actor.id).chain(&self.plan.ghosts)
+    }
+
+    fn found(&mut self) -> Result<(), Violation> {
+        let rough = self.scenario.trouble == Trouble::Storm && self.rng.u8(..8) == 0;
+        for _ in 0..if rough { self.rng.u8(1..6) } else { 0 } {
+            let node = self.rng.choice(self.cluster.nodes()).expect("a cluster has nodes");
+            self.cluster.run_for(self.rng.u64(..200 * MS) >> self.rng.u8(..8));
+            self.cluster.crash(node, Crash::PowerLoss);
+            self.cluster.run_for(self.rng.u64(..300 * MS));
+            self.cluster.start(node);
+        }
+        by("progress", progress::await_ready(self.cluster))?;
+        served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
+        let creations: Vec<_> = self.plan.actors.iter().map(|actor| self.cluster.begin(&actor.id, Plan::creation(&actor.items))).collect();
+        for creation in creations {
+            served("a creation", self.cluster.wait(creation))?;
+        }
+        while self.cluster.clients().end < self.scenario.clients {
+            self.cluster.add_client(Principal::operator(), self.rng.bool());
+        }
+        for _ in 0..self.rng.u8(..3) {
+            let client = self.rng.usize(self.cluster.clients());
+            self.follow_all(client);
+        }
+        if self.scenario.trouble == Trouble::OneVictim {
+            // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
+            let at_home = |cluster: &Cluster, id: &Name| cluster.owner_of(id) == Some(cluster.map().shard_of(id).members[0]);
+            let objects: Vec<Name> = self.lasting_objects().cloned().collect();
+            self.cluster.poll_until(5 * SECOND, |cluster| objects.iter().all(|id| at_home(cluster, id)));
+        }
+        Ok(())
+    }
+
+    fn follow_all(&mut self, client: usize) {
+        for id in self.lasting_objects().cloned().collect::<Vec<_>>() {
+            self.cluster.follow(client, &id);
+        }
+    }
+
+    fn storm(&mut self, faults: &mut Faults) -> Result<(), Violation> {
+        self.cluster.tell("the requests begin".into());
+        let start = self.cluster.now();
+        let mut sendings = self.plan.sendings.iter().peekable();
+        loop {
+            let sending_at = sendings.peek().map(|sending| start + sending.at);
+            let Some(at) = sending_at.into_iter().chain(faults.next_at()).min() else { return Ok(()) };
+            self.run_to(at, faults)?;
+            match sendings.next_if(|_| sending_at == Some(at)) {
+                Some(sending) => self.send(*sending),
+                None => faults.do_next(self.cluster),
+            }
+        }
+    }
+
+    /// Stops at each acknowledged write to look at the disks.
+    fn run_to(&mut self, time: Micros, faults: &Faults) -> Result<(), Violation> {
+        loop {
+            let judged = self.cluster.answered.len();
+            if !self.cluster.run_until(time.saturating_sub(self.cluster.now()), |cluster| cluster.answered.len() > judged) {
+                return Ok(());
+            }
+            for id in &self.cluster.answered[judged..] {
+                let (request, tag) = (&self.cluster.requests[*id], self.sent[id]);
+                if matches!((self.plan.action(tag), &request.outcome), (Action::Write { .. }, Some(Ok(_)))) {
+                    by("saved", saved::check(self.cluster, request, tag, &faults.damage))?;
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, Sending { client, tag, .. }: Sending) {
+        let step = &self.plan.steps[tag];
+        let request = match &step.action {
+            Action::Announce { id } => return self.cluster.announce(client, region_of(&step.host), vec![id.clone()]),
+            Action::Read { bound: Bound::Ms(ms), .. } => self.cluster.peek(client, Peek::new(step.host.clone(), *ms)),
+            _ => self.cluster.submit(client, self.plan.call(tag)),
+        };
+        self.sent.insert(request, tag);
+    }
+
+    fn settle(&mut self) -> Result<Ending, Violation> {
+        Faults::heal(self.cluster);
+        let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
+        by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
+        // A session's last report of what it has heard may have been lost. Its next request makes it again.
+        let objects: Vec<Name> = self.sent.keys().map(|request| self.cluster.requests[*request].object.clone()).collect();
+        let one_in_each_shard: BTreeMap<_, _> = objects.iter().map(|id| (self.cluster.map().shard_of(id).id, id)).collect();
+        for (client, id) in self.cluster.clients().flat_map(|client| one_in_each_shard.values().map(move |id| (client, id))) {
+            self.cluster.submit(client, Call::new((*id).clone(), Op::List { after: Name::default(), limit: 1 }));
+        }
+        by("progress", progress::await_answers(self.cluster).and_then(|()| progress::await_rest(self.cluster)))?;
+        if self.rng.u8(..3) == 0 {
+            self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node, Crash::PowerLoss));
+            self.cluster.nodes().into_iter().for_each(|node| self.cluster.start(node));
+            by("progress", progress::await_ready(self.cluster))?;
+        }
+        let follower = self.cluster.add_client(Principal::operator(), false);
+        self.follow_all(follower);
+        let everyone = self.lasting_objects().count();
+        self.cluster.run_until(5 * SECOND, |cluster| cluster.followed(follower).len() >= everyone);
+        let poke = Op::Write(Write { set: Packed::map([("poked", Packed::number(1.0))]), ..Write::default() });
+        let pokes: Vec<_> = self.plan.actors.iter().map(|actor| (actor.id.clone(), self.cluster.begin(&actor.id, poke.clone()))).collect();
+        for (id, poke) in pokes {
+            if let Reply::Version(version) = served("a last write", self.cluster.wait(poke))? {
+                ending.poked.insert(id, version);
+            }
+        }
+        self.await_quiet();
+        let ids = self.lasting_objects().chain(self.plan.children().map(|(_, child)| child)).cloned().collect::<Vec<_>>();
+        let reads: Vec<_> = ids.iter().map(|id| self.cluster.begin(id, Op::Get { items: true })).collect();
+        for read in reads {
+            let outcome = self.cluster.wait(read);
+            if !outcome.as_ref().is_err_and(|error| error.code == Code::NotFound)
+                && let Reply::Object(view) = served("a last read", outcome)?
+            {
+                ending.objects.insert(view.id.clone(), *view);
+            }
+        }
+        Ok(ending)
+    }
+
+    /// Runs until followers have heard nothing for a while.
+    fn await_quiet(&mut self) {
+        let heard = |cluster: &Cluster| cluster.clients().map(|client| cluster.followed(client).len()).sum::<usize>();
+        for _ in 0..30 {
+            let before = heard(self.cluster);
+            self.cluster.run_for(QUIET);
+            if heard(self.cluster) == before {
+                return;
+            }
+        }
+    }
+
+    /// Ends every watch, after which nothing should be left in memory.
+    fn let_go(&mut self) -> Result<(), Violation> {
+        let unwatch = |target: &workload::Actor| json!({ "op": "unwatch", "id": target.id, "tag": 0 });
+        let handler = json!({ "tag": 0, "steps": self.plan.actors.iter().map(unwatch).collect::<Vec<_>>() });
+        for actor in &self.plan.actors {
+            served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
+        }
+        by("progress", progress::await_idle(self.cluster, 1))
+    }
+}

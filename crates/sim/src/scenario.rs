@@ -1,0 +1,69 @@
+//! The shape of one seed's world: its cluster, its network, how much work it gets and what kind of trouble.
+
+use crate::chance::spread;
+use crate::cluster::{Cluster, Setup};
+use fastrand::Rng;
+use lanternfall_model::{MS, Micros, SECOND};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// Any faults, many at once. Only safety is judged until they end.
+    Storm,
+    /// A storm with a fault that outlasts the window for resends, and frames that come as late.
+    LongStorm,
+    /// One node fails on a sound network, and the others must not notice.
+    OneVictim,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub trouble: Trouble,
+    pub nodes: u32,
+    pub shards_per_node: usize,
+    pub snapshot_after_bytes: u64,
+    /// One way, between nodes.
+    pub delay: Micros,
+    pub disk_delay: Micros,
+    pub step_delay: Micros,
+    pub clients: usize,
+    pub actors: usize,
+    pub requests: usize,
+    /// How long requests and faults keep coming.
+    pub storm: Micros,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64, nodes: Option<u32>, rng: &mut Rng) -> Scenario {
+        let trouble = match rng.u16(..500) {
+            0 => Trouble::LongStorm,
+            1..75 => Trouble::OneVictim,
+            _ => Trouble::Storm,
+        };
+        let drawn_nodes = [4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)];
+        Scenario {
+            seed,
+            trouble,
+            nodes: nodes.unwrap_or(drawn_nodes),
+            shards_per_node: [1, 1, 1, 2][rng.usize(..4)],
+            snapshot_after_bytes: spread(rng, 2 << 10, 256 << 10),
+            delay: spread(rng, 100, 20 * MS),
+            disk_delay: spread(rng, 100, 5 * MS),
+            step_delay: spread(rng, 20, 2 * MS),
+            clients: rng.usize(2..5),
+            actors: rng.usize(3..9),
+            requests: spread(rng, 50, 300) as usize,
+            storm: rng.u64(2 * SECOND..8 * SECOND),
+        }
+    }
+
+    /// The cluster at time 0.
+    pub fn build(&self, trace: bool) -> Cluster {
+        let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, .. } = *self;
+        let founding = Setup::new(self.nodes, self.shards_per_node);
+        let mut cluster = Cluster::new(Setup { seed, snapshot_after_bytes, disk_delay, step_delay, trace, ..founding });
+        cluster.network.delay = self.delay;
+        cluster.network.jitter = self.delay / 10;
+        cluster
+    }
+}

@@ -1,0 +1,223 @@
+--!nonstrict
+-- The script of every simulated object. An event carries a list of steps; this runs them and answers with a note of
+-- what each one got and when. It records facts and judges nothing.
+
+local EDITION = 0
+
+type Step = { [string]: any }
+type Note = { [string]: any }
+type Run = { self: any, signature: number, notes: { Note } }
+
+local actor = {}
+
+local function field_of(tag: number): string
+    return string.format("t-%05d", tag)
+end
+
+local function write_diary(self: any, tag: number, signature: number)
+    self.state.diary ..= `{tag} {signature} {world.now()};`
+end
+
+local function mark(run: Run, tag: number)
+    local state, field = run.self.state, field_of(tag)
+    state[field] = (state[field] or 0) + 1
+    write_diary(run.self, tag, run.signature)
+end
+
+local function describe(view: any): Note
+    local marks = {}
+    for field, count in view.state do
+        if string.sub(field, 1, 2) == "t-" then
+            table.insert(marks, `{string.sub(field, 3)}x{count}`)
+        end
+    end
+    return { id = view.id, version = view.version, age_ms = view.age_ms, marks = table.concat(marks, " ") }
+end
+
+local function run_steps(actions: any, run: Run, steps: { Step }?)
+    for _, step in steps or {} do
+        for _ = 1, step.attempts or 1 do
+            local note: Note = { tag = step.tag, began = world.now() }
+            local ok, problem = pcall(actions[step.op], run, step, note, actions)
+            note.ended = world.now()
+            if not ok then
+                note.error = if type(problem) == "table" then problem else { code = "script_error", message = problem }
+            end
+            table.insert(run.notes, note)
+        end
+    end
+end
+
+local actions = {}
+
+function actions.mark(run: Run, step: Step)
+    mark(run, step.tag)
+end
+
+function actions.claim(run: Run, step: Step)
+    if run.self.state.total % 2 == 0 then
+        error({ code = "exists", message = "sold out" })
+    end
+    mark(run, step.tag)
+end
+
+function actions.bump(run: Run, step: Step)
+    local total = run.self.state.total
+    world.sleep(step.ms)
+    run.self.state.total = total + 1
+    mark(run, step.tag)
+end
+
+function actions.read(_: Run, step: Step, note: Note)
+    note.views = { describe(world.read(step.id, step.opts)) }
+end
+
+function actions.read_all(_: Run, step: Step, note: Note)
+    local views = {}
+    for index, view in world.read_all(step.ids, step.opts) do
+        views[index] = describe(view)
+    end
+    note.views = views
+end
+
+function actions.count(_: Run, step: Step, note: Note)
+    local count, version, age_ms = world.count(step.id, step.item, step.opts)
+    note.views = { { id = step.id, version = version, age_ms = age_ms, items = { [step.item] = count } } }
+end
+
+function actions.items(_: Run, step: Step, note: Note)
+    local items, version, age_ms = world.items(step.id, step.opts)
+    note.views = { { id = step.id, version = version, age_ms = age_ms, items = if next(items) then items else nil } }
+end
+
+function actions.write(_: Run, step: Step, note: Note)
+    if step.guarded then
+        note.base = world.read(step.id).version
+    end
+    note.version = world.write(step.id, { add = step.add, if_version = note.base }, step.opts)
+end
+
+function actions.call(run: Run, step: Step, note: Note)
+    local notes = world.call(step.id, "run", step.handler, step.opts)
+    note.signature = notes[#notes].signature
+    table.move(notes, 1, #notes, #run.notes + 1, run.notes)
+end
+
+function actions.send(run: Run, step: Step)
+    world.send(step.id, "run", step.handler)
+    mark(run, step.tag)
+end
+
+function actions.trade(_: Run, step: Step)
+    world.trade({ with = step.with, give = step.give, take = step.take }, step.opts)
+end
+
+function actions.all(run: Run, step: Step, _: Note, all_actions: any)
+    local branches = {}
+    for index, steps in step.branches do
+        branches[index] = function()
+            run_steps(all_actions, run, steps)
+            return index
+        end
+    end
+    for index, result in world.all(branches) do
+        assert(result == index, "world.all returned its results out of order")
+    end
+end
+
+function actions.lock(run: Run, step: Step)
+    world.lock(step.name)
+    mark(run, step.tag)
+end
+
+function actions.sleep(_: Run, step: Step)
+    world.sleep(step.ms)
+end
+
+function actions.emit(run: Run, step: Step)
+    world.emit("step", step.tag)
+    print("emitted", step.tag)
+    mark(run, step.tag)
+end
+
+function actions.watch(run: Run, step: Step)
+    world.watch(step.id, "_seen", { max_hz = step.max_hz })
+    mark(run, step.tag)
+end
+
+function actions.unwatch(run: Run, step: Step)
+    world.unwatch(step.id)
+    mark(run, step.tag)
+end
+
+function actions.after(run: Run, step: Step)
+    world.after(step.ms, step.name, step.handler)
+    mark(run, step.tag)
+end
+
+function actions.every(run: Run, step: Step)
+    world.every(step.ms, "_tick", step.tag)
+    run.self.state.ticks = { left = step.times }
+    mark(run, step.tag)
+end
+
+function actions.cancel(run: Run, step: Step)
+    world.cancel(step.name)
+    mark(run, step.tag)
+end
+
+function actions.spawn(run: Run, step: Step)
+    local id = world.spawn({ name = step.name, script = "actor", state = { total = 0, diary = "" } })
+    world.send(id, "run", step.handler)
+    mark(run, step.tag)
+end
+
+function actions.destroy()
+    world.destroy()
+end
+
+local function run_handler(self: any, event: any): { Note }
+    local handler, began = event.args, world.now()
+    -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
+    local run: Run = { self = self, signature = math.random(99999) * 10 + EDITION, notes = {} }
+    run_steps(actions, run, handler.steps)
+    if handler.closes then
+        mark(run, handler.tag)
+    end
+    if handler.doomed then
+        world.sleep(1)
+        run_steps(actions, run, handler.doomed)
+        error("doomed")
+    end
+    table.insert(run.notes, { tag = handler.tag, began = began, ended = world.now(), signature = run.signature })
+    return run.notes
+end
+
+actor.run = run_handler
+actor._alarm = run_handler
+actor._bell = run_handler
+
+function actor._init(self: any)
+    write_diary(self, 0, 0)
+end
+
+function actor._tick(self: any, event: any)
+    write_diary(self, event.args, 0)
+    self.state.ticks.left -= 1
+    if self.state.ticks.left == 0 then
+        world.cancel("_tick")
+    end
+end
+
+function actor._seen(self: any, event: any)
+    world.emit("seen", { tag = 0, began = world.now(), ended = world.now(), views = { describe(event.view) } })
+    if self.state.total % 2 == 1 then
+        self.state.last_seen = event.view.version
+    end
+end
+
+function actor._watch_lost()
+    world.emit("lost")
+end
+
+return actor

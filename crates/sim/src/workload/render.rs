@@ -1,0 +1,135 @@
+//! Steps as the requests that clients send, and as the tables that `actor.luau` runs.
+
+use super::{Action, Bound, COINS, GEMS, Part, Plan, Tag};
+use crate::cluster::{create_op, event_op};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
+use lanternfall_model::{Items, Packed};
+use serde_json::{Value as Json, json};
+
+/// Longer than any storm, so that most requests learn their outcome.
+const CLIENT_TIMEOUT_MS: u32 = 30_000;
+
+pub fn source(edition: u8) -> String {
+    include_str!("actor.luau").replace("EDITION = 0", &format!("EDITION = {edition}"))
+}
+
+pub fn field_of(tag: Tag) -> String {
+    format!("t-{tag:05}")
+}
+
+fn additions(tag: Tag, bumps: bool) -> Json {
+    without_blanks(json!({ field_of(tag): 1, "total": bumps.then_some(1) }))
+}
+
+/// Drops nulls and empty tables, which a script cannot tell from absent fields or from each other.
+fn without_blanks(mut table: Json) -> Json {
+    let blank = |value: &Json| value.is_null() || *value == json!([]) || *value == json!({});
+    table.as_object_mut().expect("it is a table").retain(|_, value| !blank(value));
+    table
+}
+
+impl Plan {
+    pub fn creation(items: &Items) -> Op {
+        let items: Vec<_> = items.iter().map(|(item, count)| (str::from_utf8(item).expect("a name"), count)).collect();
+        create_op(Some("actor"), json!({ "total": 0, "diary": "" }), &items)
+    }
+
+    /// The call that a client makes for a step with no parent. Peeks and announcements are not calls.
+    pub fn call(&self, tag: Tag) -> Call {
+        let step = &self.steps[tag];
+        let op = match &step.action {
+            Action::Handler(handler) => {
+                let (avatar, offer) = handler.offer.clone().unzip();
+                event_op("run", self.table(tag), avatar.as_deref(), offer)
+            }
+            Action::Read { part, .. } => Op::Get { items: *part == Part::Whole },
+            Action::Write { bumps, coins, .. } => {
+                let write = Write { add: Packed::from_json(&additions(tag, *bumps)), ..Write::default() };
+                let amount = Items::of([(COINS, coins.unsigned_abs())]);
+                match coins.signum() {
+                    0 => Op::Write(write),
+                    1 => Op::Supply(Box::new(Supply { write, mint: amount, burn: Items::NONE })),
+                    _ => Op::Supply(Box::new(Supply { write, mint: Items::NONE, burn: amount })),
+                }
+            }
+            Action::Trade { with, give, take } => {
+                Op::Transfer(Box::new(Transfer { to: with.clone(), give: give.clone(), take: take.clone() }))
+            }
+            Action::Create { gems } => Plan::creation(&Items::of([(GEMS, *gems)])),
+            Action::Delete => Op::Delete,
+            Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
+            other => unreachable!("a client cannot {other:?}"),
+        };
+        let call = Call::new(step.host.clone(), op).timeout_ms(step.timeout_ms.unwrap_or(CLIENT_TIMEOUT_MS));
+        if step.keyed { call.key(Key::Caller(format!("key-{tag}"))) } else { call }
+    }
+
+    fn tables(&self, tags: &[Tag]) -> Json {
+        tags.iter().map(|tag| self.table(*tag)).collect()
+    }
+
+    fn table(&self, tag: Tag) -> Json {
+        let step = &self.steps[tag];
+        let mut opts = json!({ "timeout_ms": step.timeout_ms, "key": step.keyed.then(|| format!("key-{tag}")) });
+        let host_of = |handler: &Tag| &self.steps[*handler].host;
+        let mut table = match &step.action {
+            Action::Handler(handler) => {
+                json!({ "steps": self.tables(&handler.steps), "closes": handler.closes, "doomed": self.tables(&handler.doomed) })
+            }
+            Action::Mark => json!({ "op": "mark" }),
+            Action::Claim => json!({ "op": "claim" }),
+            Action::Bump { ms } => json!({ "op": "bump", "ms": ms }),
+            Action::Read { ids, part, bound } => {
+                match bound {
+                    Bound::Fresh => opts["fresh"] = true.into(),
+                    Bound::Ms(ms) => opts["max_age_ms"] = (*ms).into(),
+                    Bound::Default => {}
+                }
+                match (part, &ids[..]) {
+                    (Part::Count(item), _) => json!({ "op": "count", "id": ids[0], "item": item }),
+                    (Part::Items, _) => json!({ "op": "items", "id": ids[0] }),
+                    (_, [id]) => json!({ "op": "read", "id": id }),
+                    _ => json!({ "op": "read_all", "ids": ids }),
+                }
+            }
+            Action::Write { id, guarded, bumps, .. } => {
+                json!({ "op": "write", "id": id, "guarded": guarded, "add": additions(tag, *bumps) })
+            }
+            Action::Call { handler } => {
+                if let Some((_, offer)) = self.handler(*handler).and_then(|handler| handler.offer.as_ref()) {
+                    opts["offer"] = without_blanks(json!({ "give": offer.give.0.to_json(), "want": offer.want.0.to_json() }));
+                }
+                json!({ "op": "call", "id": host_of(handler), "handler": self.table(*handler) })
+            }
+            Action::Send { handler } => json!({ "op": "send", "id": host_of(handler), "handler": self.table(*handler) }),
+            Action::Trade { with, give, take } => {
+                json!({ "op": "trade", "with": with, "give": give.0.to_json(), "take": take.0.to_json() })
+            }
+            Action::All { branches } => {
+                json!({ "op": "all", "branches": branches.iter().map(|steps| self.tables(steps)).collect::<Json>() })
+            }
+            Action::Lock { name } => json!({ "op": "lock", "name": name }),
+            Action::Sleep { ms } => json!({ "op": "sleep", "ms": ms }),
+            Action::Emit => json!({ "op": "emit" }),
+            Action::Watch { id, max_hz } => json!({ "op": "watch", "id": id, "max_hz": max_hz }),
+            Action::Unwatch { id } => json!({ "op": "unwatch", "id": id }),
+            Action::After { name, ms, handler } => {
+                json!({ "op": "after", "name": name, "ms": ms, "handler": self.table(*handler) })
+            }
+            Action::Every { ms, times } => json!({ "op": "every", "ms": ms, "times": times }),
+            Action::Cancel { name } => json!({ "op": "cancel", "name": name }),
+            Action::Spawn { handler } => {
+                json!({ "op": "spawn", "name": host_of(handler).rsplit(':').next(), "handler": self.table(*handler) })
+            }
+            Action::Destroy => json!({ "op": "destroy" }),
+            other => unreachable!("a script cannot {other:?}"),
+        };
+        table["tag"] = tag.into();
+        if step.parent.is_some() {
+            table["opts"] = without_blanks(opts);
+            table["attempts"] = step.keyed.then_some(2).into();
+        }
+        without_blanks(table)
+    }
+}
