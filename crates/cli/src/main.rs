@@ -2,6 +2,7 @@
 
 mod bench;
 mod operator;
+mod sim;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -30,6 +31,8 @@ enum Command {
     ClusterFile(operator::fleet::ClusterFileArgs),
     /// Drive a cluster with a workload, check every answer, and report rates and latencies
     Bench(bench::Args),
+    /// Run the fault simulator, and exit with 0 if every promise held
+    Sim(sim::Args),
 }
 
 fn main() -> ExitCode {
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Credentials(args) => operator::credentials::run(args),
         Command::ClusterFile(args) => operator::fleet::run_cluster_file(args),
         Command::Bench(args) => bench::run(args),
+        Command::Sim(args) => sim::run(args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -55,7 +55,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let Some(first) = report.violations.first() else { continue };
             if args.keep_going {
                 let checkers: Vec<_> = report.violations.iter().map(|violation| violation.checker).collect();
-                println!("seed {}: {}: {}", report.scenario.seed, checkers.join(", "), first.message.lines().next().unwrap_or_default());
+                println!(
+                    "seed {}: {}: {}",
+                    report.scenario.seed,
+                    checkers.join(", "),
+                    first.message.lines().next().unwrap_or_default()
+                );
             } else {
                 next.store(args.seeds, Ordering::Relaxed);
             }

@@ -105,9 +105,11 @@ impl Faults {
         for _ in 0..spread(&mut faults.rng, 2, 30) {
             let rng = &mut faults.rng;
             // Most faults strike while a request is on its way.
-            let after_request = plan.sendings[rng.usize(..plan.sendings.len())].at + rng.u64(..6 * (scenario.delay + scenario.disk_delay));
+            let after_request = plan.sendings[rng.usize(..plan.sendings.len())].at
+                + rng.u64(..6 * (scenario.delay + scenario.disk_delay));
             let at = if rng.u8(..4) == 0 { rng.u64(..scenario.storm) } else { after_request };
-            let (kind, span) = (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
+            let (kind, span) =
+                (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
             faults.at(start + at, move |faults, cluster| faults.strike(cluster, kind, span));
         }
         if scenario.trouble == Trouble::LongStorm {
@@ -170,7 +172,8 @@ impl Faults {
     fn strike_node(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, span: Micros) {
         let (end, ms) = (cluster.now() + span, span / MS);
         let (this, nodes) = (Address::Node(node), cluster.nodes());
-        let mut others: Vec<Address> = nodes.iter().filter(|other| **other != node).map(|other| (*other).into()).collect();
+        let mut others: Vec<Address> =
+            nodes.iter().filter(|other| **other != node).map(|other| (*other).into()).collect();
         if self.rng.u8(..3) == 0 {
             others.extend(cluster.clients().map(Address::Client));
         }
@@ -214,7 +217,8 @@ impl Faults {
             }
             Kind::Weather => {
                 let [loss, duplication, reordering] = [(); 3].map(|()| [0.0, 0.02, 0.1, 0.3][self.rng.usize(..4)]);
-                let weather = Weather { loss, duplication, reordering, lateness: spread(&mut self.rng, MS, 4 * SECOND) };
+                let weather =
+                    Weather { loss, duplication, reordering, lateness: spread(&mut self.rng, MS, 4 * SECOND) };
                 cluster.tell(format!("{weather:?} for {} ms", 3 * ms));
                 cluster.network.weather = weather;
                 self.at(end + 2 * span, |_, cluster| cluster.network.weather = Weather::default());
@@ -300,6 +304,10 @@ impl Faults {
 /// Whether the node is again a voter, with a full copy, in every group that it belongs to.
 fn is_repaired(cluster: &Cluster, node: NodeId) -> bool {
     cluster.host(node).status().is_some_and(|status| {
-        status.ready && status.groups.iter().all(|group| group.caught_up && group.voters.contains(&node) && group.learners.is_empty())
+        status.ready
+            && status
+                .groups
+                .iter()
+                .all(|group| group.caught_up && group.voters.contains(&node) && group.learners.is_empty())
     })
 }

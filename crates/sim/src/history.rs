@@ -232,7 +232,8 @@ impl<'a> History<'a> {
     pub fn acknowledged_at(&self, tag: Tag) -> Option<Micros> {
         self.success(tag)?;
         let answers = |tag: &Tag| {
-            self.plan.steps[*tag].parent.is_none() || matches!(self.plan.action(*tag), Action::Write { .. } | Action::Call { .. })
+            self.plan.steps[*tag].parent.is_none()
+                || matches!(self.plan.action(*tag), Action::Write { .. } | Action::Call { .. })
         };
         let answer = self.success([tag].into_iter().chain(self.plan.ancestors(tag)).find(answers)?)?;
         Some(answer.ended + answer.by.tick())
@@ -254,7 +255,8 @@ impl<'a> History<'a> {
         let (request, plan) = (&self.cluster.requests[request], self.plan);
         let (began, ended, object) = (request.sent_at, request.answered_at, request.object.clone());
         let (by, order) = (Party::Client(request.client), self.next_order());
-        let mut attempt = Attempt { tag, by, began, ended, order, error: None, versions: Vec::new(), base: None, signature: None };
+        let mut attempt =
+            Attempt { tag, by, began, ended, order, error: None, versions: Vec::new(), base: None, signature: None };
         match (request.outcome.as_ref().expect("every request has been answered"), plan.action(tag)) {
             (Err(error), _) => attempt.error = Some(error.clone()),
             (Ok(Reply::Result { result, version }), _) => {
@@ -270,7 +272,8 @@ impl<'a> History<'a> {
                 attempt.versions = vec![(object, *from_version), (with.clone(), *to_version)];
             }
             (Ok(Reply::Object(view)), Action::Read { part, bound, .. }) => {
-                let sight = self.client_sight(tag, request.client, view, *part == Part::Whole, (began, ended), Some(*bound));
+                let sight =
+                    self.client_sight(tag, request.client, view, *part == Part::Whole, (began, ended), Some(*bound));
                 self.sights.push(sight);
             }
             (Ok(Reply::Deployed { .. }), _) => {}
@@ -287,7 +290,9 @@ impl<'a> History<'a> {
                     self.sights.push(sight);
                 }
                 session::Event::Emit { id, name, data } if name == "seen" => self.read_note(id.clone(), parse(data)),
-                session::Event::Emit { name, data, .. } if name == "step" => self.emits.push((client, *at, parse(data))),
+                session::Event::Emit { name, data, .. } if name == "step" => {
+                    self.emits.push((client, *at, parse(data)))
+                }
                 _ => {}
             }
         }
@@ -311,7 +316,9 @@ impl<'a> History<'a> {
             }
             let count = |item: &Name| view.items.as_ref().and_then(|items| items.get(item)).copied().unwrap_or(0);
             match action {
-                Action::Read { part: Part::Count(item), .. } => self.read_lanes(&mut sight, |lane| (lane == item).then(|| count(lane))),
+                Action::Read { part: Part::Count(item), .. } => {
+                    self.read_lanes(&mut sight, |lane| (lane == item).then(|| count(lane)))
+                }
                 Action::Read { part: Part::Items, .. } => self.read_lanes(&mut sight, |lane| Some(count(lane))),
                 _ => {}
             }
@@ -325,8 +332,17 @@ impl<'a> History<'a> {
         }
     }
 
-    fn client_sight(&self, tag: Tag, client: ClientIndex, view: &ObjectView, items: bool, times: (Micros, Micros), bound: Option<Bound>) -> Sight {
-        let mut sight = Sight { bound, ..blank_sight(tag, Party::Client(client), &view.id, view.version, view.age_ms, times) };
+    fn client_sight(
+        &self,
+        tag: Tag,
+        client: ClientIndex,
+        view: &ObjectView,
+        items: bool,
+        times: (Micros, Micros),
+        bound: Option<Bound>,
+    ) -> Sight {
+        let mut sight =
+            Sight { bound, ..blank_sight(tag, Party::Client(client), &view.id, view.version, view.age_ms, times) };
         let marks = view.state.fields().filter_map(|(field, count)| {
             let count = if let Value::Number(count) = Value::read(count) { count as u64 } else { 0 };
             Some((str::from_utf8(field.strip_prefix(b"t-")?).ok()?, count))
@@ -355,7 +371,10 @@ impl<'a> History<'a> {
 
     fn read_lanes(&self, sight: &mut Sight, count_of: impl Fn(&Name) -> Option<u64>) {
         for (item, lane) in &self.plan.lanes {
-            let Some(count) = (lane.from == sight.object || lane.to == sight.object).then(|| count_of(item)).flatten() else { continue };
+            let Some(count) = (lane.from == sight.object || lane.to == sight.object).then(|| count_of(item)).flatten()
+            else {
+                continue;
+            };
             let moved = if lane.to == sight.object { count } else { LANE_SUPPLY.wrapping_sub(count) };
             lane.trades.iter().enumerate().for_each(|(bit, trade)| sight.sort(*trade, moved >> bit & 1 == 1));
             if moved >> lane.trades.len() != 0 {
@@ -365,9 +384,30 @@ impl<'a> History<'a> {
     }
 }
 
-fn blank_sight(tag: Tag, by: Party, object: &Name, version: u64, age_ms: u32, (began, got_at): (Micros, Micros)) -> Sight {
+fn blank_sight(
+    tag: Tag,
+    by: Party,
+    object: &Name,
+    version: u64,
+    age_ms: u32,
+    (began, got_at): (Micros, Micros),
+) -> Sight {
     let (object, shows, lacks) = (object.clone(), Vec::new(), Vec::new());
-    Sight { tag, by, object, version, began, got_at, order: 0, bound: None, age_ms, shows, lacks, oddity: None, inventory: None }
+    Sight {
+        tag,
+        by,
+        object,
+        version,
+        began,
+        got_at,
+        order: 0,
+        bound: None,
+        age_ms,
+        shows,
+        lacks,
+        oddity: None,
+        inventory: None,
+    }
 }
 
 impl std::fmt::Display for Party {
@@ -383,6 +423,9 @@ impl std::fmt::Display for Sight {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Sight { by, object, version, age_ms, tag, bound, .. } = self;
         let (began, got_at) = (self.began / MS, self.got_at / MS);
-        write!(f, "{by}'s view of {object} (step {tag}, {began} to {got_at} ms, version {version}, age {age_ms} ms, bound {bound:?})")
+        write!(
+            f,
+            "{by}'s view of {object} (step {tag}, {began} to {got_at} ms, version {version}, age {age_ms} ms, bound {bound:?})"
+        )
     }
 }

@@ -41,7 +41,8 @@ impl Tally {
         Tally {
             requests: history.all_attempts().filter(|attempt| matches!(attempt.by, Party::Client(_))).count() as u64,
             steps_applied: applied().count() as u64,
-            trades_applied: applied().filter(|tag| matches!(history.plan.action(*tag), Action::Trade { .. })).count() as u64,
+            trades_applied: applied().filter(|tag| matches!(history.plan.action(*tag), Action::Trade { .. })).count()
+                as u64,
             views: history.sights.len() as u64,
             errors: history.all_attempts().filter(|attempt| attempt.error.is_some()).count() as u64,
             simulated: history.cluster.now(),
@@ -62,7 +63,10 @@ impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Tally { requests, steps_applied, trades_applied, views, errors, simulated } = self;
         let seconds = simulated / MS / 1000;
-        write!(f, "{requests} requests, {steps_applied} changes ({trades_applied} trades), {views} views and {errors} errors")?;
+        write!(
+            f,
+            "{requests} requests, {steps_applied} changes ({trades_applied} trades), {views} views and {errors} errors"
+        )?;
         write!(f, " checked, in {seconds} simulated seconds")
     }
 }
@@ -78,6 +82,8 @@ impl fmt::Display for Report {
             writeln!(f, "{:>8} ms  {line}", at / MS)?;
         }
         writeln!(f, "{:>8} ms  the run ends, with digest {:016x}", self.ended_at / MS, self.digest)?;
-        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION of {}: {}", violation.checker, violation.message))
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(f, "VIOLATION of {}: {}", violation.checker, violation.message))
     }
 }

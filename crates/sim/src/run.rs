@@ -53,7 +53,15 @@ pub fn run_seed(seed: u64, options: Options) -> Report {
     };
     let homes = plan.actors.iter().map(|actor| &actor.id).chain(&plan.ghosts);
     let homes = homes.map(|id| (id.clone(), cluster.map().shard_of(id).clone())).collect();
-    Report { scenario, homes, violations, tally, digest: cluster.digest(), ended_at: cluster.now(), story: cluster.story }
+    Report {
+        scenario,
+        homes,
+        violations,
+        tally,
+        digest: cluster.digest(),
+        ended_at: cluster.now(),
+        story: cluster.story,
+    }
 }
 
 fn by(checker: &'static str, verdict: Verdict) -> Result<(), Violation> {
@@ -95,7 +103,8 @@ impl Run<'_> {
         }
         by("progress", progress::await_ready(self.cluster))?;
         served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
-        let creations: Vec<_> = self.plan.actors.iter().map(|actor| self.cluster.begin(&actor.id, Plan::creation(&actor.items))).collect();
+        let creations: Vec<_> =
+            self.plan.actors.iter().map(|actor| self.cluster.begin(&actor.id, Plan::creation(&actor.items))).collect();
         for creation in creations {
             served("a creation", self.cluster.wait(creation))?;
         }
@@ -108,7 +117,8 @@ impl Run<'_> {
         }
         if self.scenario.trouble == Trouble::OneVictim {
             // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
-            let at_home = |cluster: &Cluster, id: &Name| cluster.owner_of(id) == Some(cluster.map().shard_of(id).members[0]);
+            let at_home =
+                |cluster: &Cluster, id: &Name| cluster.owner_of(id) == Some(cluster.map().shard_of(id).members[0]);
             let objects: Vec<Name> = self.lasting_objects().cloned().collect();
             self.cluster.poll_until(5 * SECOND, |cluster| objects.iter().all(|id| at_home(cluster, id)));
         }
@@ -140,7 +150,10 @@ impl Run<'_> {
     fn run_to(&mut self, time: Micros, faults: &Faults) -> Result<(), Violation> {
         loop {
             let judged = self.cluster.answered.len();
-            if !self.cluster.run_until(time.saturating_sub(self.cluster.now()), |cluster| cluster.answered.len() > judged) {
+            if !self
+                .cluster
+                .run_until(time.saturating_sub(self.cluster.now()), |cluster| cluster.answered.len() > judged)
+            {
                 return Ok(());
             }
             for id in &self.cluster.answered[judged..] {
@@ -167,9 +180,13 @@ impl Run<'_> {
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
         // A session's last report of what it has heard may have been lost. Its next request makes it again.
-        let objects: Vec<Name> = self.sent.keys().map(|request| self.cluster.requests[*request].object.clone()).collect();
-        let one_in_each_shard: BTreeMap<_, _> = objects.iter().map(|id| (self.cluster.map().shard_of(id).id, id)).collect();
-        for (client, id) in self.cluster.clients().flat_map(|client| one_in_each_shard.values().map(move |id| (client, id))) {
+        let objects: Vec<Name> =
+            self.sent.keys().map(|request| self.cluster.requests[*request].object.clone()).collect();
+        let one_in_each_shard: BTreeMap<_, _> =
+            objects.iter().map(|id| (self.cluster.map().shard_of(id).id, id)).collect();
+        for (client, id) in
+            self.cluster.clients().flat_map(|client| one_in_each_shard.values().map(move |id| (client, id)))
+        {
             self.cluster.submit(client, Call::new((*id).clone(), Op::List { after: Name::default(), limit: 1 }));
         }
         by("progress", progress::await_answers(self.cluster).and_then(|()| progress::await_rest(self.cluster)))?;
@@ -183,14 +200,20 @@ impl Run<'_> {
         let everyone = self.lasting_objects().count();
         self.cluster.run_until(5 * SECOND, |cluster| cluster.followed(follower).len() >= everyone);
         let poke = Op::Write(Write { set: Packed::map([("poked", Packed::number(1.0))]), ..Write::default() });
-        let pokes: Vec<_> = self.plan.actors.iter().map(|actor| (actor.id.clone(), self.cluster.begin(&actor.id, poke.clone()))).collect();
+        let pokes: Vec<_> = self
+            .plan
+            .actors
+            .iter()
+            .map(|actor| (actor.id.clone(), self.cluster.begin(&actor.id, poke.clone())))
+            .collect();
         for (id, poke) in pokes {
             if let Reply::Version(version) = served("a last write", self.cluster.wait(poke))? {
                 ending.poked.insert(id, version);
             }
         }
         self.await_quiet();
-        let ids = self.lasting_objects().chain(self.plan.children().map(|(_, child)| child)).cloned().collect::<Vec<_>>();
+        let ids =
+            self.lasting_objects().chain(self.plan.children().map(|(_, child)| child)).cloned().collect::<Vec<_>>();
         let reads: Vec<_> = ids.iter().map(|id| self.cluster.begin(id, Op::Get { items: true })).collect();
         for read in reads {
             let outcome = self.cluster.wait(read);

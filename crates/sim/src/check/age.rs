@@ -36,7 +36,9 @@ pub fn check(history: &History) -> Verdict {
         let Some(bound) = sight.bound else { continue };
         require!(bound.ms().is_none_or(|bound| sight.age_ms <= bound), "{sight} is older than its bound");
         let as_of = complete_as_of(sight, bound);
-        if let Some((at, version)) = versions[&sight.object].iter().find(|(at, version)| *at < as_of && *version > sight.version) {
+        if let Some((at, version)) =
+            versions[&sight.object].iter().find(|(at, version)| *at < as_of && *version > sight.version)
+        {
             return Err(format!("{sight} lacks version {version}, known at {} ms", at / MS));
         }
         if let Some(tag) = sight.lacks.iter().find(|tag| step_known_at[**tag] < as_of) {

@@ -12,7 +12,12 @@ const LONGEST_WAIT: u64 = 15 * SECOND;
 pub fn check(history: &History) -> Verdict {
     for attempt in history.all_attempts() {
         if let Some(error) = &attempt.error {
-            require!(is_explained(history, attempt, error), "{} failed at {} ms with {error}", history.name(attempt.tag), attempt.ended / 1000);
+            require!(
+                is_explained(history, attempt, error),
+                "{} failed at {} ms with {error}",
+                history.name(attempt.tag),
+                attempt.ended / 1000
+            );
         }
     }
     Ok(())
@@ -37,7 +42,9 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
-        (Code::Conflict, Action::Handler(_)) if !on_ghost => steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. })),
+        (Code::Conflict, Action::Handler(_)) if !on_ghost => {
+            steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. }))
+        }
         (Code::Conflict, Action::Delete | Action::Destroy | Action::Handler(_)) => true,
         (Code::Insufficient, Action::Write { coins, .. }) => *coins < 0,
         (Code::Insufficient, Action::Trade { .. }) => error.message.contains("coins") || error.message.contains("gems"),
@@ -47,7 +54,9 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::NotFound, Action::Trade { with, .. }) => on_ghost || plan.ghosts.contains(with),
         (Code::NotFound, Action::Read { ids, .. }) => plan.ghosts.contains(&ids[0]),
         (Code::NotFound, _) => on_ghost,
-        (Code::ScriptError, _) => plan.handler(handler).is_some_and(|it| !it.doomed.is_empty()) && error.message.contains("doomed"),
+        (Code::ScriptError, _) => {
+            plan.handler(handler).is_some_and(|it| !it.doomed.is_empty()) && error.message.contains("doomed")
+        }
         _ => false,
     }
 }

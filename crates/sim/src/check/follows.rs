@@ -11,7 +11,11 @@ pub fn check(history: &History) -> Verdict {
         for (at, event) in history.cluster.followed(client) {
             let Event::View { id, version, object } = event else { continue };
             let before = newest.insert(id, (*version, object.is_some())).map_or(0, |(version, _)| version);
-            require!(before <= *version, "client {client} saw {id} go from version {before} to {version} at {} ms", at / 1000);
+            require!(
+                before <= *version,
+                "client {client} saw {id} go from version {before} to {version} at {} ms",
+                at / 1000
+            );
         }
         for (id, (version, exists)) in newest {
             let (seen, last) = (exists.then_some(version), history.ending.objects.get(id).map(|object| object.version));

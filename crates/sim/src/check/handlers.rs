@@ -12,19 +12,35 @@ pub fn check(history: &History) -> Verdict {
     for tag in plan.tags() {
         if history.happened[tag] {
             for handler in plan.ancestors(tag).filter(closes) {
-                require!(history.happened[handler], "{} never finished, after {}", history.name(handler), history.name(tag));
+                require!(
+                    history.happened[handler],
+                    "{} never finished, after {}",
+                    history.name(handler),
+                    history.name(tag)
+                );
             }
             continue;
         }
-        let can_fail = matches!(plan.action(tag), Action::Claim | Action::Bump { .. } | Action::Lock { .. } | Action::Write { .. });
+        let can_fail = matches!(
+            plan.action(tag),
+            Action::Claim | Action::Bump { .. } | Action::Lock { .. } | Action::Write { .. }
+        );
         if plan.marked_object(tag).is_some() && !can_fail && !plan.is_doomed(tag) {
             let finished = plan.handler_of(tag).is_some_and(|handler| history.happened[handler]);
             require!(!finished, "{} was skipped by a handler that finished", history.name(tag));
         }
     }
     let mut signatures: Map<Tag, u64> = Map::default();
-    let marks = history.diaries.values().flatten().filter(|entry| entry.signature != 0).map(|entry| (entry.tag, entry.signature));
-    let answers = history.all_attempts().filter(|it| plan.handler(it.tag).is_some()).filter_map(|it| Some((it.tag, it.signature?)));
+    let marks = history
+        .diaries
+        .values()
+        .flatten()
+        .filter(|entry| entry.signature != 0)
+        .map(|entry| (entry.tag, entry.signature));
+    let answers = history
+        .all_attempts()
+        .filter(|it| plan.handler(it.tag).is_some())
+        .filter_map(|it| Some((it.tag, it.signature?)));
     for (tag, signature) in marks.chain(answers) {
         let handler = plan.handler_of(tag).expect("only handlers sign");
         let first = *signatures.entry(handler).or_insert(signature);

@@ -32,9 +32,17 @@ pub fn check(history: &History) -> Verdict {
         if needs_victim(history, victim, &step.action, &step.host) {
             continue;
         }
-        require!(!never_queues(&step.action) || took <= unhindered, "{} took {} ms from {} ms, and needs no failed node", name(), took / MS, attempt.began / MS);
-        let demanding = step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
-        let unavailable = matches!(attempt.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded));
+        require!(
+            !never_queues(&step.action) || took <= unhindered,
+            "{} took {} ms from {} ms, and needs no failed node",
+            name(),
+            took / MS,
+            attempt.began / MS
+        );
+        let demanding =
+            step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
+        let unavailable =
+            matches!(attempt.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded));
         require!(demanding || !unavailable, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
     Ok(())
@@ -46,12 +54,18 @@ fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {
 
 /// Whether the step waits for no lock, reservation or other script, nor for a view fresher than the network allows.
 fn never_queues(action: &Action) -> bool {
-    matches!(action, Action::Read { part: Part::State, bound: Bound::Fresh | Bound::Default, .. } | Action::Write { coins: 0, .. })
+    matches!(
+        action,
+        Action::Read { part: Part::State, bound: Bound::Fresh | Bound::Default, .. } | Action::Write { coins: 0, .. }
+    )
 }
 
 fn deadline(history: &History, attempt: &Attempt) -> Option<Micros> {
     let step = &history.plan.steps[attempt.tag];
-    let timed = matches!(step.action, Action::Read { .. } | Action::Write { guarded: false, .. } | Action::Call { .. } | Action::Trade { .. });
+    let timed = matches!(
+        step.action,
+        Action::Read { .. } | Action::Write { guarded: false, .. } | Action::Call { .. } | Action::Trade { .. }
+    );
     timed.then(|| u64::from(step.timeout_ms.unwrap_or(limits::DEFAULT_TIMEOUT_MS)) * MS * 102 / 100)
 }
 
@@ -60,12 +74,16 @@ fn needs_victim(history: &History, victim: &Victim, action: &Action, host: &Name
     // Items that a failed node's trade has reserved are its business too.
     let trades_with_failed = |object: &Name| {
         history.plan.steps.iter().any(|step| match &step.action {
-            Action::Trade { with, .. } => (step.host == *object && failed(with)) || (with == object && failed(&step.host)),
+            Action::Trade { with, .. } => {
+                (step.host == *object && failed(with)) || (with == object && failed(&step.host))
+            }
             _ => false,
         })
     };
     match action {
-        Action::Read { ids, part, .. } => ids.iter().any(|id| failed(id) || (*part != Part::State && trades_with_failed(id))),
+        Action::Read { ids, part, .. } => {
+            ids.iter().any(|id| failed(id) || (*part != Part::State && trades_with_failed(id)))
+        }
         Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && trades_with_failed(id)),
         Action::Trade { with, .. } => failed(with) || trades_with_failed(with) || trades_with_failed(host),
         // These can queue behind any handler of their object. Their own steps are judged one by one.

@@ -13,7 +13,11 @@ pub fn check(history: &History) -> Verdict {
                 Action::Lock { name } => {
                     let handler = history.plan.handler_of(entry.tag).expect("only handlers lock");
                     if let Some(holder) = holders.insert(name, handler) {
-                        return Err(format!("{} got the lock while {} held it", history.name(entry.tag), history.name(holder)));
+                        return Err(format!(
+                            "{} got the lock while {} held it",
+                            history.name(entry.tag),
+                            history.name(holder)
+                        ));
                     }
                 }
                 Action::Handler(_) => holders.retain(|_, holder| *holder != entry.tag),

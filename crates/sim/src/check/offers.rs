@@ -7,9 +7,12 @@ use lanternfall_model::Set;
 
 /// For a script's trade that takes something: its handler, and whether that handler's offer covers it.
 pub fn taking(plan: &Plan, tag: Tag) -> Option<(Tag, bool)> {
-    let (Action::Trade { with, give, take }, Some(handler)) = (plan.action(tag), plan.handler_of(tag)) else { return None };
+    let (Action::Trade { with, give, take }, Some(handler)) = (plan.action(tag), plan.handler_of(tag)) else {
+        return None;
+    };
     let offer = plan.handler(handler)?.offer.as_ref();
-    let covered = offer.is_some_and(|(from, offer)| from == with && offer.give.covers(take) && give.covers(&offer.want));
+    let covered =
+        offer.is_some_and(|(from, offer)| from == with && offer.give.covers(take) && give.covers(&offer.want));
     (!take.is_empty()).then_some((handler, covered))
 }
 

@@ -49,7 +49,10 @@ fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdic
                 return Err(format!("{} made version {version}, but {sight} has it already", history.name(tag)));
             }
             let Some(base) = attempt.base else { continue };
-            let between = history.sights.iter().find(|sight| sight.object == *object && (base + 1..*version).contains(&sight.version));
+            let between = history
+                .sights
+                .iter()
+                .find(|sight| sight.object == *object && (base + 1..*version).contains(&sight.version));
             if let Some(sight) = between {
                 return Err(format!("{} went from version {base} to {version} past {sight}", history.name(tag)));
             }
@@ -62,7 +65,9 @@ fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdic
 fn opening(history: &History, request: Tag) -> Option<Tag> {
     match history.plan.action(request) {
         Action::Write { coins: 0, .. } => Some(request),
-        Action::Handler(handler) => handler.steps.first().copied().filter(|tag| matches!(history.plan.action(*tag), Action::Mark)),
+        Action::Handler(handler) => {
+            handler.steps.first().copied().filter(|tag| matches!(history.plan.action(*tag), Action::Mark))
+        }
         _ => None,
     }
 }
@@ -75,14 +80,20 @@ fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
         let earlier = latest.get(&(sending.client, object)).copied();
         latest.extend(opening.map(|tag| ((sending.client, object), tag)));
         let Some(earlier) = earlier else { continue };
-        let overtook = || format!("in client {}, {} overtook {}", sending.client, history.name(sending.tag), history.name(earlier));
+        let overtook = || {
+            format!("in client {}, {} overtook {}", sending.client, history.name(sending.tag), history.name(earlier))
+        };
         if let Some(later) = opening {
             let (with, without) = (timeline[&(object, later)].first_with, timeline[&(object, earlier)].last_without);
             require!(with.zip(without).is_none_or(|(with, without)| without.version < with.version), "{}", overtook());
             let place = |tag| history.diaries[object].iter().position(|entry| entry.tag == tag);
             require!(place(earlier).zip(place(later)).is_none_or(|(earlier, later)| earlier < later), "{}", overtook());
             let version = |tag| history.success(tag).filter(|it| matches!(it.by, Party::Client(_)))?.versions.first();
-            require!(version(earlier).zip(version(later)).is_none_or(|(earlier, later)| earlier.1 < later.1), "{}", overtook());
+            require!(
+                version(earlier).zip(version(later)).is_none_or(|(earlier, later)| earlier.1 < later.1),
+                "{}",
+                overtook()
+            );
         }
         if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
             let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);

@@ -30,7 +30,9 @@ pub fn await_rest(cluster: &mut Cluster) -> Verdict {
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.
 pub fn await_idle(cluster: &mut Cluster, scripts: u64) -> Verdict {
     let nodes = cluster.nodes().len() as u64;
-    let holds = |gauges: &Gauges| gauges.watches > 0 || gauges.replicas > scripts || gauges.subscriptions_served > scripts * nodes;
+    let holds = |gauges: &Gauges| {
+        gauges.watches > 0 || gauges.replicas > scripts || gauges.subscriptions_served > scripts * nodes
+    };
     let idle = cluster.poll_until(DRAINING, |cluster| busy(cluster, holds).is_empty());
     require!(idle, "memory does not return to its idle level: {:?}", busy(cluster, holds));
     Ok(())
@@ -38,7 +40,15 @@ pub fn await_idle(cluster: &mut Cluster, scripts: u64) -> Verdict {
 
 fn is_working(gauges: &Gauges) -> bool {
     let Gauges { queued_tasks, suspended_handlers, gated_outputs, queued_messages, open_trades, locks, .. } = *gauges;
-    queued_tasks + suspended_handlers + gated_outputs + queued_messages + open_trades + locks + gauges.unheard_outcomes + gauges.timers > 0
+    queued_tasks
+        + suspended_handlers
+        + gated_outputs
+        + queued_messages
+        + open_trades
+        + locks
+        + gauges.unheard_outcomes
+        + gauges.timers
+        > 0
 }
 
 fn busy(cluster: &Cluster, is_busy: impl Fn(&Gauges) -> bool) -> Vec<(u32, Gauges)> {
@@ -47,6 +57,7 @@ fn busy(cluster: &Cluster, is_busy: impl Fn(&Gauges) -> bool) -> Vec<(u32, Gauge
 }
 
 fn groups(cluster: &Cluster) -> String {
-    let unready = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).filter(|status| !status.ready);
+    let unready =
+        cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).filter(|status| !status.ready);
     unready.map(|status| format!("\n  node {}: {:?}", status.node, status.groups)).collect()
 }

@@ -22,7 +22,8 @@ fn own_change<'a>(history: &'a History, attempt: &Attempt) -> Option<(&'a Name, 
         Action::Write { id, .. } | Action::Trade { with: id, .. } => Some((id, vec![attempt.tag])),
         Action::Call { handler } => {
             let done = |tag: &Tag| plan.handler_of(*tag) == Some(*handler) && history.success(*tag).is_some();
-            let inside = (*handler..plan.steps.len()).take_while(|tag| plan.ancestors(*tag).any(|above| above == attempt.tag));
+            let inside =
+                (*handler..plan.steps.len()).take_while(|tag| plan.ancestors(*tag).any(|above| above == attempt.tag));
             Some((&plan.steps[*handler].host, inside.filter(done).collect()))
         }
         _ => None,

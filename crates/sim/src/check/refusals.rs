@@ -25,7 +25,11 @@ pub fn check(history: &History) -> Verdict {
     for tag in history.plan.tags().filter(|tag| history.happened[*tag]) {
         if let Some(refusal) = [tag].into_iter().chain(history.plan.ancestors(tag)).find(refused) {
             let error = &history.attempts[refusal][0].error;
-            return Err(format!("{} applied, though {} failed with {error:?}", history.name(tag), history.name(refusal)));
+            return Err(format!(
+                "{} applied, though {} failed with {error:?}",
+                history.name(tag),
+                history.name(refusal)
+            ));
         }
     }
     Ok(())

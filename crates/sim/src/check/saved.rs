@@ -16,7 +16,10 @@ pub fn check(cluster: &Cluster, write: &Request, tag: Tag, damage: &[(Micros, No
     let holders: Vec<NodeId> = cluster.nodes().into_iter().filter(holds).collect();
     require!(holders.len() >= 3, "the write of step {tag} was acknowledged while only nodes {holders:?} had synced it");
     if let Some(owner) = undisputed_owner(cluster, &write.object) {
-        require!(holders.contains(&owner), "the write of step {tag} was acknowledged before its owner {owner} synced it");
+        require!(
+            holders.contains(&owner),
+            "the write of step {tag} was acknowledged before its owner {owner} synced it"
+        );
     }
     Ok(())
 }

@@ -14,7 +14,11 @@ pub fn check(history: &History) -> Verdict {
         }
     }
     for (tag, child) in plan.children() {
-        require!(history.happened[tag] == history.ending.objects.contains_key(child), "{} and {child} disagree", history.name(tag));
+        require!(
+            history.happened[tag] == history.ending.objects.contains_key(child),
+            "{} and {child} disagree",
+            history.name(tag)
+        );
     }
     for diary in history.diaries.values() {
         let mut latest: Map<&Name, (Tag, Option<usize>)> = Map::default();

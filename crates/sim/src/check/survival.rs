@@ -5,7 +5,11 @@ use crate::history::History;
 
 pub fn check(history: &History) -> Verdict {
     for tag in history.plan.tags().filter(|tag| history.plan.leaves_trace(*tag)) {
-        require!(history.success(tag).is_none() || history.happened[tag], "{} was acknowledged and is lost", history.name(tag));
+        require!(
+            history.success(tag).is_none() || history.happened[tag],
+            "{} was acknowledged and is lost",
+            history.name(tag)
+        );
     }
     for sight in &history.sights {
         for tag in &sight.shows {

@@ -44,7 +44,12 @@ fn check_alarms(history: &History, diary: &[Entry]) -> Verdict {
         let Some(set) = armed.remove(name).filter(|set| set.tag == alarm) else {
             return Err(format!("{} fired at {} ms, when it was not set", history.name(alarm), entry.at / MS));
         };
-        require!(entry.at >= set.at + shortest(*ms), "{} fired after {} ms", history.name(alarm), (entry.at - set.at) / MS);
+        require!(
+            entry.at >= set.at + shortest(*ms),
+            "{} fired after {} ms",
+            history.name(alarm),
+            (entry.at - set.at) / MS
+        );
     }
     armed.values().next().map_or(Ok(()), |set| Err(format!("{} never fired", history.name(set.tag))))
 }
@@ -59,7 +64,12 @@ fn check_ticks(history: &History, diary: &[Entry]) -> Verdict {
             continue;
         }
         let name = || history.name(entry.tag);
-        require!(timer == entry.tag && ticks_left > 0, "{} ticked at {} ms, when it was not set", name(), entry.at / MS);
+        require!(
+            timer == entry.tag && ticks_left > 0,
+            "{} ticked at {} ms, when it was not set",
+            name(),
+            entry.at / MS
+        );
         let on_time = entry.at >= times[0] + shortest(ms * times.len() as u64);
         let spaced = times.len() < 3 || entry.at >= times[times.len() - 2] + shortest(*ms);
         require!(on_time && spaced, "{} ticked too soon at {}, after {times:?}", name(), entry.at);

@@ -45,11 +45,16 @@ fn check_gems(history: &History) -> Verdict {
     for tag in history.plan.tags() {
         match history.plan.action(tag) {
             Action::Create { gems } if history.success(tag).is_some() => least += gems,
-            Action::Create { gems } if history.attempts[tag].iter().any(|attempt| attempt.is_in_doubt()) => doubtful += gems,
+            Action::Create { gems } if history.attempts[tag].iter().any(|attempt| attempt.is_in_doubt()) => {
+                doubtful += gems
+            }
             _ => {}
         }
     }
     let found: u64 = history.ending.objects.values().map(|object| gems(&object.items)).sum();
-    require!((least..=least + doubtful).contains(&found), "there are {found} gems, of {least} minted and {doubtful} in doubt");
+    require!(
+        (least..=least + doubtful).contains(&found),
+        "there are {found} gems, of {least} minted and {doubtful} in doubt"
+    );
     Ok(())
 }

@@ -12,7 +12,10 @@ pub fn check(history: &History) -> Verdict {
         require!(!plan.is_doomed(tag), "{} belongs to a failed turn, and applied", history.name(tag));
     }
     for sight in history.final_sights() {
-        let bumps = sight.shows.iter().filter(|tag| matches!(plan.action(**tag), Action::Bump { .. } | Action::Write { bumps: true, .. }));
+        let bumps = sight
+            .shows
+            .iter()
+            .filter(|tag| matches!(plan.action(**tag), Action::Bump { .. } | Action::Write { bumps: true, .. }));
         let (bumps, total) = (bumps.count() as u64, number_in(&history.ending.objects[&sight.object].state, "total"));
         require!(bumps == total, "{} was bumped {bumps} times, and its total is {total}", sight.object);
     }

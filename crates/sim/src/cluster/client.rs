@@ -122,7 +122,7 @@ impl Cluster {
                     let request = &mut self.requests[tag as usize];
                     assert!(request.outcome.replace(outcome).is_none(), "request {tag} was answered twice");
                     request.answered_at = self.now;
- self.answered.push(tag as usize);
+                    self.answered.push(tag as usize);
                 }
                 session::Event::KeyMade { tag, key } => self.requests[tag as usize].made_key = Some(key),
                 followed => self.clients[client].followed.push((self.now, followed)),

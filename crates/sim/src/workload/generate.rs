@@ -60,13 +60,24 @@ struct Generator<'a> {
 pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     let step_mix = {
         use StepKind::*;
-        let calls = [(Read, 8), (ReadItems, 6), (Write, 4), (Call, 3), (Purchase, 2), (Gift, 3), (All, 2), (Lock, 2), (Sleep, 2)];
+        let calls = [
+            (Read, 8),
+            (ReadItems, 6),
+            (Write, 4),
+            (Call, 3),
+            (Purchase, 2),
+            (Gift, 3),
+            (All, 2),
+            (Lock, 2),
+            (Sleep, 2),
+        ];
         let local = [(Mark, 2), (Claim, 1), (Emit, 1), (Send, 3), (Timer, 2), (Watch, 1), (Spawn, 1)];
         Mix::draw(calls.into_iter().chain(local), rng)
     };
     let request_mix = {
         use RequestKind::*;
-        let changes = [(Event, 20), (Purchase, 8), (Bump, 3), (Write, 5), (Supply, 2), (Transfer, 4), (Haunt, 6), (Deploy, 1)];
+        let changes =
+            [(Event, 20), (Purchase, 8), (Bump, 3), (Write, 5), (Supply, 2), (Transfer, 4), (Haunt, 6), (Deploy, 1)];
         Mix::draw(changes.into_iter().chain([(Get, 4), (Peek, 3), (Announce, 1)]), rng)
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
@@ -183,7 +194,9 @@ impl Generator<'_> {
                 return self.plan.add(&script_object_id(OPERATOR, "actor"), None, action);
             }
             RequestKind::Write => Action::Write { id: host.clone(), guarded: false, bumps: self.rng.bool(), coins: 0 },
-            RequestKind::Supply => Action::Write { id: host.clone(), guarded: false, bumps: false, coins: self.rng.i64(-12..12) },
+            RequestKind::Supply => {
+                Action::Write { id: host.clone(), guarded: false, bumps: false, coins: self.rng.i64(-12..12) }
+            }
             RequestKind::Get => {
                 let part = if self.rng.bool() { Part::Whole } else { Part::State };
                 Action::Read { ids: vec![host.clone()], part, bound: Bound::Fresh }
@@ -207,7 +220,8 @@ impl Generator<'_> {
     /// Makes, fills, empties, reads or removes a ghost.
     fn haunt(&mut self, actor: &Name) -> Tag {
         let ghost = self.ghost();
-        let gem_to = |with: &Name| Action::Trade { with: with.clone(), give: Items::of([(GEMS, 1)]), take: Items::NONE };
+        let gem_to =
+            |with: &Name| Action::Trade { with: with.clone(), give: Items::of([(GEMS, 1)]), take: Items::NONE };
         let read = |id: &Name| Action::Read { ids: vec![id.clone()], part: Part::State, bound: Bound::Default };
         match self.rng.u8(..14) {
             0..3 => self.plan.add(&ghost, None, Action::Create { gems: self.rng.u64(..2) }),
@@ -291,7 +305,9 @@ impl Generator<'_> {
             StepKind::Send if nests => Action::Send { handler: self.handler(&anyone, Some(tag), depth + 1, true) },
             StepKind::All if nests => {
                 let count = self.rng.usize(1..3);
-                Action::All { branches: (0..self.rng.u8(2..4)).map(|_| self.steps(host, tag, depth + 1, count)).collect() }
+                Action::All {
+                    branches: (0..self.rng.u8(2..4)).map(|_| self.steps(host, tag, depth + 1, count)).collect(),
+                }
             }
             StepKind::Spawn if nests => {
                 let child = format_name!("{}:child{tag}", region_of(host));
@@ -306,7 +322,11 @@ impl Generator<'_> {
                 match self.rng.u8(..6) {
                     0 => Action::Cancel { name },
                     1 => Action::Every { ms: spread(self.rng, 10, 400), times: self.rng.usize(1..6) },
-                    _ => Action::After { name, ms: spread(self.rng, 1, 1500), handler: self.handler(host, Some(tag), depth + 1, true) },
+                    _ => Action::After {
+                        name,
+                        ms: spread(self.rng, 1, 1500),
+                        handler: self.handler(host, Some(tag), depth + 1, true),
+                    },
                 }
             }
             // Watches only point down the ranks, so that a change does not circle for ever.
@@ -319,7 +339,8 @@ impl Generator<'_> {
         if matches!(action, Action::Read { .. } | Action::Write { .. } | Action::Call { .. }) {
             self.maybe_hurry(tag);
         }
-        self.plan.steps[tag].keyed = matches!(action, Action::Write { guarded: false, .. } | Action::Call { .. }) && self.chance(0.15);
+        self.plan.steps[tag].keyed =
+            matches!(action, Action::Write { guarded: false, .. } | Action::Call { .. }) && self.chance(0.15);
         self.plan.steps[tag].action = action;
         tag
     }
@@ -349,7 +370,12 @@ impl Generator<'_> {
     fn gift(&mut self, host: &Name, parent: Option<Tag>) -> Tag {
         let (tag, with) = (self.plan.add(host, parent, Action::Mark), self.other(host));
         let Some(mut give) = self.lane_bit(host, &with, tag) else {
-            self.plan.steps[tag].action = Action::Write { id: if parent.is_some() { with } else { host.clone() }, guarded: false, bumps: false, coins: 0 };
+            self.plan.steps[tag].action = Action::Write {
+                id: if parent.is_some() { with } else { host.clone() },
+                guarded: false,
+                bumps: false,
+                coins: 0,
+            };
             return tag;
         };
         if self.rng.bool() {
@@ -357,7 +383,8 @@ impl Generator<'_> {
         }
         // A script that takes without an offer must be denied.
         let takes = self.chance(if parent.is_none() { 0.5 } else { 0.05 });
-        let take = if takes { self.price().plus(&self.lane_bit(&with, host, tag).unwrap_or_default()) } else { Items::NONE };
+        let take =
+            if takes { self.price().plus(&self.lane_bit(&with, host, tag).unwrap_or_default()) } else { Items::NONE };
         self.plan.steps[tag].action = Action::Trade { with, give, take };
         self.maybe_hurry(tag);
         tag
@@ -390,7 +417,8 @@ impl Generator<'_> {
         }
         match together {
             Some(all) => {
-                self.plan.steps[all].action = Action::All { branches: trades.iter().map(|trade| vec![*trade]).collect() };
+                self.plan.steps[all].action =
+                    Action::All { branches: trades.iter().map(|trade| vec![*trade]).collect() };
                 steps.push(all);
             }
             None => steps.extend(&trades),

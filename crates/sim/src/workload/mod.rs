@@ -41,28 +41,75 @@ pub enum Action {
     /// Marks only if the object's total is odd, so that a second run could answer differently.
     Claim,
     /// Reads the total, sleeps, and writes it back one higher.
-    Bump { ms: u64 },
-    Read { ids: Vec<Name>, part: Part, bound: Bound },
+    Bump {
+        ms: u64,
+    },
+    Read {
+        ids: Vec<Name>,
+        part: Part,
+        bound: Bound,
+    },
     /// `guarded` adds `if_version`. `coins` are minted, or burnt if negative.
-    Write { id: Name, guarded: bool, bumps: bool, coins: i64 },
-    Call { handler: Tag },
-    Send { handler: Tag },
-    Trade { with: Name, give: Items, take: Items },
-    All { branches: Vec<Vec<Tag>> },
-    Lock { name: &'static str },
-    Sleep { ms: u64 },
+    Write {
+        id: Name,
+        guarded: bool,
+        bumps: bool,
+        coins: i64,
+    },
+    Call {
+        handler: Tag,
+    },
+    Send {
+        handler: Tag,
+    },
+    Trade {
+        with: Name,
+        give: Items,
+        take: Items,
+    },
+    All {
+        branches: Vec<Vec<Tag>>,
+    },
+    Lock {
+        name: &'static str,
+    },
+    Sleep {
+        ms: u64,
+    },
     Emit,
-    Watch { id: Name, max_hz: Option<u32> },
-    Unwatch { id: Name },
-    After { name: &'static str, ms: u64, handler: Tag },
-    Every { ms: u64, times: usize },
-    Cancel { name: &'static str },
-    Spawn { handler: Tag },
+    Watch {
+        id: Name,
+        max_hz: Option<u32>,
+    },
+    Unwatch {
+        id: Name,
+    },
+    After {
+        name: &'static str,
+        ms: u64,
+        handler: Tag,
+    },
+    Every {
+        ms: u64,
+        times: usize,
+    },
+    Cancel {
+        name: &'static str,
+    },
+    Spawn {
+        handler: Tag,
+    },
     Destroy,
-    Create { gems: u64 },
+    Create {
+        gems: u64,
+    },
     Delete,
-    Deploy { edition: u8 },
-    Announce { id: Name },
+    Deploy {
+        edition: u8,
+    },
+    Announce {
+        id: Name,
+    },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -142,7 +189,9 @@ impl Plan {
         match &step.action {
             Write { id, .. } => Some(id),
             Handler(handler) => handler.closes.then_some(&step.host),
-            Mark | Claim | Bump { .. } | Send { .. } | Lock { .. } | Emit | Watch { .. } | Unwatch { .. } => Some(&step.host),
+            Mark | Claim | Bump { .. } | Send { .. } | Lock { .. } | Emit | Watch { .. } | Unwatch { .. } => {
+                Some(&step.host)
+            }
             After { .. } | Every { .. } | Cancel { .. } | Spawn { .. } => Some(&step.host),
             _ => None,
         }
@@ -151,7 +200,9 @@ impl Plan {
     /// Whether views show if the step has happened.
     pub fn leaves_trace(&self, tag: Tag) -> bool {
         match self.action(tag) {
-            Action::Trade { give, take, .. } => give.iter().chain(take.iter()).any(|(item, _)| item.starts_with(b"lane")),
+            Action::Trade { give, take, .. } => {
+                give.iter().chain(take.iter()).any(|(item, _)| item.starts_with(b"lane"))
+            }
             _ => self.marked_object(tag).is_some(),
         }
     }

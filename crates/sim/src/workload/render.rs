@@ -98,11 +98,14 @@ impl Plan {
             }
             Action::Call { handler } => {
                 if let Some((_, offer)) = self.handler(*handler).and_then(|handler| handler.offer.as_ref()) {
-                    opts["offer"] = without_blanks(json!({ "give": offer.give.0.to_json(), "want": offer.want.0.to_json() }));
+                    opts["offer"] =
+                        without_blanks(json!({ "give": offer.give.0.to_json(), "want": offer.want.0.to_json() }));
                 }
                 json!({ "op": "call", "id": host_of(handler), "handler": self.table(*handler) })
             }
-            Action::Send { handler } => json!({ "op": "send", "id": host_of(handler), "handler": self.table(*handler) }),
+            Action::Send { handler } => {
+                json!({ "op": "send", "id": host_of(handler), "handler": self.table(*handler) })
+            }
             Action::Trade { with, give, take } => {
                 json!({ "op": "trade", "with": with, "give": give.0.to_json(), "take": take.0.to_json() })
             }
