@@ -4,6 +4,7 @@
 //! remembers the seats that it has given up. So a node may start a copy for a seat exactly when the seat names its
 //! disk and is not one of those: it cannot have voted or saved anything in that seat.
 
+use crate::message::Position;
 use lanternfall_model::{NodeId, VOTERS};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
@@ -45,18 +46,23 @@ pub struct Membership {
     /// The nodes that should be the voters, the preferred owner first. Any owner works towards it.
     pub target: Vec<NodeId>,
     pub next_seat: Seat,
+    /// The entry that holds this membership.
+    pub since: Position,
 }
 
 impl Membership {
-    pub fn founding(disks: &[(NodeId, DiskId)]) -> Membership {
-        let seated =
-            disks.iter().zip(1..).map(|(&(node, disk), seat)| Member { replica: Replica { node, seat }, disk });
+    pub fn founding(disks: &[(NodeId, DiskId)], first_seat: Seat) -> Membership {
+        let seated = disks
+            .iter()
+            .zip(first_seat..)
+            .map(|(&(node, disk), seat)| Member { replica: Replica { node, seat }, disk });
         Membership {
             voters: seated.collect(),
             outgoing: Vec::new(),
             learners: Vec::new(),
             target: disks.iter().map(|&(node, _)| node).collect(),
-            next_seat: disks.len() as Seat + 1,
+            next_seat: first_seat + disks.len() as Seat,
+            since: Position::ORIGIN,
         }
     }
 
@@ -71,6 +77,7 @@ impl Membership {
             && is_distinct(&self.outgoing)
             && seats.iter().all(|seat| (1..self.next_seat).contains(seat))
             && self.next_seat < Seat::MAX
+            && self.since.is_valid()
     }
 
     /// Each member once.
@@ -159,7 +166,7 @@ impl Membership {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tombstone {
     pub seat: Seat,
-    /// The membership that removed it, to show to members that missed their own removal.
+    /// The membership that removed it, to show to members that do not know that it was committed.
     pub removed_by: Option<Membership>,
 }
 

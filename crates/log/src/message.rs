@@ -43,8 +43,11 @@ pub enum Body {
     Echo(Echo),
     Canvass(Canvass),
     Ballot(Ballot),
-    /// Asks for a `Report`.
-    Inquire,
+    /// Asks for a `Report`, and is one.
+    Inquire {
+        term: u64,
+        has_owner: bool,
+    },
     Report {
         term: u64,
         has_owner: bool,
@@ -64,7 +67,7 @@ pub enum Body {
     /// Asks a node, member or not, for its `Standing`.
     Ask,
     Standing(Standing),
-    /// A committed membership that the receiver is no longer in.
+    /// A committed membership that the sender or the receiver is no longer in.
     Removed(Box<Membership>),
     Chunk(Chunk),
     ChunkAck(ChunkAck),

@@ -100,7 +100,7 @@ impl Group {
 
     pub fn inquire(&self, cx: &mut Context) {
         for voter in self.membership.all_voters() {
-            self.send(cx, voter.replica, Body::Inquire);
+            self.send(cx, voter.replica, Body::Inquire { term: self.raft.term, has_owner: self.has_owner(cx) });
         }
     }
 
@@ -146,6 +146,9 @@ impl Group {
 
     pub(super) fn on_canvass(&mut self, cx: &mut Context, from: Replica, canvass: Canvass) {
         let Canvass { round, term, last, commit } = canvass;
+        if round == Round::Trial {
+            self.hear_out(cx, from, term.saturating_sub(1), false);
+        }
         // Guard 3. A handover is exempt, as the owner has given up its lease.
         let is_promised = self.owner.is_some() || cx.now < self.promised_until(cx);
         // Guard 2. The candidate's disk may have gone back, and it must not win the same term twice.
@@ -157,8 +160,8 @@ impl Group {
         {
             return;
         }
-        let is_better = (last.term, last.index) > (self.raft.raft_log.last_term(), self.last_index())
-            || self.membership.preference(from) < self.membership.preference(self.me);
+        let their_log = (last.term, last.index).cmp(&(self.raft.raft_log.last_term(), self.last_index()));
+        let is_better = their_log.is_gt() || self.membership.preference(from) < self.membership.preference(self.me);
         let message = eraftpb::Message {
             term,
             index: last.index,
@@ -172,6 +175,14 @@ impl Group {
         let answers = self.raft.msgs.len();
         self.step_raft(cx, from, kind, message);
         if self.raft.msgs.get(answers).is_none_or(|answer| answer.reject) {
+            // The candidate needs this vote and cannot have it, so there is no point in waiting for its turn to end.
+            if round == Round::Trial
+                && their_log.is_lt()
+                && self.election.trials + self.election.elections == 0
+                && self.election.yields == 0
+            {
+                self.election.due_at = self.election.due_at.min(cx.now + self.rank() * 10 * MS);
+            }
             return;
         }
         if round != Round::Trial {
@@ -210,20 +221,24 @@ impl Group {
         }
     }
 
-    pub(super) fn on_inquire(&mut self, cx: &mut Context, from: Replica) {
+    pub(super) fn on_inquire(&mut self, cx: &mut Context, from: Replica, term: u64, has_owner: bool) {
+        self.hear_out(cx, from, term, has_owner);
         self.send(cx, from, Body::Report { term: self.raft.term, has_owner: self.has_owner(cx) });
+    }
+
+    pub(super) fn on_report(&mut self, cx: &mut Context, from: Replica, term: u64, has_owner: bool) {
+        if cx.health() == Health::Steady {
+            self.count_towards_offer(cx, from);
+        }
+        self.hear_out(cx, from, term, has_owner);
     }
 
     /// With no owner to catch up from, a restarted member hears out two others and takes their highest term. Whoever
     /// won a term did so with three votes, so one of those two knows of it.
-    pub(super) fn on_report(&mut self, cx: &mut Context, from: Replica, term: u64, has_owner: bool) {
-        if !self.membership.is_voter(from) || term >= COUNTER_MAX {
-            return;
-        }
-        if cx.health() == Health::Steady {
-            self.count_towards_offer(cx, from);
-        }
-        if self.election.may_vote || has_owner || self.has_owner(cx) {
+    ///
+    /// This member may have missed changes of members, so it also listens to those that it does not know.
+    fn hear_out(&mut self, cx: &Context, from: Replica, term: u64, has_owner: bool) {
+        if self.election.may_vote || has_owner || self.has_owner(cx) || term >= COUNTER_MAX {
             return;
         }
         let reports = &mut self.election.reports;

@@ -181,16 +181,14 @@ impl Group {
             Body::Echo(echo) => self.on_echo(cx, from, echo),
             Body::Canvass(canvass) => self.on_canvass(cx, from, canvass),
             Body::Ballot(ballot) => self.on_ballot(cx, from, ballot),
-            Body::Inquire => self.on_inquire(cx, from),
+            Body::Inquire { term, has_owner } => self.on_inquire(cx, from, term, has_owner),
             Body::Report { term, has_owner } => self.on_report(cx, from, term, has_owner),
             Body::Offer { term } => self.on_offer(cx, from, term),
             Body::Accept { term } => self.on_accept(cx, from, term),
             Body::TakeOver { term, last_index } => self.on_take_over(term, last_index),
             Body::ChunkAck(ack) => self.on_chunk_ack(cx, from, ack),
-            Body::Removed(membership) if membership.is_valid() && membership.has_removed(self.me) => {
-                self.end(cx, Some(*membership));
-            }
-            Body::Removed(_) | Body::Ask | Body::Standing(_) | Body::Chunk(_) => {}
+            Body::Removed(membership) => self.on_removed(cx, *membership),
+            Body::Ask | Body::Standing(_) | Body::Chunk(_) => {}
         }
     }
 

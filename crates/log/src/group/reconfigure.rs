@@ -7,7 +7,7 @@ use super::{Group, owner::Owner};
 use crate::{
     context::Context,
     membership::{Member, Membership, Replica, is_target},
-    message::{Body, EntryKind, Health, Standing},
+    message::{Body, EntryKind, Health, Position, Standing},
     timing::MEMBER_SILENT,
 };
 use lanternfall_model::{NodeId, VOTERS, wire};
@@ -53,6 +53,20 @@ impl Group {
         }
     }
 
+    /// A member that has left may be the only one to know that its leaving was committed, if the owner then lost its
+    /// disk. The rest would wait for ever for the votes of the old configuration.
+    pub(super) fn on_removed(&mut self, cx: &mut Context, committed: Membership) {
+        if !committed.is_valid() {
+            return;
+        }
+        if committed.has_removed(self.me) {
+            self.end(cx, Some(committed));
+        } else if self.owner.is_none() && self.raft.raft_log.maybe_commit(committed.since.index, committed.since.term) {
+            // A campaign must not go on under a membership that is about to change.
+            self.raft.become_follower(self.raft.term, self.raft.leader_id);
+        }
+    }
+
     pub(super) fn is_reconfiguring(&self) -> bool {
         self.raft.has_pending_conf() || self.membership.is_joint()
     }
@@ -62,8 +76,9 @@ impl Group {
             return;
         };
         match self.next_step(cx, owner) {
-            Some(Step::Change(next)) => {
-                self.raft.pending_conf_index = self.last_index() + 1;
+            Some(Step::Change(mut next)) => {
+                next.since = Position { term: self.raft.term, index: self.last_index() + 1 };
+                self.raft.pending_conf_index = next.since.index;
                 self.propose(EntryKind::Membership, wire::encode(&next).into());
             }
             Some(Step::HandOver(successor)) => self.hand_over(cx, successor),

@@ -277,7 +277,8 @@ impl Group {
         self.log_changes(cx);
         self.log(cx, self.record());
         self.beat(cx, true);
-        let membership = Membership { outgoing: Vec::new(), learners: Vec::new(), ..self.membership.clone() };
+        let (outgoing, learners) = (Vec::new(), Vec::new());
+        let membership = Membership { outgoing, learners, since: Position::ORIGIN, ..self.membership.clone() };
         let is_new = earlier.is_none() && self.may_vote();
         let log = earlier.unwrap_or_else(|| RecoveredLog::empty(self.me.seat, Position::ORIGIN));
         let mut child = Group::new(cx, SnapshotMeta { shard, position: Position::ORIGIN, membership }, None, log);

@@ -16,7 +16,7 @@ use std::io;
 const RECEIVING_BYTES_MAX: u64 = 48 << 20;
 
 impl<M: Machine> Log<M> {
-    fn dropped_seat(&self, shard: ShardId) -> Seat {
+    pub(super) fn dropped_seat(&self, shard: ShardId) -> Seat {
         self.tombstones.get(&shard).map_or(0, |tombstone| tombstone.seat)
     }
 
@@ -39,13 +39,13 @@ impl<M: Machine> Log<M> {
         self.reply(shard, held, to, Body::Standing(standing));
     }
 
-    /// Tells a member that it has been removed, if this node knows that.
+    /// Shows a member the membership that removed it, or that removed this node.
     pub(super) fn send_removal(&mut self, shard: ShardId, to: Replica) {
         let known = match self.groups.all.get(&shard) {
-            Some(group) => Some((group.replica().seat, group.membership())),
+            Some(group) => Some((group.replica().seat, group.membership())).filter(|(_, it)| it.has_removed(to)),
             None => self.tombstones.get(&shard).and_then(|dead| Some((dead.seat, dead.removed_by.as_ref()?))),
         };
-        if let Some((seat, membership)) = known.filter(|(_, membership)| membership.has_removed(to)) {
+        if let Some((seat, membership)) = known {
             self.reply(shard, seat, to, Body::Removed(Box::new(membership.clone())));
         }
     }

@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, io};
 const EAGER_TICKS: u64 = 64;
 const SLOW_TICKS: u64 = 4;
 
-/// A founding group of which this disk has never had a copy.
+/// A founding group of which this node has no copy.
 pub struct Awaited<M> {
     members: Vec<NodeId>,
     /// Kept by the first member, for as long as the group may be new.
@@ -45,11 +45,9 @@ impl<M: Machine> Log<M> {
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
             }
             // A copy that was lost, and not removed, is expected back.
-            let tombstone = self.tombstones.get(&shard);
-            let has_left = tombstone.is_some_and(|tombstone| tombstone.removed_by.is_some());
+            let has_left = self.tombstones.get(&shard).is_some_and(|tombstone| tombstone.removed_by.is_some());
             if members.contains(&self.cx.node) && !self.groups.all.contains_key(&shard) && !has_left {
-                let may_found = members[0] == self.cx.node && tombstone.is_none() && !self.orphans.contains_key(&shard);
-                let machine = may_found.then_some(machine);
+                let machine = (members[0] == self.cx.node).then_some(machine);
                 self.awaited.insert(shard, Awaited { members, machine, blank_disks: BTreeMap::new() });
             }
         }
@@ -75,6 +73,8 @@ impl<M: Machine> Log<M> {
     }
 
     pub(super) fn on_founder_standing(&mut self, shard: ShardId, node: NodeId, standing: Standing) {
+        // The founder's own copy may have been damaged before anyone was sent it.
+        let seat = self.dropped_seat(shard) + 1;
         let Some(awaited) = self.awaited.get_mut(&shard).filter(|awaited| awaited.members.contains(&node)) else {
             return;
         };
@@ -95,8 +95,9 @@ impl<M: Machine> Log<M> {
             && self.installing.insert(shard)
         {
             let disks: Vec<_> = awaited.members.iter().map(|node| (*node, awaited.blank_disks[node])).collect();
-            let meta = SnapshotMeta { shard, position: Position::ORIGIN, membership: Membership::founding(&disks) };
-            self.jobs.push_back(Job::Found { meta, seat: 1, machine: machine.clone() });
+            let meta =
+                SnapshotMeta { shard, position: Position::ORIGIN, membership: Membership::founding(&disks, seat) };
+            self.jobs.push_back(Job::Found { meta, seat, machine: machine.clone() });
         }
     }
 }

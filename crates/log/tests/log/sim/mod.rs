@@ -78,7 +78,7 @@ pub struct Sim {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub histories: BTreeMap<ShardId, History>,
     pub messages_sent: u64,
-    /// Applied to each frame as it is sent.
+    /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
     next_proposal: Micros,
@@ -296,7 +296,11 @@ impl Sim {
             }
         }
         process.log.step(clock);
-        process.take_events(id, &mut self.histories, trace);
+        if self.garble.is_some() {
+            process.take_events_unchecked();
+        } else {
+            process.take_events(id, &mut self.histories, trace);
+        }
         while let Some(note) = process.log.poll_note() {
             trace(note.clone());
             node.notes.push(note);
@@ -322,7 +326,9 @@ impl Sim {
                 }
             }
         }
-        self.check_leases(id);
+        if self.garble.is_none() {
+            self.check_leases(id);
+        }
     }
 
     fn check_leases(&self, id: NodeId) {

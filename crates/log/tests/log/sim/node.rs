@@ -95,6 +95,17 @@ impl Node {
 }
 
 impl Process {
+    pub fn take_events_unchecked(&mut self) {
+        while let Some(event) = self.log.poll_event() {
+            match event {
+                Event::Restored { shard, machine } => drop(self.chains.insert(shard, machine)),
+                Event::Leading { shard, .. } => drop(self.owned.insert(shard)),
+                Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.chains[&shard].clone()),
+                _ => {}
+            }
+        }
+    }
+
     pub fn take_events(&mut self, id: NodeId, histories: &mut BTreeMap<ShardId, History>, trace: impl Fn(String)) {
         while let Some(event) = self.log.poll_event() {
             match event {

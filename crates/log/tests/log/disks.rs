@@ -1,0 +1,144 @@
+//! What a node makes of the disk that it starts on.
+
+use crate::sim::{MemoryDisk, Setup, Sim};
+use lanternfall_log::Disk;
+use lanternfall_model::{MS, NodeId, SECOND};
+
+fn busy() -> Sim {
+    let mut sim = Sim::settled(1, Setup { shards: 2, ..Setup::default() });
+    sim.run_for(3 * SECOND);
+    sim
+}
+
+fn files(sim: &mut Sim, id: NodeId, suffix: &str) -> Vec<String> {
+    sim.node(id).disk.names().into_iter().filter(|name| name.ends_with(suffix)).collect()
+}
+
+fn set_aside(sim: &mut Sim, id: NodeId) -> usize {
+    sim.node(id).disk.names().iter().filter(|name| name.starts_with("damaged-")).count()
+}
+
+/// Stops node 1 after it has opened a new segment and written a few frames, and gives that segment.
+fn fresh_segment(sim: &mut Sim) -> String {
+    sim.kill(1);
+    sim.start(1);
+    sim.run_for(100 * MS);
+    sim.kill(1);
+    files(sim, 1, ".log").pop().unwrap()
+}
+
+#[test]
+fn an_empty_disk_rejoins_in_a_new_seat() {
+    let mut sim = busy();
+    sim.replace_disk(0, MemoryDisk::default());
+    assert!(sim.status(0).iter().all(|group| !group.caught_up) && !sim.status(0).is_empty());
+    sim.settle();
+    assert_eq!(files(&mut sim, 0, ".snapshot"), ["shard-0-5.snapshot"]);
+}
+
+#[test]
+fn an_empty_disk_does_not_make_up_a_quorum() {
+    let mut sim = busy();
+    sim.kill(1);
+    sim.replace_disk(0, MemoryDisk::default());
+    sim.run_for(10 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start(1);
+    sim.settle();
+}
+
+#[test]
+fn a_torn_tail_is_not_damage() {
+    let mut sim = busy();
+    let segment = fresh_segment(&mut sim);
+    sim.node(1).disk.edit(&segment, |bytes| bytes.truncate(bytes.len() - 9));
+    sim.start(1);
+    sim.settle();
+    assert_eq!((set_aside(&mut sim, 1), &sim.node(1).notes), (0, &Vec::new()));
+}
+
+#[test]
+fn a_bad_frame_before_a_good_one_is_damage() {
+    let mut sim = busy();
+    let segment = fresh_segment(&mut sim);
+    sim.node(1).disk.edit(&segment, |bytes| bytes[200] ^= 1);
+    sim.start(1);
+    sim.settle();
+    assert!(set_aside(&mut sim, 1) >= 3 && sim.node(1).notes[0].contains(&segment));
+}
+
+#[test]
+fn a_bad_snapshot_costs_only_its_shard() {
+    let mut sim = busy();
+    sim.kill(1);
+    sim.node(1).disk.edit("shard-0-2.snapshot", |bytes| bytes[50] ^= 1);
+    sim.start(1);
+    sim.settle();
+    let expected = ["damaged-shard-0-2.snapshot", "shard-0-5.snapshot", "shard-1-1.snapshot"];
+    assert_eq!(files(&mut sim, 1, ".snapshot"), expected);
+}
+
+#[test]
+fn another_format_version_is_refused_and_left_alone() {
+    for suffix in [".log", ".snapshot"] {
+        let mut sim = busy();
+        sim.kill(1);
+        let (names, name) = (sim.node(1).disk.names(), files(&mut sim, 1, suffix).pop().unwrap());
+        sim.node(1).disk.edit(&name, |bytes| {
+            bytes[4] = 9;
+            let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..24]);
+            bytes[24..32].copy_from_slice(&checksum.to_le_bytes());
+        });
+        let error = sim.try_start(1).unwrap_err().to_string();
+        assert!(error.contains(&name) && error.contains("version 9"), "{error}");
+        assert_eq!(sim.node(1).disk.list().unwrap(), names);
+    }
+}
+
+#[test]
+fn another_nodes_folder_is_refused() {
+    let mut sim = busy();
+    sim.kill(1);
+    sim.node(1).disk = sim.node(2).disk.clone();
+    assert!(sim.try_start(1).unwrap_err().to_string().contains("data of node 2"));
+}
+
+#[test]
+fn full_disks_everywhere_lose_nothing() {
+    let mut sim = busy();
+    sim.nodes.iter_mut().for_each(|node| node.disk.is_full = true);
+    sim.run_for(5 * SECOND);
+    let acknowledged = sim.histories[&0].acknowledged;
+    sim.kill(2);
+    sim.start(2);
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.histories[&0].acknowledged, acknowledged);
+    sim.nodes.iter_mut().for_each(|node| node.disk.is_full = false);
+    sim.wait(3 * SECOND, MS, |sim| sim.histories[&0].acknowledged > acknowledged);
+}
+
+#[test]
+fn a_stalled_shard_does_not_keep_old_segments() {
+    // Shard 0 is on nodes 0 to 3, and shard 3 on nodes 3 to 6.
+    let mut sim = Sim::settled(1, Setup { nodes: 7, shards: 4, ..Setup::default() });
+    sim.kill(1);
+    sim.kill(2);
+    for _ in 0..60 {
+        sim.run_for(SECOND);
+        assert!(sim.node(3).disk.bytes() < 12 * (16 << 10));
+    }
+    sim.cut_power(3);
+    sim.start_all();
+    sim.settle();
+}
+
+#[test]
+fn an_idle_folder_stays_small() {
+    let mut sim = Sim::settled(1, Setup { proposal_gap: 0, snapshot_after_bytes: 8 << 20, ..Setup::default() });
+    for _ in 0..30 {
+        sim.cut_power(0);
+        sim.start(0);
+        sim.settle();
+    }
+    assert!(sim.node(0).disk.bytes() < 8 << 10 && sim.node(0).disk.names().len() < 12);
+}

@@ -1,0 +1,109 @@
+//! Moving, splitting and rebuilding groups.
+
+use crate::sim::{MemoryDisk, SPLIT, Setup, Sim};
+use lanternfall_model::{MS, NodeId, SECOND};
+
+fn move_to(sim: &mut Sim, members: [NodeId; 4]) {
+    let owner = sim.owner(0).unwrap();
+    sim.process(owner).log.set_members(0, members.into());
+    sim.wait(10 * SECOND, MS, |sim| sim.owner_status(0).is_some_and(|it| it.voters == members));
+}
+
+fn has_copy(sim: &mut Sim, id: NodeId) -> bool {
+    sim.node(id).disk.names().iter().any(|name| name.ends_with(".snapshot"))
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_drops_its_copy_when_it_returns() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.kill(2);
+    sim.run_for(2 * SECOND);
+    assert_eq!(sim.owner_status(0).unwrap().silent, [2]);
+    move_to(&mut sim, [0, 1, 3, 4]);
+    sim.run_for(SECOND);
+    sim.start(2);
+    sim.settle();
+    sim.run_for(10 * MS);
+    assert!(!has_copy(&mut sim, 2) && has_copy(&mut sim, 4));
+    assert_eq!(sim.histories[&0].reigns.len(), 1);
+}
+
+#[test]
+fn a_group_moves_away_from_all_its_founders_and_is_not_founded_again() {
+    let mut sim = Sim::settled(1, Setup { nodes: 8, ..Setup::default() });
+    move_to(&mut sim, [7, 6, 5, 4]);
+    sim.settle();
+    (0..3).for_each(|id| sim.replace_disk(id, MemoryDisk::default()));
+    sim.run_for(5 * SECOND);
+    assert!(sim.is_settled() && (0..4).all(|id| !has_copy(&mut sim, id)));
+}
+
+#[test]
+fn a_follower_catches_up_by_a_large_snapshot_under_load_and_loss() {
+    let setup = Setup {
+        round_trip: 40 * MS,
+        loss_percent: 1,
+        snapshot_bytes: 20 << 20,
+        snapshot_after_bytes: 1 << 20,
+        proposal_gap: 2 * MS,
+        entry_bytes: 4000,
+        ..Setup::default()
+    };
+    let mut sim = Sim::settled(1, setup);
+    sim.kill(3);
+    sim.run_for(2 * SECOND);
+    sim.start(3);
+    let took = sim.wait(6 * SECOND, 10 * MS, Sim::is_settled);
+    println!("caught up in {} ms", took / MS);
+}
+
+#[test]
+fn a_forked_group_has_an_owner_before_it_has_a_snapshot() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+    let took = sim.wait(30 * MS, 100, |sim| sim.owner(9) == Some(0));
+    println!("the child had an owner {took} µs after the split was proposed");
+}
+
+#[test]
+fn a_fork_survives_a_power_cut_at_any_moment() {
+    for seed in 0..120 {
+        let mut sim = Sim::settled(seed, Setup { proposal_gap: MS, snapshot_after_bytes: 1000, ..Setup::default() });
+        sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+        sim.run_for(seed * 250);
+        (0..5).for_each(|id| sim.cut_power(id));
+        sim.start_all();
+        sim.settle();
+    }
+}
+
+#[test]
+fn a_member_that_skipped_the_split_is_sent_the_child() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.kill(2);
+    sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+    sim.run_for(5 * SECOND);
+    sim.start(2);
+    sim.settle();
+    assert!(sim.process(2).chains[&9].count > 300);
+}
+
+#[test]
+fn garbled_messages_cause_no_panic() {
+    for seed in 0..40 {
+        let mut sim = Sim::settled(seed, Setup { shards: 2, ..Setup::default() });
+        sim.garble = Some(|random, frame| {
+            let at = random.below(frame.len().min(60) as u64) as usize;
+            if random.chance(20) {
+                frame[at] = random.pick(&[0, 1, 2, 127, 255, frame[at].wrapping_add(1), frame[at].wrapping_sub(1)]);
+            }
+        });
+        let before = sim.messages_sent;
+        for round in 0..8 {
+            sim.run_for(SECOND);
+            let disk = if round == 4 { MemoryDisk::default() } else { sim.node(round % 5).disk.clone() };
+            sim.replace_disk(round % 5, disk);
+        }
+        assert!(sim.messages_sent > before + 100);
+    }
+}

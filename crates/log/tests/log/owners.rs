@@ -1,0 +1,142 @@
+//! Who owns a shard, and how long it goes without an owner. Times are virtual; `--nocapture` prints them.
+
+use crate::sim::{Setup, Sim};
+use lanternfall_model::{MS, Micros, SECOND};
+
+fn reigns(sim: &Sim) -> usize {
+    sim.histories.values().map(|history| history.reigns.len()).sum()
+}
+
+/// Runs, and checks at every millisecond that node 0 holds shard 0's lease.
+fn keeps_lease(sim: &mut Sim, span: Micros) {
+    for _ in 0..span / MS {
+        sim.run_for(MS);
+        assert_eq!(sim.owner(0), Some(0));
+    }
+}
+
+#[test]
+fn the_next_in_line_takes_over_quickly() {
+    let seeds = std::env::var("FAILOVERS").map_or(40, |count| count.parse().unwrap());
+    for (round_trip, loss_percent, limit) in [(2 * MS, 0, 500 * MS), (40 * MS, 0, 600 * MS), (40 * MS, 1, 2 * SECOND)] {
+        let failover = |seed| {
+            let mut sim = Sim::settled(seed, Setup { round_trip, loss_percent, jitter: MS, ..Setup::default() });
+            sim.run_for(seed % 75 * MS);
+            sim.kill(0);
+            sim.wait(limit, MS, |sim| sim.owner(0).is_some()) / MS
+        };
+        let mut times: Vec<_> = (0..seeds).map(failover).collect();
+        times.sort();
+        let [median, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+        println!("round trip {round_trip} µs, loss {loss_percent}%: median {median}, p99 {p99}, max {max} ms");
+    }
+}
+
+#[test]
+fn a_new_cluster_elects_its_preferred_owners_at_once() {
+    let mut sim = Sim::new(1, Setup { shards: 20, ..Setup::default() });
+    sim.wait(500 * MS, MS, Sim::is_settled);
+    assert_eq!(reigns(&sim), 20);
+}
+
+#[test]
+fn the_shard_returns_to_its_preferred_owner_with_a_short_gap() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.kill(0);
+    sim.run_for(2 * SECOND);
+    sim.start(0);
+    sim.run_for(1900 * MS);
+    assert_eq!(sim.owner(0), Some(1));
+    sim.wait(SECOND, 100, |sim| sim.owner(0) != Some(1));
+    let gap = sim.wait(10 * MS, 100, |sim| sim.owner(0) == Some(0));
+    println!("handover gap {gap} µs");
+}
+
+#[test]
+fn the_shard_does_not_return_to_a_node_with_bad_links_or_a_bad_disk() {
+    let faults: [fn(&mut Sim); 4] = [
+        |sim| sim.cuts.extend([(0, 2), (0, 3)]),
+        |sim| sim.cuts.extend([(2, 0), (3, 0)]),
+        |sim| sim.node(0).sync_time = 600 * MS,
+        |sim| sim.node(0).disk.is_full = true,
+    ];
+    for fault in faults {
+        let mut sim = Sim::settled(1, Setup::default());
+        sim.kill(0);
+        sim.run_for(SECOND);
+        sim.start(0);
+        fault(&mut sim);
+        sim.run_for(30 * SECOND);
+        assert_eq!((sim.owner(0), reigns(&sim)), (Some(1), 2));
+    }
+}
+
+#[test]
+fn one_bad_follower_does_not_cost_the_lease() {
+    let faults: [fn(&mut Sim); 6] = [
+        |sim| sim.cut_both_ways(0, 1),
+        |sim| sim.cuts.extend([(0, 1)]),
+        |sim| sim.cuts.extend([(1, 0)]),
+        |sim| sim.node(1).disk_stuck_until = sim.now + 4 * SECOND,
+        |sim| sim.node(1).paused_until = sim.now + 4 * SECOND,
+        |sim| sim.node(1).disk.is_full = true,
+    ];
+    for fault in faults {
+        let mut sim = Sim::settled(1, Setup { round_trip: 40 * MS, ..Setup::default() });
+        fault(&mut sim);
+        keeps_lease(&mut sim, 5 * SECOND);
+        assert!(sim.histories[&0].acknowledged > 400);
+        sim.cuts.clear();
+        keeps_lease(&mut sim, 2 * SECOND);
+    }
+}
+
+#[test]
+fn a_stall_of_every_disk_deposes_no_one() {
+    let mut sim = Sim::settled(1, Setup::default());
+    for stall in [300 * MS, 800 * MS, 1500 * MS] {
+        let until = sim.now + stall;
+        (0..).zip(&mut sim.nodes).for_each(|(id, node)| node.disk_stuck_until = until + (5 - id) * 30 * MS);
+        keeps_lease(&mut sim, 3 * SECOND);
+    }
+}
+
+#[test]
+fn an_owner_with_a_stuck_or_full_disk_hands_over() {
+    for is_full in [false, true] {
+        let mut sim = Sim::settled(1, Setup::default());
+        sim.node(0).disk.is_full = is_full;
+        sim.node(0).disk_stuck_until = if is_full { 0 } else { sim.now + 5 * SECOND };
+        sim.wait(650 * MS, MS, |sim| sim.owner(0) == Some(1));
+        sim.run_for(5 * SECOND);
+        assert_eq!(sim.node(0).notes.iter().any(|note| note.contains("cannot write the log")), is_full);
+        sim.node(0).disk.is_full = false;
+        sim.settle();
+    }
+}
+
+#[test]
+fn an_owner_that_hears_no_one_makes_way() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.cuts.extend((1..4).map(|from| (from, 0)));
+    sim.wait(600 * MS, MS, |sim| sim.owner(0).is_some_and(|owner| owner != 0));
+}
+
+#[test]
+fn a_retiring_node_gives_up_its_shards_for_good() {
+    let mut sim = Sim::settled(1, Setup { shards: 10, ..Setup::default() });
+    sim.process(0).log.retire();
+    sim.wait(20 * MS, MS, |sim| (0..10).all(|shard| sim.owner(shard).is_some_and(|owner| owner != 0)));
+    sim.run_for(10 * SECOND);
+    assert_eq!(reigns(&sim), 12);
+}
+
+#[test]
+fn idle_groups_share_their_packets() {
+    let mut sim = Sim::settled(1, Setup { nodes: 8, shards: 32, proposal_gap: 0, ..Setup::default() });
+    let (messages, steps) = (sim.messages_sent, sim.node(0).steps);
+    sim.run_for(10 * SECOND);
+    let (messages, steps) = ((sim.messages_sent - messages) / 80, (sim.node(0).steps - steps) / 10);
+    println!("an idle node with 16 groups sends {messages} messages and takes {steps} steps a second");
+    assert!(messages <= 82 && steps <= 100);
+}
