@@ -18,6 +18,14 @@ pub struct Script {
     pub bytecode: Bytes,
     pub handlers: Vec<Name>,
     pub max_age_ms: u32,
+    /// Whether its top-level code defines globals, and so needs a table for them.
+    pub has_globals: bool,
+}
+
+impl Script {
+    pub fn has_handler(&self, name: &str) -> bool {
+        self.handlers.iter().any(|handler| handler == name)
+    }
 }
 
 /// What starts a handler: `self.id` and the fields of `event`.
@@ -163,6 +171,10 @@ pub trait Host {
     fn unix_ms(&mut self) -> u64;
     /// Seeds `math.random`, at the handler's first use of it.
     fn random_seed(&mut self) -> u64;
+    /// The object's creator, who is charged for the memory that the handler holds while it waits.
+    fn creator(&self) -> &str {
+        ""
+    }
 }
 
 pub struct Turn {

@@ -1,0 +1,184 @@
+//! Reads and checks the arguments of `world` calls. Every refusal names the call and the argument.
+
+use crate::context::Context;
+use crate::luau::{Kind, Known, Slot, Stack};
+use crate::value;
+use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, KEY_BYTES, TIMEOUT_MS};
+use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Value, check_id, check_name};
+use std::fmt::Display;
+
+#[derive(Clone, Copy)]
+pub struct Arguments<'a> {
+    pub stack: Stack<'a>,
+    /// The function's name in `world`.
+    pub call: &'static str,
+}
+
+#[derive(Default)]
+pub struct Options {
+    pub timeout_ms: u32,
+    pub max_age_ms: Option<u32>,
+    pub fresh: bool,
+    pub key: Option<Name>,
+    pub offer: Option<Box<Offer>>,
+    pub max_hz: Option<f64>,
+}
+
+impl<'a> Arguments<'a> {
+    #[cold]
+    pub fn refuse(self, code: Code, problem: impl Display) -> Error {
+        code.because(format!("world.{}: {problem}", self.call))
+    }
+
+    fn own(self, error: Error) -> Error {
+        self.refuse(error.code, error.message)
+    }
+
+    #[cold]
+    pub fn expected(self, slot: Slot, what: &str, kind: &str) -> Error {
+        let found =
+            self.stack.number(slot).map_or(self.stack.type_name(slot).to_owned(), |number| format!("{number:?}"));
+        self.refuse(Code::Invalid, format_args!("{what} must be {kind}, got {}", found.trim_end_matches(".0")))
+    }
+
+    fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
+        let text = self.stack.text(slot).ok_or_else(|| self.expected(slot, what, "a string"))?;
+        str::from_utf8(text).map_err(|_| self.refuse(Code::Invalid, format_args!("{what} is not UTF-8 text")))
+    }
+
+    pub fn id(self, slot: Slot, what: &str) -> Result<Name, Error> {
+        let id = self.text(slot, what)?;
+        check_id(id).map_err(|error| self.own(error))?;
+        Ok(Name::new(id))
+    }
+
+    /// `what` is the kind of thing that is named.
+    pub fn name(self, slot: Slot, what: &str) -> Result<Name, Error> {
+        let name = self.text(slot, what)?;
+        check_name(what, name).map_err(|error| self.own(error))?;
+        Ok(Name::new(name))
+    }
+
+    /// A fraction is rounded up.
+    pub fn milliseconds(self, slot: Slot, what: &str, most: u64) -> Result<u64, Error> {
+        let ms = self.stack.number(slot).filter(|ms| ms.is_finite() && *ms >= 0.0);
+        let ms = ms.ok_or_else(|| self.expected(slot, what, "a number of milliseconds, 0 or more"))?.ceil() as u64;
+        if ms > most { Err(self.refuse(Code::Limit, format_args!("{what} may be at most {most}"))) } else { Ok(ms) }
+    }
+
+    pub fn value(self, context: &mut Context, slot: Slot, what: &str) -> Result<Packed, Error> {
+        context.encode(self.stack, slot, format_args!("world.{}: {what}", self.call))
+    }
+
+    /// A table of named fields, or nil.
+    pub fn map(self, context: &mut Context, slot: Slot, what: &str) -> Result<Packed, Error> {
+        let map = self.value(context, slot, what)?;
+        match map.value() {
+            Value::Map(_) | Value::Nil => Ok(map),
+            Value::List(elements) if elements.count() == 0 => Ok(Packed::EMPTY_MAP),
+            _ => Err(self.refuse(Code::Invalid, format_args!("{what} must be a table of named fields"))),
+        }
+    }
+
+    pub fn items(self, context: &mut Context, slot: Slot, what: &str) -> Result<Items, Error> {
+        let items = Items(self.map(context, slot, what)?);
+        items.check(what).map_err(|error| self.own(error))?;
+        Ok(items)
+    }
+
+    /// The length of a list that has no other keys.
+    pub fn list(self, slot: Slot, what: &str, most: usize) -> Result<usize, Error> {
+        if self.stack.kind(slot) != Kind::Table {
+            return Err(self.expected(slot, what, "a list"));
+        }
+        let length = self.stack.length(slot);
+        if self.stack.next_entry(slot, &mut { length }) {
+            return Err(self.refuse(Code::Invalid, format_args!("{what} must be a list, with no gaps or other keys")));
+        }
+        if length > most {
+            return Err(self.refuse(Code::Limit, format_args!("{what} may hold at most {most}")));
+        }
+        self.stack.meter().work(length * 50)?;
+        Ok(length)
+    }
+
+    /// Pushes the fields of a table, and returns the slots of those that it has, in the order of `names`.
+    pub fn fields<const N: usize>(self, table: Slot, what: &str, names: [&str; N]) -> Result<[Option<Slot>; N], Error> {
+        let stack = self.stack;
+        if stack.kind(table) != Kind::Table || stack.is(table, Known::StateProxy) {
+            return Err(self.expected(table, what, "a plain table"));
+        }
+        stack.reserve(2 * N as Slot + 8);
+        let (mut slots, mut cursor, mut unknown) = ([None; N], 0, None);
+        while stack.next_entry(table, &mut cursor) {
+            let key = stack.text(-2).unwrap_or(b"[1]");
+            match names.iter().position(|name| name.as_bytes() == key) {
+                Some(position) => slots[position] = Some(stack.top()),
+                None => {
+                    // The least one, because the order of entries can differ in a replay.
+                    unknown = Some(unknown.map_or(key, |least: &[u8]| least.min(key)));
+                    stack.pop(2);
+                    stack.meter().work(50)?;
+                }
+            }
+        }
+        let Some(key) = unknown else { return Ok(slots) };
+        let (key, names) = (value::excerpt(key), names.join(", "));
+        Err(self.refuse(Code::Invalid, format_args!("{what} has no field \"{key}\"; it takes {names}")))
+    }
+
+    fn offer(self, context: &mut Context, slot: Slot) -> Result<Offer, Error> {
+        let [give, want] = self.fields(slot, "opts.offer", ["give", "want"])?;
+        let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| self.items(context, slot, what));
+        Ok(Offer { give: side(give, "opts.offer.give")?, want: side(want, "opts.offer.want")? })
+    }
+
+    pub fn options<const N: usize>(
+        self,
+        context: &mut Context,
+        slot: Slot,
+        names: [&str; N],
+    ) -> Result<Options, Error> {
+        let mut options = Options { timeout_ms: DEFAULT_TIMEOUT_MS, ..Options::default() };
+        if self.stack.kind(slot) != Kind::Nil {
+            for (name, slot) in names.into_iter().zip(self.fields(slot, "opts", names)?) {
+                slot.map_or(Ok(()), |slot| self.option(context, name, slot, &mut options))?;
+            }
+        }
+        Ok(options)
+    }
+
+    fn option(self, context: &mut Context, name: &str, slot: Slot, options: &mut Options) -> Result<(), Error> {
+        let stack = self.stack;
+        match name {
+            "timeout_ms" => {
+                options.timeout_ms = self.milliseconds(slot, "opts.timeout_ms", TIMEOUT_MS.into())? as u32;
+                if options.timeout_ms == 0 {
+                    return Err(self.expected(slot, "opts.timeout_ms", "above 0"));
+                }
+            }
+            "max_age_ms" => {
+                // A bound is rounded down, so that a view is never older than the script asked.
+                self.milliseconds(slot, "opts.max_age_ms", u32::MAX.into())?;
+                options.max_age_ms = stack.number(slot).map(|ms| ms as u32);
+            }
+            "fresh" if stack.kind(slot) == Kind::Bool => options.fresh = stack.is_true(slot),
+            "fresh" => return Err(self.expected(slot, "opts.fresh", "true or false")),
+            "key" => {
+                let key = self.text(slot, "opts.key")?;
+                if key.is_empty() || key.len() > KEY_BYTES {
+                    let code = if key.is_empty() { Code::Invalid } else { Code::Limit };
+                    return Err(self.refuse(code, format_args!("opts.key must be 1 to {KEY_BYTES} bytes long")));
+                }
+                options.key = Some(Name::new(key));
+            }
+            "offer" => options.offer = Some(Box::new(self.offer(context, slot)?)),
+            "max_hz" => {
+                let hz = stack.number(slot).filter(|hz| hz.is_finite() && *hz > 0.0);
+                options.max_hz = Some(hz.ok_or_else(|| self.expected(slot, "opts.max_hz", "a number above 0"))?);
+            }
+            _ => unreachable!("no call takes the option {name}"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! The engine's entry points.
+
+use crate::budget::{FREE_HELD_BYTES, SLICE_COST};
+use crate::context::Context;
+use crate::heap::THREAD_BYTES;
+use crate::meter::Stop;
+use crate::run::{Run, SliceEnd};
+use crate::store::{Holding, ModuleId, Store};
+use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
+use lanternfall_model::Error;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const SPARE_HANDLERS: usize = 1_024;
+/// `replay` does this much at once, and leaves the rest until the handler is resumed.
+const EAGER_REPLAY_COST: u64 = 4 * SLICE_COST;
+
+pub struct Engine {
+    /// Tells this engine's handlers from another's, whose coroutines it must not touch.
+    id: u64,
+    store: Store,
+    spare: Vec<Handler>,
+    /// The heap that `collect` looks at first.
+    next_heap: usize,
+}
+
+/// A handler between turns. It must go back to its engine, by `resume`, `proceed` or `discard`.
+pub struct Handler(Box<Parts>);
+
+#[derive(Default)]
+struct Parts {
+    engine: u64,
+    module: ModuleId,
+    holding: Holding,
+    run: Run,
+}
+
+impl Handler {
+    /// The most that it can be keeping alive.
+    pub fn heap_bytes(&self) -> usize {
+        THREAD_BYTES + self.0.run.usage.bytes
+    }
+}
+
+fn failed(error: Error) -> Turn {
+    Turn { end: TurnEnd::Failed { error, place: None }, cost: 0 }
+}
+
+impl Engine {
+    /// `watchdog` reads a monotonic clock in microseconds, to stop work that the cost count misses. The simulator
+    /// has none.
+    pub fn new(watchdog: Option<fn() -> u64>) -> Engine {
+        static ENGINES: AtomicU64 = AtomicU64::new(0);
+        let id = ENGINES.fetch_add(1, Ordering::Relaxed);
+        Engine { id, store: Store::new(watchdog), spare: Vec::new(), next_heap: 0 }
+    }
+
+    /// Runs a handler's first turn, or one slice of it. The script is loaded on first use, and cached by its hash.
+    pub fn start(&mut self, script: &Script, event: &Invocation, host: &mut dyn Host) -> Turn {
+        let (mut handler, load_cost) = match self.new_handler(script, event) {
+            Ok(new) => new,
+            Err(error) => return failed(error),
+        };
+        handler.0.run.notes.begin();
+        let mut turn = self.run_slice(handler, Some(event), Some(host));
+        turn.cost += load_cost;
+        turn
+    }
+
+    /// Answers one waiting call, and runs the next turn or one slice of it.
+    pub fn resume(&mut self, mut handler: Handler, ticket: Ticket, answer: Answer, host: &mut dyn Host) -> Turn {
+        handler.0.run.arrived = Some((ticket, answer));
+        self.run_slice(handler, None, Some(host))
+    }
+
+    /// Runs the next slice of a preempted turn.
+    pub fn proceed(&mut self, handler: Handler, host: &mut dyn Host) -> Turn {
+        self.run_slice(handler, None, Some(host))
+    }
+
+    /// Takes the notes of the whole turns that the handler has run since the last call. A preempted turn is not in
+    /// them.
+    pub fn take_notes(&mut self, handler: &mut Handler) -> Vec<u8> {
+        handler.0.run.notes.take()
+    }
+
+    /// Rebuilds a suspended handler from all its notes, joined in order. It waits on the same tickets as before.
+    ///
+    /// A long replay is finished in slices when the handler is next resumed, and a mismatch found then fails it.
+    pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> Result<Handler, Error> {
+        let (mut handler, _) = self.new_handler(script, event)?;
+        handler.0.run.notes.begin_replay(notes)?;
+        let (mut event, mut cost) = (Some(event), 0);
+        loop {
+            let turn = self.run_slice(handler, event.take(), None);
+            cost += turn.cost;
+            handler = match turn.end {
+                TurnEnd::Preempted { handler } if cost < EAGER_REPLAY_COST => handler,
+                TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => return Ok(handler),
+                TurnEnd::Failed { error, .. } => return Err(error),
+                TurnEnd::Finished { .. } | TurnEnd::Restart => return Err(Stop::Diverged.into()),
+            };
+        }
+    }
+
+    pub fn discard(&mut self, handler: Handler) {
+        assert_eq!(handler.0.engine, self.id, "a handler must go back to its own engine");
+        self.retire(handler, false);
+    }
+
+    /// Does a bounded piece of garbage collection, and returns whether there was any to do. Running scripts pay for
+    /// their own garbage; this gives memory back once they have stopped.
+    pub fn collect(&mut self) -> bool {
+        let heaps = &mut self.store.heaps;
+        (0..heaps.len()).any(|_| {
+            let collected = heaps[self.next_heap].collect_when_idle();
+            self.next_heap = (self.next_heap + usize::from(!collected)) % heaps.len();
+            collected
+        })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.store.heaps.iter().map(|heap| heap.vm.heap_bytes()).sum()
+    }
+
+    fn new_handler(&mut self, script: &Script, event: &Invocation) -> Result<(Handler, u64), Error> {
+        let (module, load_cost) = self.store.module_for(script)?;
+        let mut handler = self.spare.pop().unwrap_or_else(|| Handler(Box::default()));
+        let parts = &mut *handler.0;
+        (parts.engine, parts.module) = (self.id, module);
+        parts.run.handlers = self.store.modules[module].handlers.alias();
+        parts.run.object = event.object.clone();
+        parts.run.script = script.name.clone();
+        parts.run.max_age_ms = script.max_age_ms;
+        Ok((handler, load_cost))
+    }
+
+    fn run_slice(&mut self, mut handler: Handler, event: Option<&Invocation>, host: Option<&mut dyn Host>) -> Turn {
+        let Parts { engine, module: module_id, holding, run } = &mut *handler.0;
+        assert_eq!(*engine, self.id, "a handler must go back to its own engine");
+        let module = &self.store.modules[*module_id];
+        let heap = &mut self.store.heaps[module.heap];
+        let is_live = !run.notes.replaying();
+        heap.vm.meter().begin_slice(run.usage, module.bytes, is_live);
+
+        let mut context = Context { run, host: host.map(|host| host as &mut dyn Host) };
+        let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event));
+        let mut end = begun.and_then(|()| context.run_slice(heap));
+        let (Context { run, host }, meter) = (context, heap.vm.meter());
+        let (cost, stopped) = (meter.spent(), meter.stopped());
+        run.usage = meter.usage();
+        if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. })) {
+            run.usage.turn_cost = 0;
+        }
+        heap.vm.main().set_top(0);
+        heap.pace();
+
+        if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Preempted) = end {
+            let creator = host.as_deref().filter(|_| is_live).map(Host::creator);
+            end = self.store.hold(*module_id, holding, run.usage.bytes, creator).and(end);
+        }
+        let end = match end {
+            Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },
+            Ok(SliceEnd::Preempted) => TurnEnd::Preempted { handler },
+            Ok(SliceEnd::Finished { result, patch }) => {
+                self.retire(handler, true);
+                TurnEnd::Finished { result, patch }
+            }
+            Err(error) => {
+                let place = run.line.map(|line| format!("{}:{line}", run.script));
+                self.retire(handler, false);
+                if stopped == Some(Stop::Restart) { TurnEnd::Restart } else { TurnEnd::Failed { error, place } }
+            }
+        };
+        Turn { end, cost }
+    }
+
+    fn retire(&mut self, mut handler: Handler, returned: bool) {
+        let Parts { module, holding, run, .. } = &mut *handler.0;
+        let is_reusable = run.usage.bytes < FREE_HELD_BYTES && !run.notes.replaying();
+        run.end(&mut self.store.heaps[self.store.modules[*module].heap], returned);
+        self.store.let_go(*module, holding);
+        if is_reusable && self.spare.len() < SPARE_HANDLERS {
+            self.spare.push(handler);
+        }
+    }
+}

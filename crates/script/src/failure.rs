@@ -1,0 +1,132 @@
+//! Errors as scripts see them, and scripts' errors as callers see them.
+
+use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::run::Run;
+use crate::value;
+use lanternfall_model::limits::LOG_LINE_BYTES;
+use lanternfall_model::{Code, Error};
+
+/// Throwing and catching a C++ exception.
+const CAUGHT_COST: usize = 2_500;
+const READONLY: &[u8] = b"attempt to modify a readonly table";
+
+/// Pushes `{ code, message }`.
+pub fn push_error(stack: Stack, error: &Error) {
+    stack.meter().charge(200);
+    stack.reserve(4);
+    stack.push_table(0, 2);
+    for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, &error.message)] {
+        stack.push_known(key);
+        stack.push_text(text);
+        stack.set(-3);
+    }
+    stack.push_known(Known::ErrorMeta);
+    stack.set_metatable(-2);
+}
+
+/// Text for a log line or a message: valid UTF-8, and visibly cut if it is too long.
+pub fn clipped(text: &[u8]) -> String {
+    const MARK: &str = " [cut]";
+    let mut line = String::from_utf8_lossy(&text[..text.len().min(LOG_LINE_BYTES + 1)]).into_owned();
+    if line.len() > LOG_LINE_BYTES {
+        line.truncate(line.floor_char_boundary(LOG_LINE_BYTES - MARK.len()));
+        line.push_str(MARK);
+    }
+    line
+}
+
+/// Luau does not say which frozen table was written, so the message covers the likely ones.
+fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
+    let place = clipped(text.strip_suffix(READONLY)?);
+    Some(if run.state.has_frozen_tables {
+        Code::Conflict.because(format!(
+            "{place}this table is frozen: one kept from before a wait cannot be changed, so get it from self.state \
+             again after the wait (module variables are frozen too)"
+        ))
+    } else {
+        Code::ScriptError.because(format!(
+            "{place}this table is read-only: module variables are constants, so keep what changes in the fields of \
+             self.state"
+        ))
+    })
+}
+
+/// Runs when a `pcall` is about to catch the error on top of the stack.
+pub fn on_caught(stack: Stack, run: &Run) {
+    stack.meter().charge(CAUGHT_COST);
+    if stack.meter().stopped().is_none()
+        && let Some(error) = stack.text(-1).and_then(|text| explain_readonly(text, run))
+    {
+        push_error(stack, &error);
+        stack.replace(-2);
+    }
+}
+
+fn code_and_message<'a>(stack: Stack<'a>, table: Slot) -> [Option<&'a [u8]>; 2] {
+    [Known::Code, Known::Message].map(|key| {
+        stack.push_known(key);
+        stack.get(table);
+        let text = stack.text(-1);
+        stack.pop(1);
+        text
+    })
+}
+
+/// The reply for the uncaught error on top of the stack.
+pub fn uncaught(stack: Stack, run: &Run, script: &str, line: Option<u32>) -> Error {
+    stack.reserve(4);
+    let text = match stack.text(-1) {
+        Some(text) => match explain_readonly(text, run) {
+            Some(error) => return error,
+            None => clipped(text),
+        },
+        None => {
+            if stack.kind(-1) == Kind::Table
+                && let [Some(code), message] = code_and_message(stack, stack.top())
+                && let Some(code) = str::from_utf8(code).ok().and_then(Code::parse)
+            {
+                return code.because(message.map_or_else(|| code.as_str().to_owned(), clipped));
+            }
+            match value::encode(stack, -1, 0, None) {
+                Ok(value) => clipped(value.to_json().to_string().as_bytes()),
+                Err(_) => format!("the script raised a {}", stack.type_name(-1)),
+            }
+        }
+    };
+    let has_place = text.strip_prefix(script).is_some_and(|rest| rest.starts_with(':'));
+    let code = if has_place && text.ends_with(" stack overflow") { Code::Limit } else { Code::ScriptError };
+    match line {
+        Some(line) if !has_place => code.because(format!("{script}:{line}: {text}")),
+        _ => code.because(text),
+    }
+}
+
+/// An error table, a string or a number as part of a message.
+fn append_text(stack: Stack, slot: Slot, text: &mut Vec<u8>) -> Result<(), Error> {
+    match (stack.kind(slot), stack.text(slot), stack.number(slot)) {
+        (Kind::Table, ..) => text.extend(code_and_message(stack, slot).map(Option::unwrap_or_default).join(&b": "[..])),
+        (_, Some(part), _) => text.extend_from_slice(part),
+        (_, _, Some(number)) => text.extend(number.to_string().bytes()),
+        _ => return Err(Code::ScriptError.because(format!("cannot join an error and a {}", stack.type_name(slot)))),
+    }
+    Ok(())
+}
+
+fn join_as_text(stack: Stack, _: &mut crate::context::Context) -> Result<Flow, Error> {
+    let mut text = Vec::new();
+    (1..=stack.top().min(2)).try_for_each(|slot| append_text(stack, slot, &mut text))?;
+    stack.meter().work(text.len())?;
+    stack.push_text(text);
+    Ok(Flow::Return(1))
+}
+
+/// Makes `tostring(err)` and `"failed: " .. err` work.
+pub fn install(stack: Stack) {
+    stack.push_table(0, 2);
+    for name in ["__tostring", "__concat"] {
+        stack.push_native(c"error", 0, join_as_text);
+        stack.set_field(name);
+    }
+    stack.freeze(-1);
+    stack.make_known(Known::ErrorMeta);
+}

@@ -1,0 +1,94 @@
+//! One VM, with its spare coroutines and the pacing of its collector.
+//!
+//! Luau paces its collector by the clock. Here it runs between slices, in steps that depend only on how much was
+//! allocated, so that two engines given the same inputs do the same work.
+
+use crate::library;
+use crate::luau::{Thread, Vm};
+use crate::meter::Meter;
+
+/// A new coroutine, with its stack.
+pub const THREAD_BYTES: usize = 1_300;
+const SPARE_THREADS: usize = 512;
+/// A cycle starts when the heap has doubled and grown by this much more.
+const GROWTH_BYTES: usize = 256 << 10;
+const STEP_BYTES: usize = 16 << 10;
+const STEP_BYTES_MAX: usize = 1 << 20;
+/// Collector work for each allocated byte, while a cycle is under way.
+const PACE: usize = 4;
+
+pub struct Heap {
+    pub vm: Vm,
+    /// What its loaded scripts and waiting handlers hold, at most.
+    held_bytes: usize,
+    /// The most since the last cycle began.
+    peak_held_bytes: usize,
+    spare_threads: Vec<Thread>,
+    next_step_at_bytes: usize,
+    in_cycle: bool,
+}
+
+impl Heap {
+    pub fn new(clock: Option<fn() -> u64>) -> Heap {
+        let vm = Vm::new(Meter::new(clock));
+        library::install(vm.main());
+        let next_step_at_bytes = vm.heap_bytes() + GROWTH_BYTES;
+        Heap { vm, held_bytes: 0, peak_held_bytes: 0, spare_threads: Vec::new(), next_step_at_bytes, in_cycle: false }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub fn hold(&mut self, bytes: usize) {
+        self.held_bytes += bytes;
+        self.peak_held_bytes = self.peak_held_bytes.max(self.held_bytes);
+    }
+
+    pub fn let_go(&mut self, bytes: usize) {
+        self.held_bytes -= bytes;
+    }
+
+    pub fn take_thread(&mut self) -> Thread {
+        self.spare_threads.pop().unwrap_or_else(|| self.vm.new_thread())
+    }
+
+    /// A thread that `is_plain` has returned, and its stack has not grown much.
+    pub fn return_thread(&mut self, thread: Thread, is_plain: bool) {
+        if self.spare_threads.len() == SPARE_THREADS {
+            return self.vm.drop_thread(thread);
+        }
+        if is_plain {
+            self.vm.stack(&thread).set_top(0)
+        } else {
+            self.vm.reset_thread(&thread)
+        }
+        self.spare_threads.push(thread);
+    }
+
+    /// Keeps the collector abreast of allocation.
+    #[inline]
+    pub fn pace(&mut self) {
+        if let Some(debt) = self.vm.heap_bytes().checked_sub(self.next_step_at_bytes) {
+            self.step(((debt + STEP_BYTES) * PACE).min(STEP_BYTES_MAX.max(debt * 2)));
+        }
+    }
+
+    /// Takes a step if a cycle is under way, or if handlers that have ended have left much behind.
+    pub fn collect_when_idle(&mut self) -> bool {
+        let is_worthwhile = self.in_cycle || self.held_bytes + GROWTH_BYTES < self.peak_held_bytes;
+        if is_worthwhile {
+            self.step(STEP_BYTES_MAX / 4);
+        }
+        is_worthwhile
+    }
+
+    fn step(&mut self, bytes: usize) {
+        if !self.in_cycle {
+            self.peak_held_bytes = self.held_bytes;
+        }
+        self.in_cycle = !self.vm.collect(bytes);
+        let size = self.vm.heap_bytes();
+        self.next_step_at_bytes = if self.in_cycle { size + STEP_BYTES } else { 2 * size + GROWTH_BYTES };
+    }
+}

@@ -1,0 +1,57 @@
+//! A thin layer over Luau's C API, and the crate's only `unsafe` code.
+//!
+//! It is safe under the C API's own rules, which callers keep: a slot exists, a table operation gets a table, no
+//! frozen table is written, and a [`Thread`] or [`Ref`] is used only with the [`Vm`] that made it, until released.
+//!
+//! Two choices keep the rest simple:
+//! - The collector runs only in [`Vm::collect`], which takes `&mut self`. So text borrowed from a [`Stack`] stays
+//!   valid, and no script can tell when a collection happens.
+//! - Luau raises errors as C++ exceptions. Every function that one can cross is `C-unwind`, so Rust's destructors
+//!   run. Allocations are refused only inside [`Vm::resume`], which catches the exception.
+#![allow(unsafe_code)]
+
+mod stack;
+mod vm;
+
+pub use stack::{Kind, Ref, Slot, Stack};
+pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
+
+use crate::meter::Meter;
+use std::{cell::Cell, ffi::c_void};
+
+/// Values that every handler needs, kept ready in the registry.
+#[derive(Clone, Copy)]
+pub enum Known {
+    Id,
+    State,
+    Version,
+    AgeMs,
+    Name,
+    Args,
+    Avatar,
+    Offer,
+    Give,
+    Want,
+    Code,
+    Message,
+    /// What every handler gets as `self`. Its metamethods look at the running handler.
+    SelfProxy,
+    StateProxy,
+    /// The metatable of decoded lists, which tells `[]` from `{}`.
+    ListMark,
+    ErrorMeta,
+    WorldMeta,
+    Next,
+}
+
+const KNOWN_COUNT: usize = Known::Next as usize + 1;
+
+/// What the callbacks of one VM share.
+struct Shared {
+    meter: Meter,
+    known: [Cell<(i32, *const c_void)>; KNOWN_COUNT],
+    /// The running handler's `Context`, or null outside `Vm::resume`.
+    context: Cell<*mut c_void>,
+    /// Why the running thread has just yielded.
+    yielded: Cell<Resumed>,
+}

@@ -1,0 +1,292 @@
+//! The values of one call frame.
+
+use super::{Known, Shared};
+use crate::meter::Meter;
+use mlua::ffi;
+use std::ffi::{CStr, c_int};
+use std::{mem, slice};
+
+/// A position on the stack: from 1 at the bottom, or from -1 at the top.
+pub type Slot = c_int;
+
+/// Keeps a value alive until it is released.
+#[must_use]
+#[derive(Default)]
+pub struct Ref(c_int);
+
+impl Ref {
+    /// Another name for the value, good until `self` is released.
+    pub fn alias(&self) -> Ref {
+        Ref(self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Nil,
+    Bool,
+    Number,
+    Text,
+    Table,
+    Function,
+    Other,
+}
+
+#[derive(Clone, Copy)]
+pub struct Stack<'a> {
+    pub(super) raw: *mut ffi::lua_State,
+    pub(super) shared: &'a Shared,
+}
+
+impl<'a> Stack<'a> {
+    pub fn meter(self) -> &'a Meter {
+        &self.shared.meter
+    }
+
+    pub fn top(self) -> Slot {
+        unsafe { ffi::lua_gettop(self.raw) }
+    }
+
+    /// Drops values, or pads with nils.
+    pub fn set_top(self, top: Slot) {
+        unsafe { ffi::lua_settop(self.raw, top) }
+    }
+
+    pub fn pop(self, count: Slot) {
+        self.set_top(-count - 1);
+    }
+
+    pub fn reserve(self, slots: Slot) {
+        unsafe { ffi::lua_rawcheckstack(self.raw, slots) }
+    }
+
+    /// Pops a value into `slot`.
+    pub fn replace(self, slot: Slot) {
+        unsafe { ffi::lua_replace(self.raw, slot) }
+    }
+
+    pub fn kind(self, slot: Slot) -> Kind {
+        match unsafe { ffi::lua_type(self.raw, slot) } {
+            ffi::LUA_TNONE | ffi::LUA_TNIL => Kind::Nil,
+            ffi::LUA_TBOOLEAN => Kind::Bool,
+            ffi::LUA_TNUMBER => Kind::Number,
+            ffi::LUA_TSTRING => Kind::Text,
+            ffi::LUA_TTABLE => Kind::Table,
+            ffi::LUA_TFUNCTION => Kind::Function,
+            _ => Kind::Other,
+        }
+    }
+
+    pub fn type_name(self, slot: Slot) -> &'static str {
+        let name = unsafe { CStr::from_ptr(ffi::lua_typename(self.raw, ffi::lua_type(self.raw, slot).max(0))) };
+        name.to_str().unwrap_or_default()
+    }
+
+    pub fn is_true(self, slot: Slot) -> bool {
+        unsafe { ffi::lua_toboolean(self.raw, slot) != 0 }
+    }
+
+    pub fn number(self, slot: Slot) -> Option<f64> {
+        (self.kind(slot) == Kind::Number).then(|| unsafe { ffi::lua_tonumber(self.raw, slot) })
+    }
+
+    /// An argument as Luau's own builtins read it, from a number or from text.
+    pub fn coerced_integer(self, slot: Slot) -> Option<i64> {
+        let mut is_number = 0;
+        let number = unsafe { ffi::lua_tointegerx_(self.raw, slot, &mut is_number) };
+        (is_number != 0).then_some(number.into())
+    }
+
+    pub fn text(self, slot: Slot) -> Option<&'a [u8]> {
+        (self.kind(slot) == Kind::Text).then(|| {
+            let mut length = 0;
+            unsafe { slice::from_raw_parts(ffi::lua_tolstring(self.raw, slot, &mut length).cast(), length) }
+        })
+    }
+
+    /// Tells tables, functions and strings apart. Nothing that a script sees may depend on its value.
+    pub fn identity(self, slot: Slot) -> usize {
+        unsafe { ffi::lua_topointer(self.raw, slot) as usize }
+    }
+
+    pub fn is(self, slot: Slot, known: Known) -> bool {
+        self.identity(slot) == self.shared.known[known as usize].get().1 as usize
+    }
+
+    pub fn push_nil(self) {
+        unsafe { ffi::lua_pushnil(self.raw) }
+    }
+
+    pub fn push_bool(self, value: bool) {
+        unsafe { ffi::lua_pushboolean(self.raw, value.into()) }
+    }
+
+    pub fn push_number(self, value: f64) {
+        unsafe { ffi::lua_pushnumber(self.raw, value) }
+    }
+
+    pub fn push_text(self, text: impl AsRef<[u8]>) {
+        let text = text.as_ref();
+        unsafe { ffi::lua_pushlstring_(self.raw, text.as_ptr().cast(), text.len()) }
+    }
+
+    pub fn push_copy(self, slot: Slot) {
+        unsafe { ffi::lua_pushvalue(self.raw, slot) }
+    }
+
+    pub fn push_table(self, elements: usize, fields: usize) {
+        unsafe { ffi::lua_createtable(self.raw, elements as c_int, fields as c_int) }
+    }
+
+    pub fn push_globals(self) {
+        self.push_copy(ffi::LUA_GLOBALSINDEX);
+    }
+
+    pub fn push_known(self, known: Known) {
+        self.push_ref(&Ref(self.shared.known[known as usize].get().0));
+    }
+
+    /// Pops a value, and keeps it for the VM's life.
+    pub fn make_known(self, known: Known) {
+        let pointer = unsafe { ffi::lua_topointer(self.raw, -1) };
+        self.shared.known[known as usize].set((self.keep(-1).0, pointer));
+        self.pop(1);
+    }
+
+    pub fn keep(self, slot: Slot) -> Ref {
+        Ref(unsafe { ffi::lua_ref(self.raw, slot) })
+    }
+
+    pub fn push_ref(self, kept: &Ref) {
+        unsafe { ffi::lua_rawgeti_(self.raw, ffi::LUA_REGISTRYINDEX, kept.0) };
+    }
+
+    pub fn release(self, kept: Ref) {
+        unsafe { ffi::lua_unref(self.raw, kept.0) };
+    }
+
+    /// Replaces the key on top with its value. Like every table operation here, it ignores metamethods.
+    pub fn get(self, table: Slot) {
+        unsafe { ffi::lua_rawget(self.raw, table) };
+    }
+
+    /// Pops a key and, above it, a value.
+    pub fn set(self, table: Slot) {
+        unsafe { ffi::lua_rawset(self.raw, table) }
+    }
+
+    /// Pushes a field of the table on top.
+    pub fn get_field(self, key: impl AsRef<[u8]>) {
+        self.push_text(key);
+        self.get(-2);
+    }
+
+    /// Pops a value into a field of the table below it.
+    pub fn set_field(self, key: &str) {
+        self.push_text(key);
+        unsafe { ffi::lua_insert(self.raw, -2) };
+        self.set(-3);
+    }
+
+    pub fn get_element(self, table: Slot, index: usize) {
+        unsafe { ffi::lua_rawgeti_(self.raw, table, index as c_int) };
+    }
+
+    /// Pops a value.
+    pub fn set_element(self, table: Slot, index: usize) {
+        unsafe { ffi::lua_rawseti_(self.raw, table, index as c_int) }
+    }
+
+    pub fn length(self, slot: Slot) -> usize {
+        unsafe { ffi::lua_objlen(self.raw, slot) }
+    }
+
+    /// Pushes the next key and value, in no fixed order. `cursor` starts at 0, or at `length` to skip the list.
+    pub fn next_entry(self, table: Slot, cursor: &mut usize) -> bool {
+        let next = unsafe { ffi::lua_rawiter(self.raw, table, *cursor as c_int) };
+        *cursor = next.max(0) as usize;
+        next >= 0
+    }
+
+    pub fn freeze(self, table: Slot) {
+        unsafe { ffi::lua_setreadonly(self.raw, table, 1) }
+    }
+
+    pub fn is_frozen(self, table: Slot) -> bool {
+        unsafe { ffi::lua_getreadonly(self.raw, table) != 0 }
+    }
+
+    /// Lets code that uses this table of globals take the fast paths for builtins.
+    pub fn trust_globals(self, table: Slot) {
+        unsafe { ffi::lua_setsafeenv(self.raw, table, 1) }
+    }
+
+    /// Pushes the value's metatable, if it has one.
+    pub fn push_metatable(self, slot: Slot) -> bool {
+        unsafe { ffi::lua_getmetatable(self.raw, slot) != 0 }
+    }
+
+    pub fn has_metatable(self, slot: Slot, known: Known) -> bool {
+        unsafe { ffi::lua_getmetatablepointer(self.raw, slot) == self.shared.known[known as usize].get().1 }
+    }
+
+    /// Pops a metatable.
+    pub fn set_metatable(self, table: Slot) {
+        unsafe { ffi::lua_setmetatable(self.raw, table) };
+    }
+
+    pub fn has_metamethod(self, slot: Slot, name: &CStr) -> bool {
+        let found = unsafe { ffi::luaL_getmetafield_(self.raw, slot, name.as_ptr()) != 0 };
+        self.pop(found.into());
+        found
+    }
+
+    /// The slot of the running native function's upvalue, counted from 1.
+    pub fn upvalue(self, number: Slot) -> Slot {
+        ffi::lua_upvalueindex(number)
+    }
+
+    /// Pushes a function's upvalue, counted from 1, if it has so many.
+    pub fn push_upvalue_of(self, function: Slot, number: Slot) -> bool {
+        unsafe { !ffi::lua_getupvalue(self.raw, function, number).is_null() }
+    }
+
+    pub fn is_native(self, function: Slot) -> bool {
+        unsafe { ffi::lua_iscfunction(self.raw, function) != 0 }
+    }
+
+    fn info(self, level: c_int, what: &CStr) -> Option<ffi::lua_Debug> {
+        let mut info = unsafe { mem::zeroed() };
+        (unsafe { ffi::lua_getinfo(self.raw, level, what.as_ptr(), &mut info) } != 0).then_some(info)
+    }
+
+    /// Where the Luau function on top stands in its script's bytecode.
+    pub fn function_number(self) -> Option<usize> {
+        self.info(-1, c"p")?.bytecodeid.try_into().ok()
+    }
+
+    /// The line that the innermost Luau function has reached.
+    pub fn line(self) -> Option<u32> {
+        (0..).map_while(|level| self.info(level, c"l")).find_map(|info| info.currentline.try_into().ok())
+    }
+
+    /// Pushes a local variable, counted from 1, of the function `level` calls up, if it has so many.
+    pub fn push_local(self, level: Slot, number: Slot) -> bool {
+        unsafe { !ffi::lua_getlocal(self.raw, level, number).is_null() }
+    }
+
+    pub fn can_yield(self) -> bool {
+        unsafe { ffi::lua_isyieldable(self.raw) != 0 }
+    }
+
+    /// Moves the value on top to another thread's stack.
+    pub fn move_to(self, other: Stack) {
+        other.reserve(1);
+        unsafe { ffi::lua_xmove(self.raw, other.raw, 1) }
+    }
+
+    /// Pushes the main function of bytecode that this crate compiled, or else a message.
+    pub fn load(self, name: &CStr, bytecode: &[u8], globals: Slot) -> bool {
+        unsafe { ffi::luau_load(self.raw, name.as_ptr(), bytecode.as_ptr().cast(), bytecode.len(), globals) == 0 }
+    }
+}

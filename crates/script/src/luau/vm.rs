@@ -1,0 +1,285 @@
+//! A Luau heap, its coroutines, and the callbacks through which Luau reaches Rust.
+
+use super::{Ref, Shared, Slot, Stack};
+use crate::context::Context;
+use crate::failure;
+use crate::meter::{Meter, Stop};
+use lanternfall_model::Error;
+use mlua::ffi::{self, lua_State};
+use std::ffi::{CStr, c_int, c_void};
+use std::{mem, ptr};
+
+/// The memory category of all that scripts allocate. The VM's own tables are in category 0.
+const SCRIPT_MEMORY: u8 = 1;
+
+pub struct Vm {
+    main: *mut lua_State,
+    shared: *mut Shared,
+}
+
+pub struct Thread {
+    raw: *mut lua_State,
+    anchor: Ref,
+}
+
+// Luau keeps nothing in thread-local storage, and a `Thread` does nothing without its `Vm`.
+unsafe impl Send for Vm {}
+unsafe impl Send for Thread {}
+
+#[derive(Clone, Copy)]
+pub enum Wake {
+    /// With this many arguments or results from the top of its stack.
+    With(Slot),
+    /// By raising the value on top of its stack.
+    Raising,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resumed {
+    Returned,
+    /// The error is on top of the stack.
+    Failed,
+    Waiting,
+    /// The slice is over, or the meter has stopped the script.
+    Interrupted,
+    /// Never leaves `resume`: a native function wants its error raised.
+    Raising,
+}
+
+/// What happens after a native function.
+pub enum Flow {
+    Return(Slot),
+    Wait,
+    /// Luau's own builtin, the first upvalue, runs on the same arguments.
+    Builtin,
+    /// The same, after each argument but a plain table has been turned into text.
+    BuiltinOnText,
+}
+
+/// A function that scripts call. It must capture nothing, and cannot call Luau code.
+pub trait Native: Fn(Stack, &mut Context) -> Result<Flow, Error> + Copy {}
+impl<F: Fn(Stack, &mut Context) -> Result<Flow, Error> + Copy> Native for F {}
+
+unsafe fn stack_of<'a>(raw: *mut lua_State) -> Stack<'a> {
+    Stack { raw, shared: unsafe { &*(*ffi::lua_callbacks(raw)).userdata.cast() } }
+}
+
+unsafe fn yield_as(stack: Stack, reason: Resumed, values: Slot) -> c_int {
+    stack.shared.yielded.set(reason);
+    unsafe { ffi::lua_yield(stack.raw, values) }
+}
+
+unsafe extern "C-unwind" fn enter<F: Native>(raw: *mut lua_State) -> c_int {
+    const { assert!(size_of::<F>() == 0) };
+    unsafe {
+        let stack = stack_of(raw);
+        // Loading bytecode looks up its globals, with no handler running.
+        let Some(context) = stack.shared.context.get().cast::<Context>().as_mut() else { return 0 };
+        // The borrow of the context ends here, before any builtin can call back into a script.
+        match mem::zeroed::<F>()(stack, context) {
+            Ok(Flow::Return(count)) => count,
+            Ok(Flow::Wait) => yield_as(stack, Resumed::Waiting, 0),
+            Ok(Flow::Builtin) => call_builtin(stack),
+            Ok(Flow::BuiltinOnText) => {
+                for slot in 1..=stack.top() {
+                    if stack.kind(slot) != super::Kind::Table || stack.has_metamethod(slot, c"__tostring") {
+                        ffi::luaL_tolstring_(raw, slot, ptr::null_mut());
+                        stack.replace(slot);
+                    }
+                }
+                call_builtin(stack)
+            }
+            Err(error) => raise(stack, error),
+        }
+    }
+}
+
+unsafe fn call_builtin(stack: Stack) -> c_int {
+    unsafe { ffi::lua_tocfunction(stack.raw, stack.upvalue(1)).map_or(0, |builtin| builtin(stack.raw)) }
+}
+
+#[cold]
+unsafe fn raise(stack: Stack, error: Error) -> c_int {
+    failure::push_error(stack, &error);
+    // Raising from `resume` costs a tenth of what a C++ exception does.
+    if stack.can_yield() {
+        return unsafe { yield_as(stack, Resumed::Raising, 1) };
+    }
+    unsafe { ffi::lua_error(stack.raw) }
+}
+
+unsafe extern "C-unwind" fn on_safepoint(raw: *mut lua_State, collector_state: c_int) {
+    let stack = unsafe { stack_of(raw) };
+    if collector_state < 0 && stack.meter().step() {
+        unsafe { at_checkpoint(stack) }
+    }
+}
+
+#[cold]
+unsafe fn at_checkpoint(stack: Stack) {
+    let can_yield = stack.can_yield();
+    let stopped = stack.meter().check(can_yield).is_err();
+    if can_yield && (stopped || stack.meter().slice_is_over()) {
+        unsafe { yield_as(stack, Resumed::Interrupted, 0) };
+    } else if stopped {
+        // A `pcall` may catch this, but the next safepoint raises it again, until the thread can yield.
+        stack.reserve(1);
+        stack.push_nil();
+        unsafe { ffi::lua_error(stack.raw) }
+    }
+}
+
+unsafe extern "C-unwind" fn on_caught_error(raw: *mut lua_State) {
+    let stack = unsafe { stack_of(raw) };
+    if let Some(context) = unsafe { stack.shared.context.get().cast::<Context>().as_ref() } {
+        failure::on_caught(stack, context.run);
+    }
+}
+
+unsafe extern "C-unwind" fn on_allocate(
+    raw: *mut lua_State,
+    _block: *mut c_void,
+    old_size: usize,
+    size: usize,
+    category: u8,
+    kind: c_int,
+    _tag: c_int,
+) {
+    if category == SCRIPT_MEMORY && size > old_size {
+        unsafe { stack_of(raw) }.meter().allocated(size, kind == ffi::LUA_TSTRING);
+    }
+}
+
+unsafe extern "C" {
+    fn realloc(block: *mut c_void, size: usize) -> *mut c_void;
+    fn free(block: *mut c_void);
+}
+
+/// Refuses a script's huge block before it is filled. The VM's string table must be allowed to grow, and its size
+/// is a power of two; a script's table that doubles past the limit is stopped by `on_allocate`.
+unsafe extern "C" fn allocate(shared: *mut c_void, block: *mut c_void, old_size: usize, size: usize) -> *mut c_void {
+    let shared = unsafe { &*shared.cast::<Shared>() };
+    if size == 0 {
+        unsafe { free(block) };
+        return ptr::null_mut();
+    }
+    let in_script = !shared.context.get().is_null();
+    if in_script && size > old_size && !shared.meter.allows_block(size) && !size.is_power_of_two() {
+        shared.meter.stop(Stop::Block);
+        return ptr::null_mut();
+    }
+    unsafe { realloc(block, size) }
+}
+
+impl Stack<'_> {
+    /// Pops `upvalues` values, and pushes a function that has them.
+    pub fn push_native<F: Native>(self, name: &'static CStr, upvalues: Slot, _native: F) {
+        unsafe { ffi::lua_pushcclosurek(self.raw, enter::<F>, name.as_ptr(), upvalues, None) }
+    }
+}
+
+impl Vm {
+    /// Its globals are Luau's pure libraries, not yet guarded.
+    pub fn new(meter: Meter) -> Vm {
+        let (known, context, yielded) = (Default::default(), Default::default(), Resumed::Waiting.into());
+        let shared = Box::into_raw(Box::new(Shared { meter, known, context, yielded }));
+        unsafe {
+            let main = ffi::lua_newstate(allocate, shared.cast());
+            assert!(!main.is_null(), "out of memory");
+            ffi::lua_gc(main, ffi::LUA_GCSTOP, 0);
+            let callbacks = ffi::lua_callbacks(main);
+            (*callbacks).userdata = shared.cast();
+            (*callbacks).interrupt = Some(on_safepoint);
+            (*callbacks).onallocate = Some(on_allocate);
+            (*callbacks).debugprotectederror = Some(on_caught_error);
+            for open in [
+                ffi::luaopen_base,
+                ffi::luaopen_table,
+                ffi::luaopen_string,
+                ffi::luaopen_math,
+                ffi::luaopen_bit32,
+                ffi::luaopen_utf8,
+                ffi::luaopen_vector,
+            ] {
+                ffi::lua_pushcfunction(main, open);
+                ffi::lua_call(main, 0, 0);
+            }
+            Vm { main, shared }
+        }
+    }
+
+    fn shared(&self) -> &Shared {
+        unsafe { &*self.shared }
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.shared().meter
+    }
+
+    pub fn main(&self) -> Stack<'_> {
+        Stack { raw: self.main, shared: self.shared() }
+    }
+
+    pub fn stack(&self, thread: &Thread) -> Stack<'_> {
+        Stack { raw: thread.raw, shared: self.shared() }
+    }
+
+    pub fn new_thread(&self) -> Thread {
+        let raw = unsafe { ffi::lua_newthread(self.main) };
+        unsafe { ffi::lua_setmemcat(raw, SCRIPT_MEMORY.into()) };
+        let anchor = self.main().keep(-1);
+        self.main().pop(1);
+        Thread { raw, anchor }
+    }
+
+    /// Readies a thread in any state for a new function, and shrinks its stack.
+    pub fn reset_thread(&self, thread: &Thread) {
+        unsafe { ffi::lua_resetthread(thread.raw) }
+    }
+
+    pub fn drop_thread(&self, thread: Thread) {
+        self.main().release(thread.anchor);
+    }
+
+    /// Runs the thread behind `stack` until it ends or yields.
+    pub fn resume(&self, stack: Stack, mut wake: Wake, context: &mut Context) -> Resumed {
+        let shared = self.shared();
+        shared.context.set(ptr::from_mut(context).cast());
+        let resumed = loop {
+            let status = match wake {
+                Wake::With(count) => unsafe { ffi::lua_resume_(stack.raw, ptr::null_mut(), count) },
+                Wake::Raising => unsafe { ffi::lua_resumeerror(stack.raw, ptr::null_mut()) },
+            };
+            match (status, shared.yielded.get()) {
+                (ffi::LUA_OK, _) => break Resumed::Returned,
+                (ffi::LUA_YIELD, Resumed::Raising) => wake = Wake::Raising,
+                (ffi::LUA_YIELD, reason) => break reason,
+                _ => break Resumed::Failed,
+            }
+        };
+        shared.context.set(ptr::null_mut());
+        resumed
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        unsafe { ffi::lua_totalbytes(self.main, -1) }
+    }
+
+    /// Does the collector's work for so many allocated bytes. Returns whether that ended a cycle.
+    pub fn collect(&mut self, bytes: usize) -> bool {
+        unsafe {
+            let ended = ffi::lua_gc(self.main, ffi::LUA_GCSTEP, (bytes >> 10) as c_int) != 0;
+            ffi::lua_gc(self.main, ffi::LUA_GCSTOP, 0);
+            ended
+        }
+    }
+}
+
+impl Drop for Vm {
+    fn drop(&mut self) {
+        unsafe {
+            ffi::lua_close(self.main);
+            drop(Box::from_raw(self.shared));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Counts a running script's work and allocations, and decides when it gives way or stops.
+//!
+//! A count misses some work, such as comparing two long strings, so a server also reads a clock. A script can only
+//! make one step slow with large data, so the more it has allocated, the more often the clock is read.
+
+use crate::budget::*;
+use lanternfall_model::{Code, Error};
+use std::cell::Cell;
+
+/// One safepoint: a call, a return, a loop's back edge, or a run of straight code.
+const STEP_COST: u64 = 10;
+/// The most that one reading of the clock can add. A paused or descheduled process must not fail its scripts.
+const READING_COST_MAX: u64 = 1_500_000;
+/// Replay only has to end, so its budgets are this many times larger.
+const UNENFORCED_FACTOR: u64 = 8;
+/// A block's header, which its limit does not count.
+const HEADER_BYTES: usize = 256;
+
+/// Why a script was stopped. `pcall` cannot catch any of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    TurnCost,
+    HandlerCost,
+    Stretch,
+    Memory,
+    Block,
+    String,
+    Answer,
+    Restart,
+    Diverged,
+}
+
+impl From<Stop> for Error {
+    fn from(stop: Stop) -> Error {
+        let ms = |cost: u64| cost / 1_000_000;
+        Code::Limit.because(match stop {
+            Stop::TurnCost => format!("a turn may use {} ms of CPU; spread the work with world.after", ms(TURN_COST)),
+            Stop::HandlerCost => {
+                format!("a handler may use {} ms of CPU; spread the work with world.every", ms(HANDLER_COST))
+            }
+            Stop::Stretch => format!(
+                "a builtin, metamethod or comparator may use {} ms of CPU at a stretch; give it less data",
+                ms(STRETCH_COST)
+            ),
+            Stop::Memory => format!("a handler may allocate {} MiB of memory", HANDLER_BYTES >> 20),
+            Stop::Block => format!("a string, table or call stack outgrew {} MiB of memory", BLOCK_BYTES >> 20),
+            Stop::String => format!("a string may use {} KiB of memory", STRING_BYTES >> 10),
+            Stop::Answer => format!("the states in one read may total {} MiB", ANSWER_BYTES >> 20),
+            Stop::Restart => return Code::Conflict.because("the handler starts again"),
+            Stop::Diverged => {
+                return Code::ScriptError.because("the handler took another path when replayed, so it was ended");
+            }
+        })
+    }
+}
+
+/// What a handler has used so far.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub turn_cost: u64,
+    pub cost: u64,
+    pub bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Meter {
+    clock: Option<fn() -> u64>,
+    before: Cell<Usage>,
+    enforced: Cell<bool>,
+    /// The size of the script's constants, which it can use without allocating.
+    constant_bytes: Cell<usize>,
+    spent: Cell<u64>,
+    bytes: Cell<usize>,
+    /// Nothing needs checking until `spent` reaches this.
+    checkpoint: Cell<u64>,
+    next_reading: Cell<u64>,
+    last_reading_us: Cell<Option<u64>>,
+    timed: Cell<u64>,
+    stop: Cell<Option<Stop>>,
+}
+
+impl Meter {
+    pub fn new(clock: Option<fn() -> u64>) -> Meter {
+        Meter { clock, ..Meter::default() }
+    }
+
+    pub fn begin_slice(&self, before: Usage, constant_bytes: usize, enforced: bool) {
+        self.before.set(before);
+        self.enforced.set(enforced);
+        self.constant_bytes.set(constant_bytes);
+        self.spent.set(0);
+        self.bytes.set(before.bytes);
+        self.last_reading_us.set(None);
+        self.stop.set(None);
+        self.next_reading.set(self.reading_gap());
+        self.checkpoint.set(self.next_reading.get());
+    }
+
+    pub fn spent(&self) -> u64 {
+        self.spent.get()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (before, spent) = (self.before.get(), self.spent.get());
+        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes: self.bytes.get() }
+    }
+
+    pub fn stopped(&self) -> Option<Stop> {
+        self.stop.get()
+    }
+
+    /// The first reason stands.
+    pub fn stop(&self, reason: Stop) -> Stop {
+        let reason = self.stop.get().unwrap_or(reason);
+        self.stop.set(Some(reason));
+        self.checkpoint.set(0);
+        reason
+    }
+
+    pub fn slice_is_over(&self) -> bool {
+        self.spent.get() >= SLICE_COST
+    }
+
+    #[inline]
+    pub fn charge(&self, cost: usize) {
+        self.spent.set(self.spent.get().saturating_add(cost as u64).min(u64::MAX >> 1));
+    }
+
+    /// Counts a safepoint, and says whether `check` is due.
+    #[inline]
+    pub fn step(&self) -> bool {
+        self.spent.set(self.spent.get() + STEP_COST);
+        self.spent.get() >= self.checkpoint.get()
+    }
+
+    /// Charges for work that cannot be preempted, before it is done.
+    #[inline]
+    pub fn work(&self, cost: usize) -> Result<(), Stop> {
+        self.charge(cost);
+        if self.spent.get() < self.checkpoint.get() { Ok(()) } else { self.check(false) }
+    }
+
+    /// Counts memory that the handler holds outside the VM.
+    #[inline]
+    pub fn allocated_outside(&self, bytes: usize) {
+        self.bytes.set(self.bytes.get() + bytes);
+        self.charge(bytes / 2);
+    }
+
+    #[inline]
+    pub fn allocated(&self, block_bytes: usize, is_string: bool) {
+        self.allocated_outside(block_bytes);
+        self.charge(15);
+        if block_bytes > STRING_BYTES + HEADER_BYTES {
+            if is_string {
+                self.stop(Stop::String);
+            } else if !self.allows_block(block_bytes) {
+                self.stop(Stop::Block);
+            }
+        }
+    }
+
+    pub fn allows_block(&self, bytes: usize) -> bool {
+        bytes as u64 <= self.factor() * (BLOCK_BYTES + HEADER_BYTES) as u64
+    }
+
+    fn factor(&self) -> u64 {
+        if self.enforced.get() { 1 } else { UNENFORCED_FACTOR }
+    }
+
+    fn reading_gap(&self) -> u64 {
+        let reach = (self.bytes.get() + self.constant_bytes.get()).max(1);
+        STEP_COST * (1 << (19 - reach.ilog2().clamp(11, 18)))
+    }
+
+    fn read_clock(&self, clock: fn() -> u64) {
+        let now_us = clock();
+        let timed = match self.last_reading_us.replace(Some(now_us)) {
+            None => self.spent.get(),
+            Some(then_us) => self.timed.get() + (now_us.saturating_sub(then_us) * 1_000).min(READING_COST_MAX),
+        };
+        self.timed.set(timed);
+        self.spent.set(self.spent.get().max(timed));
+    }
+
+    #[cold]
+    pub fn check(&self, can_yield: bool) -> Result<(), Stop> {
+        if let Some(stop) = self.stop.get() {
+            return Err(stop);
+        }
+        if self.spent.get() >= self.next_reading.get() {
+            if let Some(clock) = self.clock.filter(|_| self.enforced.get()) {
+                self.read_clock(clock);
+            }
+            self.next_reading.set(self.spent.get() + self.reading_gap());
+        }
+        let (used, factor) = (self.usage(), self.factor());
+        if !can_yield && self.spent.get() > STRETCH_COST * factor {
+            return Err(self.stop(Stop::Stretch));
+        }
+        if used.bytes as u64 > HANDLER_BYTES as u64 * factor {
+            return Err(self.stop(Stop::Memory));
+        }
+        if self.enforced.get() && used.turn_cost > TURN_COST {
+            return Err(self.stop(Stop::TurnCost));
+        }
+        if used.cost > HANDLER_COST * factor {
+            return Err(self.stop(Stop::HandlerCost));
+        }
+        // Once the slice is over, every safepoint is a chance to give way.
+        self.checkpoint.set(self.next_reading.get().min(SLICE_COST));
+        Ok(())
+    }
+}

@@ -1,0 +1,132 @@
+//! A handler's notes: every input that it has had, in order. Running the same code on them rebuilds the handler.
+//!
+//! ```text
+//! notes = FORMAT turn (Resume turn)*
+//! turn  = (Field | Whole | Version | Clash | Time | Seed | Call)* End
+//! ```
+//!
+//! Each note is a tag and one postcard value. `Call` and `End` hold fingerprints of what the handler asked and wrote,
+//! so that a replay which takes another path is noticed.
+
+use crate::meter::Stop;
+use serde::{Serialize, de::DeserializeOwned};
+use std::mem;
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Copy)]
+pub enum Tag {
+    Field = 1,
+    Whole,
+    Version,
+    Clash,
+    Time,
+    Seed,
+    Call,
+    End,
+    Resume,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    /// Notes that the host has not taken. The first `whole_bytes` belong to finished turns.
+    fresh: Vec<u8>,
+    whole_bytes: usize,
+    earlier_bytes: usize,
+    /// The notes being replayed, and how far.
+    tape: Vec<u8>,
+    position: usize,
+    scratch: Vec<u8>,
+}
+
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to memory cannot fail");
+}
+
+impl Notes {
+    pub fn begin(&mut self) {
+        self.fresh.clear();
+        self.fresh.push(FORMAT);
+        (self.whole_bytes, self.earlier_bytes) = (0, 0);
+    }
+
+    pub fn begin_replay(&mut self, tape: &[u8]) -> Result<(), Stop> {
+        if tape.len() < 2 || tape[0] != FORMAT {
+            return Err(Stop::Diverged);
+        }
+        self.fresh.clear();
+        (self.whole_bytes, self.earlier_bytes) = (0, tape.len());
+        (self.tape, self.position) = (tape.to_vec(), 1);
+        Ok(())
+    }
+
+    pub fn replaying(&self) -> bool {
+        !self.tape.is_empty()
+    }
+
+    /// Ends the replay if it has used every note. Call it between turns.
+    pub fn end_replay_if_done(&mut self) {
+        if self.position >= self.tape.len() {
+            self.tape = Vec::new();
+        }
+    }
+
+    /// Returns the size of the note.
+    pub fn put(&mut self, tag: Tag, value: &impl Serialize) -> usize {
+        let before = self.fresh.len();
+        self.fresh.push(tag as u8);
+        append(&mut self.fresh, value);
+        self.fresh.len() - before
+    }
+
+    pub fn replay<T: DeserializeOwned>(&mut self, tag: Tag) -> Result<T, Stop> {
+        let Some((_, rest)) = self.tape[self.position..].split_first().filter(|(found, _)| **found == tag as u8) else {
+            return Err(Stop::Diverged);
+        };
+        let (value, rest) = postcard::take_from_bytes(rest).map_err(|_| Stop::Diverged)?;
+        self.position = self.tape.len() - rest.len();
+        Ok(value)
+    }
+
+    pub fn fingerprint(&mut self, value: &impl Serialize) -> [u8; 4] {
+        self.scratch.clear();
+        append(&mut self.scratch, value);
+        (xxhash_rust::xxh3::xxh3_64(&self.scratch) as u32).to_le_bytes()
+    }
+
+    pub fn end_turn(&mut self) {
+        self.whole_bytes = self.fresh.len();
+    }
+
+    pub fn total_bytes(&self) -> usize {
+        self.earlier_bytes + self.fresh.len()
+    }
+
+    pub fn take(&mut self) -> Vec<u8> {
+        let whole_bytes = mem::take(&mut self.whole_bytes);
+        self.earlier_bytes += whole_bytes;
+        self.fresh.drain(..whole_bytes).collect()
+    }
+}

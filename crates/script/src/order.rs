@@ -1,0 +1,203 @@
+//! Iteration in a fixed order, which replay needs: numbers rising, then strings by their bytes, then booleans.
+//!
+//! Luau's own order depends on addresses and on when the collector ran. The compiler makes every `for ... in` loop
+//! but an `ipairs` one pass its iterator through [`iterate`], which swaps in one of the iterators here.
+
+use crate::context::Context;
+use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::value;
+use lanternfall_model::{Code, Error};
+use smallvec::SmallVec;
+use std::cmp::Ordering;
+
+/// The global that rewritten loops call. No source can spell it.
+pub const ITERATE: &str = "(iterate)";
+
+const KEY_COST: usize = 25;
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Key<'a> {
+    Number(f64),
+    Text(&'a [u8]),
+    Bool(bool),
+}
+
+impl<'a> Key<'a> {
+    fn at(stack: Stack<'a>, slot: Slot) -> Result<Key<'a>, Error> {
+        match (stack.text(slot), stack.number(slot)) {
+            (Some(text), _) => Ok(Key::Text(text)),
+            (_, Some(number)) => Ok(Key::Number(number)),
+            _ if stack.kind(slot) == Kind::Bool => Ok(Key::Bool(stack.is_true(slot))),
+            _ => Err(Code::Invalid.because("only a table whose keys are strings, numbers or booleans can be iterated")),
+        }
+    }
+
+    fn cost(self) -> usize {
+        KEY_COST + if let Key::Text(text) = self { text.len() / 8 } else { 0 }
+    }
+
+    fn push(self, stack: Stack) {
+        match self {
+            Key::Number(number) => stack.push_number(number),
+            Key::Text(text) => stack.push_text(text),
+            Key::Bool(value) => stack.push_bool(value),
+        }
+    }
+}
+
+fn keys_of<'a>(stack: Stack<'a>, table: Slot) -> Result<(SmallVec<[Key<'a>; 16]>, usize), Error> {
+    let (mut keys, mut cursor) = (SmallVec::<[Key; 16]>::new(), 0);
+    while stack.next_entry(table, &mut cursor) {
+        keys.push(Key::at(stack, -2)?);
+        stack.pop(2);
+    }
+    let cost = keys.iter().map(|key| key.cost()).sum();
+    stack.meter().work(cost)?;
+    Ok((keys, cost))
+}
+
+/// The table's length, if it has no key outside 1 to that length.
+fn list_length(stack: Stack, table: Slot) -> Option<usize> {
+    let length = stack.length(table);
+    if stack.next_entry(table, &mut { length }) {
+        stack.pop(2);
+        return None;
+    }
+    (!stack.is(table, Known::StateProxy)).then_some(length)
+}
+
+/// Returns the first element after the index in slot 2. Gaps are skipped up to `length`, and end the list after it.
+fn next_element_up_to(stack: Stack, length: usize) -> Result<Flow, Error> {
+    let mut index = stack.number(2).unwrap_or(0.0) as usize;
+    loop {
+        index += 1;
+        stack.push_number(index as f64);
+        stack.get_element(1, index);
+        if stack.kind(-1) != Kind::Nil {
+            stack.meter().charge(KEY_COST);
+            return Ok(Flow::Return(2));
+        }
+        if index >= length {
+            return Ok(Flow::Return(1));
+        }
+        stack.meter().work(KEY_COST)?;
+        stack.pop(2);
+    }
+}
+
+fn next_element(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
+    next_element_up_to(stack, stack.number(stack.upvalue(1)).unwrap_or(0.0) as usize)
+}
+
+/// Pushes the value for the key on top.
+fn push_value(stack: Stack, context: &mut Context, table: Slot) -> Result<(), Error> {
+    if stack.is(table, Known::StateProxy) {
+        return context.push_field(stack, stack.top());
+    }
+    stack.push_copy(-1);
+    stack.get(table);
+    Ok(())
+}
+
+/// Walks the sorted keys in upvalue 1 from the position in upvalue 2, and skips those that have been removed.
+fn next_listed(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    let mut position = stack.number(stack.upvalue(2)).unwrap_or(0.0) as usize;
+    loop {
+        stack.meter().work(2 * KEY_COST)?;
+        position += 1;
+        stack.get_element(stack.upvalue(1), position);
+        if stack.kind(-1) == Kind::Nil {
+            return Ok(Flow::Return(1));
+        }
+        push_value(stack, context, 1)?;
+        if stack.kind(-1) != Kind::Nil {
+            stack.push_number(position as f64);
+            stack.replace(stack.upvalue(2));
+            return Ok(Flow::Return(2));
+        }
+        stack.pop(2);
+    }
+}
+
+fn push_sorted_keys(stack: Stack, context: &mut Context, table: Slot) -> Result<(), Error> {
+    let push_all = |keys: &[Key]| {
+        value::push_list(stack, keys.len());
+        for (index, key) in keys.iter().enumerate() {
+            key.push(stack);
+            stack.set_element(-2, index + 1);
+        }
+    };
+    if stack.is(table, Known::StateProxy) {
+        push_all(&context.state_keys(stack)?.iter().map(|key| Key::Text(key.as_bytes())).collect::<Vec<_>>());
+        return Ok(());
+    }
+    let (mut keys, cost) = keys_of(stack, table)?;
+    stack.meter().work(cost * keys.len().max(1).ilog2() as usize / 2)?;
+    keys.sort_unstable_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
+    push_all(&keys);
+    Ok(())
+}
+
+/// Takes a loop's three values, and returns those that it runs with.
+pub fn iterate(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    let table = match stack.kind(1) {
+        Kind::Table if !stack.has_metamethod(1, c"__iter") && !stack.has_metamethod(1, c"__call") => 1,
+        Kind::Function if stack.is(1, Known::Next) && stack.kind(2) == Kind::Table && stack.kind(3) == Kind::Nil => 2,
+        _ => return Ok(Flow::Return(3)),
+    };
+    match list_length(stack, table) {
+        Some(length) => {
+            stack.push_number(length as f64);
+            stack.push_native(c"next", 1, next_element);
+        }
+        None => {
+            push_sorted_keys(stack, context, table)?;
+            stack.push_number(0.0);
+            stack.push_native(c"next", 2, next_listed);
+        }
+    }
+    stack.push_copy(table);
+    Ok(Flow::Return(2))
+}
+
+fn expect_table(stack: Stack, function: &str) -> Result<(), Error> {
+    if stack.kind(1) != Kind::Table {
+        let script = stack.type_name(1);
+        return Err(Code::ScriptError.because(format!("{function} needs a table, not a {script} value")));
+    }
+    Ok(())
+}
+
+pub fn pairs(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
+    expect_table(stack, "pairs")?;
+    stack.push_known(Known::Next);
+    stack.push_copy(1);
+    stack.push_nil();
+    Ok(Flow::Return(3))
+}
+
+/// Called by hand it has no loop to remember, so it looks at every key.
+pub fn next(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    expect_table(stack, "next")?;
+    stack.set_top(2);
+    let after = if stack.kind(2) == Kind::Nil { None } else { Some(Key::at(stack, 2)?) };
+    let is_index = |key| matches!(key, Key::Number(index) if index == f64::from(index as u32));
+    if let Some(length) = list_length(stack, 1).filter(|_| after.is_none_or(is_index)) {
+        return next_element_up_to(stack, length);
+    }
+    let state_keys;
+    let keys = if stack.is(1, Known::StateProxy) {
+        state_keys = context.state_keys(stack)?;
+        state_keys.iter().map(|key| Key::Text(key.as_bytes())).collect()
+    } else {
+        keys_of(stack, 1)?.0
+    };
+    let later = keys.into_iter().filter(|key| Some(*key) > after);
+    let Some(key) = later.reduce(|least, key| if key < least { key } else { least }) else {
+        stack.push_nil();
+        return Ok(Flow::Return(1));
+    };
+    key.push(stack);
+    push_value(stack, context, 1)?;
+    Ok(Flow::Return(2))
+}

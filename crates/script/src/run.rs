@@ -1,0 +1,351 @@
+//! One handler from start to end: its branches, and its turns.
+//!
+//! A handler starts as one branch, and `world.all` adds more. Each is a coroutine. Branches run one at a time, in
+//! list order, until all of them wait; that ends the turn.
+
+use crate::context::{self, Context};
+use crate::heap::{Heap, THREAD_BYTES};
+use crate::luau::{Known, Ref, Resumed, Stack, Thread, Wake};
+use crate::meter::{Stop, Usage};
+use crate::notes::{Notes, Tag};
+use crate::prefetch::Prefetch;
+use crate::state::State;
+use crate::{Answer, Invocation, Ticket, budget, failure, value, world};
+use lanternfall_model::{Code, Error, Name, Packed};
+
+const TURN_COST: usize = 150;
+
+struct Branch {
+    /// None once it has ended. Branches are not removed, so their positions name them.
+    thread: Option<Thread>,
+    /// The branch that waits for this one, and this one's place in its list.
+    parent: Option<(usize, usize)>,
+    join: Option<Box<Join>>,
+}
+
+/// A `world.all` that is under way.
+struct Join {
+    /// The functions, each replaced by its result when it returns.
+    list: Ref,
+    running: usize,
+    /// The error of the earliest function in the list that has failed, kept in a table because it may be nil.
+    failure: Option<(usize, Ref, Option<u32>)>,
+}
+
+#[derive(Default)]
+pub struct Run {
+    pub object: Name,
+    pub script: Name,
+    pub handlers: Ref,
+    pub max_age_ms: u32,
+    pub turn: u32,
+    pub next_ticket: Ticket,
+    pub usage: Usage,
+    pub random: Option<u64>,
+    pub state: State,
+    pub notes: Notes,
+    pub prefetch: Prefetch,
+    /// An answer that has come, and starts the next turn.
+    pub arrived: Option<(Ticket, Answer)>,
+    branches: Vec<Branch>,
+    current: usize,
+    /// The next branch to run is the last.
+    ready: Vec<(usize, Wake)>,
+    waiting: Vec<(Ticket, usize)>,
+    forked: Option<(Ref, usize)>,
+    /// The identity of the error that `world.all` last passed up, and the line where it was raised.
+    passed_up: Option<(usize, Option<u32>)>,
+    /// Where the handler failed.
+    pub line: Option<u32>,
+}
+
+pub enum SliceEnd {
+    Finished { result: Packed, patch: Packed },
+    Suspended { patch: Packed },
+    Preempted,
+}
+
+fn push_event(stack: Stack, event: &Invocation) -> Result<(), Stop> {
+    let present = [!event.args.is_nil(), event.avatar.is_some(), event.offer.is_some(), event.view.is_some()];
+    let count = 1 + present.into_iter().filter(|present| *present).count() + 2 * usize::from(event.from.is_some());
+    stack.push_table(0, count);
+    stack.push_known(Known::Name);
+    stack.push_copy(1);
+    stack.set(-3);
+    if let Some(avatar) = &event.avatar {
+        stack.push_known(Known::Avatar);
+        stack.push_text(avatar.as_str());
+        stack.set(-3);
+    }
+    if !event.args.is_nil() {
+        stack.push_known(Known::Args);
+        value::push(stack, event.args.bytes())?;
+        stack.set(-3);
+    }
+    if let Some(offer) = &event.offer {
+        stack.push_known(Known::Offer);
+        stack.push_table(0, 2);
+        for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
+            stack.push_known(key);
+            world::push_map(stack, &items.0)?;
+            stack.set(-3);
+        }
+        stack.set(-3);
+    }
+    if let Some(from) = &event.from {
+        for (key, name) in [("from", &from.0), ("from_creator", &from.1)] {
+            stack.push_text(name.as_str());
+            stack.set_field(key);
+        }
+    }
+    if let Some(view) = &event.view {
+        world::push_view(stack, view)?;
+        stack.set_field("view");
+    }
+    Ok(())
+}
+
+impl Run {
+    pub fn branch_id(&self) -> u32 {
+        self.current as u32
+    }
+
+    pub fn wait_for(&mut self, ticket: Ticket) {
+        self.waiting.push((ticket, self.current));
+    }
+
+    pub fn fork(&mut self, functions: Ref, count: usize) {
+        self.forked = Some((functions, count));
+    }
+
+    fn stack<'a>(&self, heap: &'a Heap, branch: usize) -> Stack<'a> {
+        heap.vm.stack(self.branches[branch].thread.as_ref().expect("the branch has not ended"))
+    }
+
+    /// Readies the first branch to call the event's handler.
+    pub fn begin(&mut self, heap: &mut Heap, event: &Invocation) -> Result<(), Error> {
+        self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
+        self.prefetch.args = event.args.clone();
+        let stack = self.stack(heap, 0);
+        stack.push_text(event.name.as_str());
+        stack.push_ref(&self.handlers);
+        stack.push_copy(1);
+        stack.get(2);
+        if stack.kind(3) != crate::luau::Kind::Function {
+            return Err(Code::NotFound.because(format!("script {} has no handler {}", self.script, event.name)));
+        }
+        stack.push_known(Known::SelfProxy);
+        push_event(stack, event)?;
+        self.ready.push((0, Wake::With(2)));
+        Ok(())
+    }
+
+    /// Gives back all that the handler holds in the VM, and makes `self` fit for another.
+    pub fn end(&mut self, heap: &mut Heap, returned: bool) {
+        let is_plain = returned && self.usage.bytes < budget::FREE_HELD_BYTES;
+        for branch in self.branches.drain(..) {
+            if let Some(thread) = branch.thread {
+                heap.return_thread(thread, is_plain);
+            }
+            if let Some(join) = branch.join {
+                heap.vm.main().release(join.list);
+                join.failure.into_iter().for_each(|(_, error, _)| heap.vm.main().release(error));
+            }
+        }
+        self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
+        self.state.clear(heap.vm.main());
+        self.ready.clear();
+        self.waiting.clear();
+        self.prefetch = Prefetch::default();
+        (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
+        (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
+    }
+
+    /// Starts the next turn with an answer.
+    fn deliver(&mut self, heap: &Heap, ticket: Ticket, answer: &Answer) -> Result<(), Error> {
+        let Some(at) = self.waiting.iter().position(|(waited, _)| *waited == ticket) else {
+            return Err(Stop::Diverged.into());
+        };
+        let (_, branch) = self.waiting.swap_remove(at);
+        self.turn += 1;
+        let stack = self.stack(heap, branch);
+        stack.reserve(4);
+        let wake = match answer {
+            Ok(answer) => Wake::With(world::push_answer(stack, answer)?),
+            Err(error) => {
+                failure::push_error(stack, error);
+                Wake::Raising
+            }
+        };
+        self.ready.push((branch, wake));
+        Ok(())
+    }
+
+    fn start_branches(&mut self, heap: &mut Heap, list: Ref, count: usize) {
+        for position in (1..=count).rev() {
+            let thread = heap.take_thread();
+            let stack = heap.vm.stack(&thread);
+            stack.meter().allocated_outside(THREAD_BYTES);
+            stack.push_ref(&list);
+            stack.get_element(1, position);
+            self.ready.push((self.branches.len(), Wake::With(0)));
+            self.branches.push(Branch { thread: Some(thread), parent: Some((self.current, position)), join: None });
+        }
+        self.branches[self.current].join = Some(Box::new(Join { list, running: count, failure: None }));
+    }
+
+    fn failing_line(&self, stack: Stack) -> Option<u32> {
+        self.passed_up.filter(|(error, _)| *error == stack.identity(-1)).map_or_else(|| stack.line(), |(_, line)| line)
+    }
+
+    /// Hands a branch's result or error to its parent, and wakes the parent if it was the last.
+    fn end_branch(&mut self, heap: &mut Heap, (parent, position): (usize, usize), returned: bool) {
+        let mut join = self.branches[parent].join.take().expect("a parent waits for its branches");
+        let (stack, main) = (self.stack(heap, self.current), heap.vm.main());
+        stack.reserve(2);
+        if returned {
+            // Slot 1 holds the list, and the results lie above it.
+            stack.set_top(2);
+            stack.set_element(1, position);
+        } else if join.failure.as_ref().is_none_or(|(earliest, ..)| position < *earliest) {
+            let line = self.failing_line(stack);
+            main.push_table(1, 0);
+            stack.move_to(main);
+            main.set_element(-2, 1);
+            if let Some((_, later, _)) = join.failure.replace((position, main.keep(-1), line)) {
+                main.release(later);
+            }
+            main.pop(1);
+        }
+        let thread = self.branches[self.current].thread.take().expect("a branch ends once");
+        heap.return_thread(thread, false);
+        join.running -= 1;
+        if join.running > 0 {
+            self.branches[parent].join = Some(join);
+            return;
+        }
+        let stack = self.stack(heap, parent);
+        stack.reserve(2);
+        let wake = match join.failure {
+            None => {
+                stack.push_ref(&join.list);
+                Wake::With(1)
+            }
+            Some((_, error, line)) => {
+                stack.push_ref(&error);
+                stack.get_element(-1, 1);
+                stack.release(error);
+                self.passed_up = Some((stack.identity(-1), line));
+                Wake::Raising
+            }
+        };
+        stack.release(join.list);
+        self.ready.push((parent, wake));
+    }
+}
+
+impl Context<'_> {
+    /// Runs until the turn or the slice ends. A replay goes on through turns.
+    pub fn run_slice(&mut self, heap: &mut Heap) -> Result<SliceEnd, Error> {
+        loop {
+            if self.run.ready.is_empty() {
+                self.begin_turn(heap)?;
+            }
+            if let Some(end) = self.run_branches(heap)? {
+                return Ok(end);
+            }
+            let was_replaying = self.run.notes.replaying();
+            let patch = self.end_turn(heap)?;
+            if !was_replaying || !(self.run.notes.replaying() || self.run.arrived.is_some()) {
+                return Ok(SliceEnd::Suspended { patch });
+            }
+            // The first live turn gets a slice of its own, with budgets enforced.
+            if !self.run.notes.replaying() || heap.vm.meter().slice_is_over() {
+                return Ok(SliceEnd::Preempted);
+            }
+        }
+    }
+
+    fn begin_turn(&mut self, heap: &Heap) -> Result<(), Error> {
+        let run = &mut *self.run;
+        let resumption = if run.notes.replaying() {
+            run.notes.replay(Tag::Resume)?
+        } else {
+            let resumption = run.arrived.take().ok_or(Stop::Diverged)?;
+            context::check_size(&resumption.1)?;
+            heap.vm.meter().allocated_outside(run.notes.put(Tag::Resume, &resumption));
+            resumption
+        };
+        run.deliver(heap, resumption.0, &resumption.1)
+    }
+
+    /// Returns `None` once every branch waits.
+    fn run_branches(&mut self, heap: &mut Heap) -> Result<Option<SliceEnd>, Error> {
+        while let Some((branch, wake)) = self.run.ready.pop() {
+            self.run.current = branch;
+            let stack = self.run.stack(heap, branch);
+            stack.meter().charge(TURN_COST);
+            let resumed = heap.vm.resume(stack, wake, self);
+            if let Some(stop) = stack.meter().stopped() {
+                self.run.line = stack.line();
+                return Err(stop.into());
+            }
+            match (resumed, self.run.branches[branch].parent) {
+                (Resumed::Interrupted, _) => {
+                    self.run.ready.push((branch, Wake::With(0)));
+                    return Ok(Some(SliceEnd::Preempted));
+                }
+                (Resumed::Waiting | Resumed::Raising, _) => {
+                    if let Some((list, count)) = self.run.forked.take() {
+                        self.run.start_branches(heap, list, count);
+                    }
+                }
+                (_, Some(parent)) => self.run.end_branch(heap, parent, resumed == Resumed::Returned),
+                // The notes end with a wait, so a handler that ends in its replay has gone astray.
+                (_, None) if self.run.notes.replaying() => return Err(Stop::Diverged.into()),
+                (Resumed::Returned, None) => {
+                    // The event's name and the handlers lie below the results.
+                    stack.set_top(3);
+                    stack.reserve(4);
+                    let result = self.encode(stack, 3, "the result")?;
+                    let (patch, _) = self.end_state_turn(stack, false)?;
+                    return Ok(Some(SliceEnd::Finished { result, patch }));
+                }
+                (Resumed::Failed, None) => {
+                    self.run.line = self.run.failing_line(stack);
+                    return Err(failure::uncaught(stack, self.run, &self.run.script, self.run.line));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn end_turn(&mut self, heap: &Heap) -> Result<Packed, Error> {
+        let ended = self.note_turn(heap.vm.main());
+        if ended.is_err() {
+            self.run.line = self.run.waiting.last().and_then(|(_, branch)| self.run.stack(heap, *branch).line());
+        }
+        ended
+    }
+
+    fn note_turn(&mut self, stack: Stack) -> Result<Packed, Error> {
+        let (patch, fingerprint) = self.end_state_turn(stack, true)?;
+        if self.input(stack, Tag::End, |_| Ok(fingerprint))? != fingerprint {
+            return Err(Stop::Diverged.into());
+        }
+        let notes = &mut self.run.notes;
+        if notes.replaying() {
+            notes.end_replay_if_done();
+            return Ok(patch);
+        }
+        let excess = if self.run.turn >= budget::SUSPENSIONS {
+            format!("a handler may wait {} times", budget::SUSPENSIONS)
+        } else if notes.total_bytes() > budget::NOTES_BYTES {
+            format!("a handler that waits may have read {} KiB", budget::NOTES_BYTES >> 10)
+        } else {
+            notes.end_turn();
+            return Ok(patch);
+        };
+        Err(Code::Limit.because(format!("{excess}; use world.every for work that goes on")))
+    }
+}

@@ -1,0 +1,421 @@
+//! `self` and `self.state`.
+//!
+//! Both are empty frozen tables whose metamethods look at the running handler, so an event makes neither. A field is
+//! decoded when it is first read in a turn. A table that the script got from a field, or put in one, is encoded
+//! again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change in a
+//! later turn would be lost.
+
+use crate::context::Context;
+use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack};
+use crate::meter::Stop;
+use crate::notes::Tag;
+use crate::value::{self, look_alike};
+use lanternfall_model::limits::VALUE_BYTES;
+use lanternfall_model::{Code, Error, Name, Packed, Value};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const ACCESS_COST: usize = 40;
+/// A state is scanned for this many fields in a turn, and then indexed.
+const SCANS_BEFORE_INDEX: u32 = 8;
+
+/// A field's value as a branch last read or wrote it.
+#[derive(Clone)]
+struct Sighting {
+    branch: u32,
+    turn: u32,
+    value: Packed,
+}
+
+#[derive(Default)]
+struct Field {
+    key: Name,
+    /// The turn for which the next three hold.
+    turn: Option<u32>,
+    value: Packed,
+    table: Option<Ref>,
+    assigned: bool,
+    /// None until the field is read: writing a field that was never read loses nothing.
+    latest: Option<Sighting>,
+    /// Other branches' own sightings, so that two branches cannot lose each other's updates either.
+    earlier: Vec<Sighting>,
+}
+
+impl Field {
+    fn sight(&mut self, sighting: Sighting) {
+        let branch = sighting.branch;
+        let replaced = self.latest.replace(sighting);
+        if let Some(other) = replaced.filter(|other| other.branch != branch) {
+            self.earlier.retain(|kept| kept.branch != branch);
+            self.earlier.extend((other.branch != 0).then_some(other));
+        }
+    }
+
+    fn sighting_of(&self, branch: u32) -> Option<&Sighting> {
+        self.earlier.iter().find(|sighting| sighting.branch == branch).or(self.latest.as_ref())
+    }
+
+    /// The field's value now, with any changes made in place.
+    fn current(&self, stack: Stack) -> Result<Packed, Error> {
+        let Some(table) = &self.table else { return Ok(self.value.clone()) };
+        stack.push_ref(table);
+        let encoded = encode_field(stack, -1, &self.key);
+        stack.pop(1);
+        encoded
+    }
+}
+
+fn encode_field(stack: Stack, slot: Slot, key: &str) -> Result<Packed, Error> {
+    value::encode(stack, slot, 1, None)
+        .map_err(|refusal| refusal.into_error(format_args!("self.state.{}", value::excerpt(key.as_bytes()))))
+}
+
+/// Finds fields in the state as it was at the start of the turn.
+#[derive(Default)]
+struct Lookup {
+    scans: u32,
+    index: Vec<(Range<u32>, Range<u32>)>,
+}
+
+impl Lookup {
+    fn find<'a>(&mut self, stack: Stack, state: &'a Packed, key: &str) -> &'a [u8] {
+        let bytes = state.bytes();
+        self.scans += 1;
+        if self.scans <= SCANS_BEFORE_INDEX {
+            stack.meter().charge(bytes.len() / 8);
+            return state.field(key.as_bytes());
+        }
+        if self.index.is_empty() {
+            let range = |part: &[u8]| {
+                let start = (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
+                start..start + part.len() as u32
+            };
+            self.index.extend(state.fields().map(|(key, value)| (range(key), range(value))));
+            stack.meter().allocated_outside(size_of_val(&self.index[..]));
+        }
+        let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
+        let found = self.index.binary_search_by(|(name, _)| part(name).cmp(key.as_bytes()));
+        found.map_or(&[], |at| part(&self.index[at].1))
+    }
+}
+
+/// The fields that one handler has touched.
+#[derive(Default)]
+pub struct State {
+    /// In order of key.
+    fields: Vec<Field>,
+    lookup: Lookup,
+    /// The state at the start of this turn, if the handler has asked for all of it.
+    whole: Option<Packed>,
+    /// The last turn that listed the keys, and its state. Listing reads every absent field as nil.
+    listing: Option<(u32, Packed)>,
+    pub has_frozen_tables: bool,
+}
+
+impl State {
+    fn entry(&mut self, stack: Stack, key: &str) -> usize {
+        stack.meter().charge(ACCESS_COST + key.len() / 4);
+        self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).unwrap_or_else(|at| {
+            stack.meter().charge((self.fields.len() - at) * 4);
+            stack.meter().allocated_outside(size_of::<Field>() + key.len());
+            self.fields.insert(at, Field { key: Name::new(key), ..Field::default() });
+            at
+        })
+    }
+
+    /// The values that the handler has read or written so far.
+    pub fn values(&self) -> impl Iterator<Item = &Packed> {
+        self.fields.iter().map(|field| &field.value)
+    }
+
+    pub fn clear(&mut self, stack: Stack) {
+        for table in self.fields.drain(..).filter_map(|field| field.table) {
+            stack.release(table);
+        }
+        self.forget_turn();
+        (self.listing, self.has_frozen_tables) = (None, false);
+    }
+
+    fn forget_turn(&mut self) {
+        self.lookup.scans = 0;
+        self.lookup.index.clear();
+        self.whole = None;
+    }
+}
+
+impl Context<'_> {
+    /// Loads a field for this turn, and records that the running branch has read it.
+    fn read_field(&mut self, stack: Stack, key: &str) -> Result<&mut Field, Error> {
+        let (turn, branch) = (self.run.turn, self.run.branch_id());
+        let state = &mut self.run.state;
+        let at = state.entry(stack, key);
+        if state.fields[at].turn != Some(turn) {
+            let mut lookup = std::mem::take(&mut state.lookup);
+            let value = match &state.whole {
+                Some(whole) => Ok(Packed::from_bytes(lookup.find(stack, whole, key))),
+                None => self
+                    .input(stack, Tag::Field, |host| Ok(Packed::from_bytes(lookup.find(stack, host.object().0, key)))),
+            };
+            self.run.state.lookup = lookup;
+            let field = &mut self.run.state.fields[at];
+            (field.value, field.turn, field.assigned) = (value?, Some(turn), false);
+        }
+        let field = &mut self.run.state.fields[at];
+        if !field.latest.as_ref().is_some_and(|seen| seen.turn == turn && seen.branch == branch) {
+            stack.meter().allocated_outside(field.earlier.len().min(1) * size_of::<Sighting>());
+            stack.meter().charge(field.earlier.len());
+            field.sight(Sighting { branch, turn, value: field.value.clone() });
+        }
+        Ok(field)
+    }
+
+    /// Pushes the value of the field whose key is in `key_slot`.
+    pub fn push_field(&mut self, stack: Stack, key_slot: Slot) -> Result<(), Error> {
+        let Some(Ok(key)) = stack.text(key_slot).map(str::from_utf8) else {
+            stack.push_nil();
+            return Ok(());
+        };
+        let field = self.read_field(stack, key)?;
+        match &field.table {
+            Some(table) => stack.push_ref(table),
+            None => {
+                value::push(stack, field.value.bytes())?;
+                field.table = (stack.kind(-1) == Kind::Table).then(|| stack.keep(-1));
+            }
+        }
+        Ok(())
+    }
+
+    fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
+        let value = encode_field(stack, slot, key)?;
+        stack.meter().allocated_outside(value.bytes().len());
+        let (turn, branch) = (self.run.turn, self.run.branch_id());
+        let state = &mut self.run.state;
+        let at = state.entry(stack, key);
+        if let (None, Some((turn, listed))) = (state.fields[at].turn, &state.listing) {
+            stack.meter().charge(listed.bytes().len() / 8);
+            let was_absent = listed.field(key.as_bytes()).is_empty();
+            state.fields[at].latest = was_absent.then_some(Sighting { branch, turn: *turn, value: Packed::NIL });
+        }
+        if let Some(seen) = self.run.state.fields[at].sighting_of(branch).filter(|seen| seen.turn < turn) {
+            let seen = seen.value.clone();
+            self.refuse_lost_update(stack, key, &seen)?;
+        }
+        let field = &mut self.run.state.fields[at];
+        if field.latest.is_some() {
+            field.sight(Sighting { branch, turn, value: value.clone() });
+        }
+        // A frozen table, such as a module's constant, is stored as a copy that can be changed.
+        let table = (stack.kind(slot) == Kind::Table && !stack.is_frozen(slot)).then(|| stack.keep(slot));
+        if let Some(old) = std::mem::replace(&mut field.table, table) {
+            stack.release(old);
+        }
+        (field.value, field.turn, field.assigned) = (value, Some(turn), true);
+        Ok(())
+    }
+
+    fn refuse_lost_update(&mut self, stack: Stack, key: &str, seen: &Packed) -> Result<(), Error> {
+        let mut lookup = std::mem::take(&mut self.run.state.lookup);
+        let clashes = self.input(stack, Tag::Clash, |host| {
+            let changed = !look_alike(lookup.find(stack, host.object().0, key), seen.bytes());
+            if changed && !host.has_had_effect() { Err(Stop::Restart) } else { Ok(changed) }
+        });
+        self.run.state.lookup = lookup;
+        if clashes? {
+            return Err(Code::Conflict.because(format!(
+                "self.state.{} changed while this handler waited; read it again after the wait, or use world.lock",
+                value::excerpt(key.as_bytes())
+            )));
+        }
+        Ok(())
+    }
+
+    /// The keys of the fields that exist now, in order.
+    pub fn state_keys(&mut self, stack: Stack) -> Result<Vec<Name>, Error> {
+        let keys = self.peek_at_keys(stack)?;
+        self.run.state.listing = self.run.state.whole.clone().map(|whole| (self.run.turn, whole));
+        Ok(keys)
+    }
+
+    fn peek_at_keys(&mut self, stack: Stack) -> Result<Vec<Name>, Error> {
+        let whole = match self.run.state.whole.clone() {
+            Some(whole) => whole,
+            None => self.input(stack, Tag::Whole, |host| Ok(host.object().0.clone()))?,
+        };
+        let (turn, state) = (Some(self.run.turn), &mut self.run.state);
+        let touched = |key: &str| {
+            state
+                .fields
+                .binary_search_by(|field| field.key.as_str().cmp(key))
+                .is_ok_and(|at| state.fields[at].turn == turn)
+        };
+        let stored = whole.fields().filter(|(_, value)| !value.is_empty()).flat_map(|(key, _)| str::from_utf8(key));
+        let mut keys: Vec<Name> = stored.filter(|key| !touched(key)).map(Name::new).collect();
+        let set = state.fields.iter().filter(|field| field.turn == turn && !field.value.is_nil());
+        keys.extend(set.map(|field| field.key.clone()));
+        keys.sort();
+        stack.meter().work(ACCESS_COST * (1 + keys.len() + state.fields.len()))?;
+        state.whole = Some(whole);
+        Ok(keys)
+    }
+
+    pub fn read_whole_state(&mut self, stack: Stack) -> Result<Packed, Error> {
+        let keys = self.state_keys(stack)?;
+        let (mut fields, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+        for key in &keys {
+            let value = self.read_field(stack, key)?.current(stack)?;
+            bytes += key.len() + value.bytes().len();
+            check_state_size(bytes)?;
+            fields.push((key.as_str(), value));
+        }
+        Ok(Packed::map(fields))
+    }
+
+    /// Makes the state hold just the fields of the table in `slot`, or none.
+    pub fn replace_state(&mut self, stack: Stack, slot: Option<Slot>) -> Result<(), Error> {
+        let fields = match slot {
+            Some(slot) if stack.is(slot, Known::StateProxy) => return Ok(()),
+            Some(slot) => {
+                let fields = value::encode(stack, slot, 0, None).map_err(|refusal| refusal.into_error("self.state"))?;
+                if !matches!(fields.value(), Value::Map(_)) {
+                    return Err(Code::Invalid.because("self.state must be a table of named fields"));
+                }
+                fields
+            }
+            None => Packed::EMPTY_MAP,
+        };
+        let mut keys = self.peek_at_keys(stack)?;
+        keys.extend(fields.fields().flat_map(|(key, _)| str::from_utf8(key)).map(Name::new));
+        for key in keys {
+            stack.meter().work(ACCESS_COST)?;
+            stack.push_text(key.as_str());
+            match slot {
+                Some(table) => stack.get(table),
+                None => stack.push_nil(),
+            }
+            self.write_field(stack, &key, stack.top())?;
+            stack.pop(if slot.is_some() { 1 } else { 2 });
+        }
+        // The state does not become that table, so a later change to it must not look as if it counted.
+        slot.inspect(|table| stack.freeze(*table));
+        Ok(())
+    }
+
+    /// Returns the turn's patch, and a fingerprint of what it wrote. A replay has no use for the patch.
+    pub fn end_state_turn(&mut self, stack: Stack, will_resume: bool) -> Result<(Packed, u32), Error> {
+        let (turn, state) = (self.run.turn, &mut self.run.state);
+        if state.fields.is_empty() {
+            state.forget_turn();
+            return Ok((Packed::EMPTY_MAP, 0));
+        }
+        stack.meter().charge(state.fields.len() * 4);
+        let (mut fingerprint, mut bytes) = (0, 0);
+        for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
+            if field.table.is_some() {
+                let value = field.current(stack)?;
+                if !look_alike(value.bytes(), field.value.bytes()) {
+                    let sightings = field.earlier.iter_mut().chain(&mut field.latest);
+                    sightings.filter(|seen| seen.turn == turn).for_each(|seen| seen.value = value.clone());
+                    (field.value, field.assigned) = (value, true);
+                }
+            }
+            if field.assigned && !field.value.is_nil() {
+                bytes += field.key.len() + field.value.bytes().len();
+                check_state_size(bytes)?;
+            }
+            if will_resume && field.assigned {
+                fingerprint = xxh3_64_with_seed(field.key.as_bytes(), fingerprint);
+                fingerprint = xxh3_64_with_seed(field.value.bytes(), fingerprint);
+            }
+            if let Some(table) = field.table.take() {
+                if will_resume {
+                    stack.push_ref(&table);
+                    value::freeze_encoded(stack);
+                    stack.pop(1);
+                    state.has_frozen_tables = true;
+                }
+                stack.release(table);
+            }
+        }
+        let patch = self.host.as_deref().map_or(Packed::EMPTY_MAP, |host| {
+            Packed::build(|writer| {
+                writer.map();
+                for field in state.fields.iter().filter(|field| field.turn == Some(turn) && field.assigned) {
+                    if !look_alike(state.lookup.find(stack, host.object().0, &field.key), field.value.bytes()) {
+                        writer.chunk(field.key.as_bytes());
+                        writer.chunk(field.value.bytes());
+                    }
+                }
+            })
+        });
+        state.forget_turn();
+        Ok((patch, fingerprint as u32))
+    }
+}
+
+fn check_state_size(bytes: usize) -> Result<(), Error> {
+    if bytes > VALUE_BYTES {
+        return Err(Code::Limit.because(format!("self.state is larger than {VALUE_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+fn index_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    context.push_field(stack, 2)?;
+    Ok(Flow::Return(1))
+}
+
+fn assign_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    let Some(Ok(key)) = stack.text(2).map(str::from_utf8) else {
+        return Err(Code::Invalid.because(format!("keys of self.state must be text, not a {}", stack.type_name(2))));
+    };
+    context.write_field(stack, key, 3)?;
+    Ok(Flow::Return(0))
+}
+
+fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    if stack.is(2, Known::State) {
+        stack.push_known(Known::StateProxy);
+    } else if stack.is(2, Known::Id) {
+        stack.push_text(context.run.object.as_str());
+    } else if stack.is(2, Known::Version) {
+        stack.push_number(context.input(stack, Tag::Version, |host| Ok(host.object().1))? as f64);
+    } else {
+        // So that `self:helper()` finds the script's own functions.
+        stack.push_ref(&context.run.handlers);
+        stack.push_copy(2);
+        stack.get(-2);
+    }
+    Ok(Flow::Return(1))
+}
+
+fn assign_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
+    if stack.is(2, Known::State) {
+        context.replace_state(stack, Some(3))?;
+        return Ok(Flow::Return(0));
+    }
+    let key = value::excerpt(stack.text(2).unwrap_or(b"field"));
+    Err(Code::Invalid.because(format!("self.{key} cannot be set; what should last goes in self.state.{key}")))
+}
+
+pub fn install(stack: Stack) {
+    let proxy = |known, push_index: &dyn Fn(), push_assign: &dyn Fn()| {
+        stack.push_table(0, 0);
+        stack.push_table(0, 3);
+        push_index();
+        stack.set_field("__index");
+        push_assign();
+        stack.set_field("__newindex");
+        stack.push_bool(false);
+        stack.set_field("__metatable");
+        stack.set_metatable(-2);
+        stack.freeze(-1);
+        stack.make_known(known);
+    };
+    proxy(Known::SelfProxy, &|| stack.push_native(c"self", 0, index_self), &|| {
+        stack.push_native(c"self", 0, assign_self)
+    });
+    proxy(Known::StateProxy, &|| stack.push_native(c"state", 0, index_state), &|| {
+        stack.push_native(c"state", 0, assign_state)
+    });
+}

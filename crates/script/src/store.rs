@@ -1,0 +1,213 @@
+//! The engine's memory: its VMs, the scripts loaded in them, and what waiting handlers hold.
+//!
+//! One phase of Luau's collector cannot be divided, and it grows with the heap. So there are many small VMs. A
+//! script is loaded in one, and its handlers start there; once that VM is full, the script is loaded again in another.
+
+use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_BYTES};
+use crate::heap::{Heap, THREAD_BYTES};
+use crate::luau::Ref;
+use crate::{Script, module};
+use lanternfall_model::{Code, Error, Map, Name};
+use slab::Slab;
+
+const VM_HELD_BYTES: usize = 4 << 20;
+
+pub type ModuleId = usize;
+
+pub struct Module {
+    pub heap: usize,
+    pub handlers: Ref,
+    pub bytes: usize,
+    hash: u128,
+    /// Whether new handlers start on this copy. If not, it lasts until its waiting handlers end.
+    is_cached: bool,
+    recently_used: bool,
+    waiting_handlers: usize,
+    /// Its handlers keep it loaded, so the creator of the first of them is charged for it.
+    charge: Option<Charge>,
+}
+
+/// Memory counted against a creator.
+struct Charge {
+    creator: Name,
+    bytes: usize,
+}
+
+/// What one waiting handler holds.
+#[derive(Default)]
+pub struct Holding {
+    bytes: usize,
+    charge: Option<Charge>,
+}
+
+#[derive(Default)]
+struct Charges {
+    by_creator: Map<Name, usize>,
+    total: usize,
+}
+
+impl Charges {
+    fn add(&mut self, creator: &str, bytes: usize) -> Option<Charge> {
+        let bytes = bytes.checked_sub(FREE_HELD_BYTES + 1)? + 1;
+        let creator = Name::new(creator);
+        *self.by_creator.entry(creator.clone()).or_default() += bytes;
+        self.total += bytes;
+        Some(Charge { creator, bytes })
+    }
+
+    fn remove(&mut self, charge: Option<Charge>) {
+        let Some(Charge { creator, bytes }) = charge else { return };
+        self.total -= bytes;
+        let left = self.by_creator.get_mut(&creator).expect("a charge is removed once");
+        *left -= bytes;
+        if *left == 0 {
+            self.by_creator.remove(&creator);
+        }
+    }
+
+    fn check(&self, creator: &str) -> Result<(), Error> {
+        let held = self.by_creator.get(creator).copied().unwrap_or(0);
+        if held > CREATOR_HELD_BYTES {
+            let mib = CREATOR_HELD_BYTES >> 20;
+            return Err(
+                Code::Limit.because(format!("a creator's waiting handlers may hold {mib} MiB of memory on a node"))
+            );
+        }
+        // A full node turns away only those who hold more than their share of it.
+        if self.total > NODE_HELD_BYTES && held > NODE_HELD_BYTES / (2 * self.by_creator.len()) {
+            let mib = NODE_HELD_BYTES >> 20;
+            return Err(Code::Limit.because(format!("a node's waiting handlers may hold {mib} MiB of memory")));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub heaps: Vec<Heap>,
+    pub modules: Slab<Module>,
+    clock: Option<fn() -> u64>,
+    cached: Map<u128, ModuleId>,
+    cached_bytes: usize,
+    /// The next module that eviction looks at.
+    hand: ModuleId,
+    charges: Charges,
+}
+
+impl Store {
+    pub fn new(clock: Option<fn() -> u64>) -> Store {
+        Store { clock, ..Store::default() }
+    }
+
+    /// Finds or loads a script in a VM with room. Also returns the cost of loading.
+    #[inline]
+    pub fn module_for(&mut self, script: &Script) -> Result<(ModuleId, u64), Error> {
+        if let Some(&id) = self.cached.get(&script.hash) {
+            let module = &mut self.modules[id];
+            module.recently_used = true;
+            if self.heaps[module.heap].held_bytes() < VM_HELD_BYTES + module.bytes {
+                return Ok((id, 0));
+            }
+            self.uncache(id);
+        }
+        self.load(script)
+    }
+
+    #[cold]
+    fn load(&mut self, script: &Script) -> Result<(ModuleId, u64), Error> {
+        while self.cached_bytes > CACHE_BYTES {
+            self.evict_next();
+        }
+        let heap = self.heaps.iter().position(|heap| heap.held_bytes() < VM_HELD_BYTES / 2).unwrap_or_else(|| {
+            self.heaps.push(Heap::new(self.clock));
+            self.heaps.len() - 1
+        });
+        let loaded = module::load(&mut self.heaps[heap], script, false);
+        self.heaps[heap].pace();
+        let module::Loaded { handlers, usage, .. } = loaded?;
+        let (hash, bytes) = (script.hash, usage.bytes + size_of::<Module>());
+        let id = self.modules.insert(Module {
+            heap,
+            handlers,
+            bytes,
+            hash,
+            is_cached: true,
+            recently_used: false,
+            waiting_handlers: 0,
+            charge: None,
+        });
+        self.heaps[heap].hold(bytes);
+        self.cached.insert(hash, id);
+        self.cached_bytes += bytes;
+        Ok((id, usage.cost))
+    }
+
+    /// Gives a module that has been used since the hand last passed a second chance.
+    fn evict_next(&mut self) {
+        self.hand = (self.hand + 1) % self.modules.capacity();
+        if let Some(module) = self.modules.get_mut(self.hand)
+            && module.is_cached
+            && !std::mem::take(&mut module.recently_used)
+        {
+            self.uncache(self.hand);
+        }
+    }
+
+    fn uncache(&mut self, id: ModuleId) {
+        let module = &mut self.modules[id];
+        module.is_cached = false;
+        self.cached.remove(&module.hash);
+        self.cached_bytes -= module.bytes;
+        self.unload_if_unused(id);
+    }
+
+    fn unload_if_unused(&mut self, id: ModuleId) {
+        if !self.modules[id].is_cached && self.modules[id].waiting_handlers == 0 {
+            let module = self.modules.remove(id);
+            self.heaps[module.heap].vm.main().release(module.handlers);
+            self.heaps[module.heap].let_go(module.bytes);
+        }
+    }
+
+    /// Records that a handler now holds `bytes`. A replay has no creator, and is never refused.
+    pub fn hold(
+        &mut self,
+        id: ModuleId,
+        holding: &mut Holding,
+        bytes: usize,
+        creator: Option<&str>,
+    ) -> Result<(), Error> {
+        let (module, name) = (&mut self.modules[id], creator.unwrap_or("$replay"));
+        let mut is_charged = false;
+        if holding.bytes == 0 {
+            module.waiting_handlers += 1;
+            if module.waiting_handlers == 1 {
+                module.charge = self.charges.add(name, module.bytes);
+                is_charged = module.charge.is_some();
+            }
+        }
+        self.heaps[module.heap].hold(THREAD_BYTES + bytes - holding.bytes);
+        holding.bytes = THREAD_BYTES + bytes;
+        self.charges.remove(holding.charge.take());
+        holding.charge = self.charges.add(name, bytes);
+        match creator {
+            Some(creator) if is_charged || holding.charge.is_some() => self.charges.check(creator),
+            _ => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn let_go(&mut self, id: ModuleId, holding: &mut Holding) {
+        if holding.bytes == 0 {
+            return;
+        }
+        let module = &mut self.modules[id];
+        self.heaps[module.heap].let_go(std::mem::take(&mut holding.bytes));
+        self.charges.remove(holding.charge.take());
+        module.waiting_handlers -= 1;
+        if module.waiting_handlers == 0 {
+            self.charges.remove(module.charge.take());
+            self.unload_if_unused(id);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! The `world` library: each function turns its arguments into a [`Call`], and the answer into results.
+
+use crate::arguments::{Arguments, Options};
+use crate::context::Context;
+use crate::library::{define, names_in};
+use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::meter::Stop;
+use crate::notes::Tag;
+use crate::{Answered, Call, Query, View, budget, lint, prefetch, value};
+use lanternfall_model::limits::{COUNT_END, READ_ALL_IDS, TIMER_PERIOD_MS_MIN};
+use lanternfall_model::protocol::Write;
+use lanternfall_model::{Code, Error, Items, Packed, Value};
+
+type Called = Result<Flow, Error>;
+
+/// Pads the arguments with nils to `count`, so that pushing more cannot be mistaken for one.
+fn arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Arguments<'a>, Error> {
+    let arguments = Arguments { stack, call };
+    if stack.top() > 0 && stack.kind(1) == Kind::Table && stack.has_metatable(1, Known::WorldMeta) {
+        return Err(arguments.refuse(Code::Invalid, format_args!("write world.{call}(...), not world:{call}(...)")));
+    }
+    stack.set_top(count);
+    Ok(arguments)
+}
+
+/// The arguments of a call that may wait. Where it could not, it fails even if the answer is at hand, so that a
+/// script does not work on a warm replica and break on a cold one.
+fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Arguments<'a>, Error> {
+    let arguments = arguments(stack, call, count)?;
+    if !stack.can_yield() {
+        let problem = "it may wait, so it cannot be used in a metamethod, a sort comparator or a gsub callback";
+        return Err(arguments.refuse(Code::Invalid, problem));
+    }
+    Ok(arguments)
+}
+
+fn perform(stack: Stack, context: &mut Context, call: Call) -> Called {
+    match context.call(stack, call)? {
+        (_, Some(answer)) => Ok(Flow::Return(push_answer(stack, &answer?)?)),
+        (ticket, None) => {
+            context.run.wait_for(ticket);
+            Ok(Flow::Wait)
+        }
+    }
+}
+
+pub fn push_view(stack: Stack, view: &View) -> Result<(), Stop> {
+    stack.reserve(4);
+    stack.push_table(0, 4);
+    stack.push_known(Known::Id);
+    stack.push_text(view.id.as_str());
+    stack.set(-3);
+    stack.push_known(Known::State);
+    push_map(stack, &view.state)?;
+    stack.set(-3);
+    for (key, number) in [(Known::Version, view.version as f64), (Known::AgeMs, view.age_ms.into())] {
+        stack.push_known(key);
+        stack.push_number(number);
+        stack.set(-3);
+    }
+    Ok(())
+}
+
+/// Nil becomes an empty table.
+pub fn push_map(stack: Stack, map: &Packed) -> Result<(), Stop> {
+    value::push(stack, if map.is_nil() { const { &Packed::EMPTY_MAP } } else { map }.bytes())
+}
+
+/// Returns the number of results.
+pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
+    let (version, age_ms) = match answer {
+        Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
+        Answered::View(view) => return push_view(stack, view).map(|()| 1),
+        Answered::Views(views) => {
+            value::push_list(stack, views.len());
+            for (index, view) in views.iter().enumerate() {
+                push_view(stack, view)?;
+                stack.set_element(-2, index + 1);
+            }
+            return Ok(1);
+        }
+        Answered::Count { count, version, age_ms } => {
+            stack.push_number(*count as f64);
+            (version, age_ms)
+        }
+        Answered::Items { items, version, age_ms } => {
+            push_map(stack, &items.0)?;
+            (version, age_ms)
+        }
+    };
+    stack.push_number(*version as f64);
+    stack.push_number((*age_ms).into());
+    Ok(3)
+}
+
+fn query(arguments: Arguments, context: &mut Context, query: Query, options_slot: Slot) -> Called {
+    let Options { timeout_ms, max_age_ms, fresh, .. } =
+        arguments.options(context, options_slot, ["timeout_ms", "max_age_ms", "fresh"])?;
+    if fresh && max_age_ms.is_some() {
+        return Err(arguments.refuse(Code::Invalid, "opts may have fresh or max_age_ms, not both"));
+    }
+    let max_age_ms = (!fresh).then(|| max_age_ms.unwrap_or(context.run.max_age_ms));
+    let flow = perform(arguments.stack, context, Call::Read { query, max_age_ms, timeout_ms })?;
+    if let (Flow::Wait, false, Some(id)) = (&flow, fresh, arguments.stack.text(1)) {
+        prefetch::after_miss(arguments.stack, context, id);
+    }
+    Ok(flow)
+}
+
+fn read(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "read", 2)?;
+    query(arguments, context, Query::State(arguments.id(1, "id")?), 2)
+}
+
+fn count(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "count", 3)?;
+    query(arguments, context, Query::Count(arguments.id(1, "id")?, arguments.name(2, "item")?), 3)
+}
+
+fn items(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "items", 2)?;
+    query(arguments, context, Query::Items(arguments.id(1, "id")?), 2)
+}
+
+fn read_all(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "read_all", 2)?;
+    let count = arguments.list(1, "ids", READ_ALL_IDS)?;
+    let mut ids = Vec::with_capacity(count);
+    for index in 1..=count {
+        stack.get_element(1, index);
+        ids.push(arguments.id(3, "id").or_else(|_| arguments.id(3, &format!("ids[{index}]")))?);
+        stack.pop(1);
+    }
+    query(arguments, context, Query::States(ids), 2)
+}
+
+fn all(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "all", 1)?;
+    let count = arguments.list(1, "functions", budget::BRANCHES)?;
+    value::push_list(stack, count);
+    for index in 1..=count {
+        stack.get_element(1, index);
+        if stack.kind(3) != Kind::Function {
+            return Err(arguments.expected(3, &format!("functions[{index}]"), "a function"));
+        }
+        stack.set_element(2, index);
+    }
+    if count == 0 {
+        return Ok(Flow::Return(1));
+    }
+    context.run.fork(stack.keep(2), count);
+    Ok(Flow::Wait)
+}
+
+fn write(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "write", 3)?;
+    let id = arguments.id(1, "id")?;
+    let [set, add, if_version] = arguments.fields(2, "the change", ["set", "add", "if_version"])?;
+    let mut map = |slot: Option<Slot>, what| slot.map_or(Ok(Packed::NIL), |slot| arguments.map(context, slot, what));
+    let (set, add) = (map(set, "set")?, map(add, "add")?);
+    if let Some((key, _)) = add.fields().find(|(_, amount)| !matches!(Value::read(amount), Value::Number(_))) {
+        return Err(arguments.refuse(Code::Invalid, format_args!("add.{} must be a number", value::excerpt(key))));
+    }
+    let version = |slot| {
+        let whole = |version: &f64| version.fract() == 0.0 && (0.0..=COUNT_END as f64).contains(version);
+        let version = stack.number(slot).filter(whole).map(|version| version as u64);
+        version.ok_or_else(|| arguments.expected(slot, "if_version", "a version"))
+    };
+    let write = Write { set, add, if_version: if_version.map(version).transpose()? };
+    let Options { timeout_ms, key, .. } = arguments.options(context, 3, ["timeout_ms", "key"])?;
+    perform(stack, context, Call::Write { id, write, key, timeout_ms })
+}
+
+fn call(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "call", 4)?;
+    let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
+    let args = arguments.value(context, 3, "args")?;
+    let Options { timeout_ms, key, offer, .. } = arguments.options(context, 4, ["timeout_ms", "key", "offer"])?;
+    perform(stack, context, Call::Call { id, name, args, offer, key, timeout_ms })
+}
+
+fn send(stack: Stack, context: &mut Context) -> Called {
+    let arguments = arguments(stack, "send", 4)?;
+    if stack.kind(4) == Kind::Table {
+        return Err(arguments.refuse(Code::Invalid, "it takes no opts; use world.call"));
+    }
+    let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
+    let args = arguments.value(context, 3, "args")?;
+    perform(stack, context, Call::Send { id, name, args })
+}
+
+fn trade(stack: Stack, context: &mut Context) -> Called {
+    let arguments = waiting_arguments(stack, "trade", 2)?;
+    let [with, give, take] = arguments.fields(1, "the trade", ["with", "give", "take"])?;
+    let with = with.ok_or_else(|| arguments.refuse(Code::Invalid, "with must be an object id, got nil"))?;
+    let with = arguments.id(with, "with")?;
+    let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| arguments.items(context, slot, what));
+    let (give, take) = (side(give, "give")?, side(take, "take")?);
+    let timeout_ms = arguments.options(context, 2, ["timeout_ms"])?.timeout_ms;
+    perform(stack, context, Call::Trade { with, give, take, timeout_ms })
+}
+
+fn watch(stack: Stack, context: &mut Context) -> Called {
+    let arguments = arguments(stack, "watch", 3)?;
+    let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
+    let Options { max_age_ms, max_hz, .. } = arguments.options(context, 3, ["max_age_ms", "max_hz"])?;
+    let max_age_ms = max_age_ms.unwrap_or(context.run.max_age_ms);
+    perform(stack, context, Call::Watch { id, name, max_age_ms, max_hz })
+}
+
+fn unwatch(stack: Stack, context: &mut Context) -> Called {
+    perform(stack, context, Call::Unwatch { id: arguments(stack, "unwatch", 1)?.id(1, "id")? })
+}
+
+fn timer(arguments: Arguments, context: &mut Context, repeats: bool) -> Called {
+    let (ms, name) = (arguments.milliseconds(1, "ms", budget::TIMER_MS)?, arguments.name(2, "handler")?);
+    if repeats && ms < TIMER_PERIOD_MS_MIN {
+        return Err(arguments.refuse(Code::Limit, format_args!("ms must be at least {TIMER_PERIOD_MS_MIN}")));
+    }
+    let args = arguments.value(context, 3, "args")?;
+    perform(arguments.stack, context, Call::Timer { name, ms, repeats, args })
+}
+
+fn cancel(stack: Stack, context: &mut Context) -> Called {
+    perform(stack, context, Call::Cancel { name: arguments(stack, "cancel", 1)?.name(1, "timer")? })
+}
+
+fn lock(stack: Stack, context: &mut Context) -> Called {
+    perform(stack, context, Call::Lock { name: waiting_arguments(stack, "lock", 1)?.name(1, "lock")? })
+}
+
+fn sleep(stack: Stack, context: &mut Context) -> Called {
+    let ms = waiting_arguments(stack, "sleep", 1)?.milliseconds(1, "ms", budget::SLEEP_MS)?;
+    perform(stack, context, Call::Sleep { ms })
+}
+
+fn now(stack: Stack, context: &mut Context) -> Called {
+    stack.push_number(context.input(stack, Tag::Time, |host| Ok(host.unix_ms()))? as f64);
+    Ok(Flow::Return(1))
+}
+
+fn emit(stack: Stack, context: &mut Context) -> Called {
+    let arguments = arguments(stack, "emit", 2)?;
+    let call = Call::Emit { name: arguments.name(1, "event")?, data: arguments.value(context, 2, "data")? };
+    perform(stack, context, call)
+}
+
+fn spawn(stack: Stack, context: &mut Context) -> Called {
+    let arguments = arguments(stack, "spawn", 1)?;
+    let [name, script, state] = arguments.fields(1, "the object", ["name", "script", "state"])?;
+    let name = name.ok_or_else(|| arguments.refuse(Code::Invalid, "name must be a string, got nil"))?;
+    let call = Call::Spawn {
+        name: arguments.name(name, "object")?,
+        script: script.map(|slot| arguments.name(slot, "script")).transpose()?,
+        state: state.map_or(Ok(Packed::EMPTY_MAP), |slot| arguments.map(context, slot, "state"))?,
+    };
+    perform(stack, context, call)
+}
+
+fn missing(stack: Stack, _: &mut Context) -> Called {
+    let name = value::excerpt(stack.text(2).unwrap_or_default()).to_string();
+    stack.meter().work(20_000)?;
+    stack.push_globals();
+    stack.get_field("world");
+    Err(Code::ScriptError.because(lint::unknown("world.", &name, &names_in(stack))))
+}
+
+pub fn push_library(stack: Stack) {
+    stack.push_table(0, 32);
+    define(stack, c"read", read);
+    define(stack, c"count", count);
+    define(stack, c"items", items);
+    define(stack, c"read_all", read_all);
+    define(stack, c"all", all);
+    define(stack, c"write", write);
+    define(stack, c"call", call);
+    define(stack, c"send", send);
+    define(stack, c"trade", trade);
+    define(stack, c"watch", watch);
+    define(stack, c"unwatch", unwatch);
+    define(stack, c"after", |stack: Stack, context: &mut Context| timer(arguments(stack, "after", 3)?, context, false));
+    define(stack, c"every", |stack: Stack, context: &mut Context| timer(arguments(stack, "every", 3)?, context, true));
+    define(stack, c"cancel", cancel);
+    define(stack, c"lock", lock);
+    define(stack, c"sleep", sleep);
+    define(stack, c"now", now);
+    define(stack, c"emit", emit);
+    define(stack, c"spawn", spawn);
+    define(stack, c"destroy", |stack: Stack, context: &mut Context| perform(stack, context, Call::Destroy));
+
+    stack.push_table(0, 1);
+    define(stack, c"__index", missing);
+    stack.freeze(-1);
+    stack.push_copy(-1);
+    stack.make_known(Known::WorldMeta);
+    stack.set_metatable(-2);
+}

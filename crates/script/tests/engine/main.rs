@@ -1,0 +1,5 @@
+//! Real scripts against a mock host.
+
+mod calls;
+mod rig;
+mod state;

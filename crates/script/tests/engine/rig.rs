@@ -1,0 +1,220 @@
+//! One scripted object on a mock host.
+
+use lanternfall_model::{Code, Error, Items, Name, Packed};
+use lanternfall_script::*;
+use serde_json::{Value as Json, json};
+
+pub fn packed(json: Json) -> Packed {
+    Packed::from_json(&json)
+}
+
+#[derive(Default)]
+pub struct Mock {
+    pub state: Packed,
+    pub version: u64,
+    pub had_effect: bool,
+    /// Whether reads wait.
+    pub cold: bool,
+    pub creator: &'static str,
+    pub calls: Vec<Call>,
+    pub waiting: Vec<(Ticket, Call)>,
+    pub prefetched: Vec<Vec<Name>>,
+    pub printed: Vec<String>,
+    pub clock_ms: u64,
+    pub seed: u64,
+}
+
+/// Every object holds one of each item and has its id in its state, but `gone` does not exist. A call echoes.
+pub fn answer(call: &Call) -> Answer {
+    let view = |id: &Name| View { id: id.clone(), state: packed(json!({"me": id})), version: 7, age_ms: 3 };
+    Ok(match call {
+        Call::Read { query: Query::State(id) | Query::Count(id, _), .. } | Call::Call { id, .. } if id == "gone" => {
+            return Err(Code::NotFound.because("no such object"));
+        }
+        Call::Read { query: Query::State(id), .. } => Answered::View(view(id)),
+        Call::Read { query: Query::States(ids), .. } => Answered::Views(ids.iter().map(view).collect()),
+        Call::Read { query: Query::Count(..), .. } => Answered::Count { count: 1, version: 7, age_ms: 3 },
+        Call::Read { .. } => Answered::Items { items: Items::of([("coins", 5)]), version: 7, age_ms: 3 },
+        Call::Call { args, .. } => Answered::Value(args.clone()),
+        Call::Write { .. } => Answered::Value(Packed::number(8.0)),
+        Call::Spawn { name, .. } => Answered::Value(Packed::text(&format!("r:{name}"))),
+        _ => Answered::Value(Packed::NIL),
+    })
+}
+
+impl Host for Mock {
+    fn object(&self) -> (&Packed, u64) {
+        (&self.state, self.version)
+    }
+
+    fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
+        self.calls.push(call.clone());
+        let waits = match call {
+            Call::Read { .. } => self.cold,
+            Call::Write { .. } | Call::Call { .. } | Call::Trade { .. } | Call::Sleep { .. } => true,
+            _ => false,
+        };
+        if waits {
+            self.waiting.push((ticket, call));
+            return None;
+        }
+        Some(answer(&call))
+    }
+
+    fn has_had_effect(&self) -> bool {
+        self.had_effect
+    }
+
+    fn prefetch(&mut self, ids: &[Name]) {
+        self.prefetched.push(ids.to_vec());
+    }
+
+    fn print(&mut self, line: &str) {
+        self.printed.push(line.into());
+    }
+
+    fn unix_ms(&mut self) -> u64 {
+        self.clock_ms += 1;
+        self.clock_ms
+    }
+
+    fn random_seed(&mut self) -> u64 {
+        self.seed += 1;
+        self.seed
+    }
+
+    fn creator(&self) -> &str {
+        self.creator
+    }
+}
+
+pub enum Step {
+    Waits(Handler),
+    Done(Json),
+    Failed(Error, Option<String>),
+    Restart,
+}
+
+impl Step {
+    #[track_caller]
+    pub fn waits(self) -> Handler {
+        match self {
+            Step::Waits(handler) => handler,
+            other => panic!("expected a wait, got {:?}", other.outcome()),
+        }
+    }
+
+    #[track_caller]
+    pub fn outcome(self) -> Result<Json, Error> {
+        match self {
+            Step::Done(result) => Ok(result),
+            Step::Failed(error, _) => Err(error),
+            Step::Waits(_) => panic!("the handler waits"),
+            Step::Restart => panic!("the handler restarts"),
+        }
+    }
+}
+
+pub struct Rig {
+    pub engine: Engine,
+    pub script: Script,
+    pub event: Invocation,
+    pub host: Mock,
+    pub patches: Vec<Json>,
+    pub slice_costs: Vec<u64>,
+}
+
+/// A script whose handler `go` has this body, which starts on line 2.
+pub fn handler(body: &str) -> String {
+    format!("return {{ go = function(self, event)\n{body}\nend }}")
+}
+
+impl Rig {
+    #[track_caller]
+    pub fn module(source: &str, state: Json) -> Rig {
+        Rig {
+            engine: Engine::new(None),
+            script: compile("s", source).unwrap(),
+            event: Invocation { object: "r:me".into(), name: "go".into(), ..Invocation::default() },
+            host: Mock { state: packed(state), version: 1, ..Mock::default() },
+            patches: Vec::new(),
+            slice_costs: Vec::new(),
+        }
+    }
+
+    #[track_caller]
+    pub fn new(body: &str, state: Json) -> Rig {
+        Rig::module(&handler(body), state)
+    }
+
+    /// Runs a turn to its end, and applies its patch.
+    pub fn settle(&mut self, mut turn: Turn) -> Step {
+        let (step, patch) = loop {
+            self.slice_costs.push(turn.cost);
+            match turn.end {
+                TurnEnd::Preempted { handler } => turn = self.engine.proceed(handler, &mut self.host),
+                TurnEnd::Finished { result, patch } => break (Step::Done(result.to_json()), patch),
+                TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
+                TurnEnd::Failed { error, place } => return Step::Failed(error, place),
+                TurnEnd::Restart => return Step::Restart,
+            }
+        };
+        if patch.has_fields() {
+            self.patches.push(patch.to_json());
+            self.host.state = self.host.state.patched(&patch);
+            self.host.state.check("the state").unwrap();
+            self.host.version += 1;
+        }
+        step
+    }
+
+    pub fn start(&mut self) -> Step {
+        let turn = self.engine.start(&self.script, &self.event, &mut self.host);
+        self.settle(turn)
+    }
+
+    /// Answers the waiting call at this position.
+    pub fn resume(&mut self, handler: Handler, position: usize) -> Step {
+        let (ticket, call) = self.host.waiting.remove(position);
+        let turn = self.engine.resume(handler, ticket, answer(&call), &mut self.host);
+        self.settle(turn)
+    }
+
+    pub fn finish(&mut self, mut step: Step) -> Result<Json, Error> {
+        while let Step::Waits(handler) = step {
+            step = self.resume(handler, 0);
+        }
+        step.outcome()
+    }
+
+    pub fn run(&mut self) -> Result<Json, Error> {
+        self.host.waiting.clear();
+        let step = self.start();
+        self.finish(step)
+    }
+
+    /// Another handler's change.
+    pub fn set(&mut self, fields: Json) {
+        self.host.state = self.host.state.patched(&packed(fields));
+    }
+
+    pub fn state(&self) -> Json {
+        self.host.state.to_json()
+    }
+}
+
+#[track_caller]
+pub fn result_of(body: &str) -> Json {
+    Rig::new(body, json!({})).run().unwrap()
+}
+
+#[track_caller]
+pub fn assert_error<T: std::fmt::Debug>(outcome: Result<T, Error>, code: Code, part: &str) {
+    let error = outcome.expect_err(part);
+    assert!(error.code == code && error.message.contains(part), "expected {code:?} with {part:?}, got {error}");
+}
+
+#[track_caller]
+pub fn assert_fails(body: &str, code: Code, part: &str) {
+    assert_error(Rig::new(body, json!({})).run(), code, part);
+}
