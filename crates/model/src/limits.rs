@@ -25,9 +25,9 @@ pub const ACTIONS_PER_TURN: usize = 1_000;
 pub const ACTION_BYTES_PER_TURN: usize = 1 << 20;
 pub const LOG_LINES_PER_TURN: usize = 100;
 pub const LOG_LINE_BYTES: usize = 2_000;
-/// Undelivered sends, writes and calls of one creator in one shard.
+/// Undelivered sends, writes and calls of one creator from one shard to another, and their size to all shards.
 pub const QUEUED_MESSAGES: usize = 20_000;
-pub const QUEUED_MESSAGE_BYTES: usize = 16 << 20;
+pub const QUEUED_MESSAGE_BYTES: usize = 32 << 20;
 /// Suspended handlers of one creator in one shard.
 pub const SUSPENDED_HANDLERS: usize = 100_000;
 /// Remembered idempotency keys of one token holder in one shard.
@@ -42,6 +42,7 @@ pub const CLIENT_FRAME_BYTES: usize = 1 << 20;
 pub const DEFAULT_MAX_AGE_MS: u32 = 250;
 pub const DEFAULT_TIMEOUT_MS: u32 = 2_000;
 pub const TIMEOUT_MS: u32 = 60_000;
-/// How long, on the shard's clock, a session's request or a node-made key can be resent.
+/// How long, on the shard's clock, a session's request can be resent.
 pub const RESEND_WINDOW_MS: u64 = 10 * 60 * 1_000;
+pub const MADE_KEY_LIFE_MS: u64 = 3 * 60 * 1_000;
 pub const CALLER_KEY_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;

@@ -1,0 +1,267 @@
+//! The changes that a log entry holds, and how each applies. Backups run these and no scripts.
+
+use super::*;
+use bytes::Bytes;
+use lanternfall_model::Packed;
+use lanternfall_model::protocol::{Outcome, Reply};
+
+/// Opens a log entry. The entry's effects follow, and are saved all together or not at all.
+#[derive(Serialize, Deserialize)]
+pub struct EntryHeader {
+    pub clock_ms: u64,
+    pub unix_ms: u64,
+}
+
+impl EntryHeader {
+    pub fn put(&self, entry: &mut Vec<u8>) {
+        wire::put(entry, &(FORMAT, self));
+    }
+}
+
+/// The owner has checked every effect against its ledger, so applying one cannot fail.
+#[derive(Serialize, Deserialize)]
+pub enum Effect {
+    Create { id: Name, kind: u32, state: Packed, items: Items },
+    State { id: Name, change: Delta },
+    Items { id: Name, items: Items },
+    Delete { id: Name },
+
+    Kind { position: u32, kind: Box<Kind> },
+    Script(Arc<Script>),
+    ForgetScript(u128),
+
+    Timer { id: Name, timer: Timer },
+    Cancel { id: Name, name: Name },
+    Watch { id: Name, watch: Watch },
+    Unwatch { id: Name, target: Name },
+
+    Suspend(Box<TurnRecord>),
+    Finish { handler: u64 },
+
+    Post(Arc<Letter>),
+    Delivered { letter: u64 },
+
+    Hold { id: Name, trade: TradeId, coordinator: Name, debit: Items, credit: Items },
+    Release { id: Name, hold: u64, committed: bool },
+    Commit { id: Name, trade: TradeId, with: Name, hold: u64, give: Items, take: Items, transfer: Option<Box<Origin>> },
+    Confirmed(TradeId),
+
+    Session { session: u64, heard: u64, expires_ms: u64 },
+    Outcome { session: u64, seq: u64, outcome: Outcome },
+    ForgetSession(u64),
+    Key { hash: u128, key: SavedKey },
+    ForgetKeys(Vec<u128>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Delta {
+    Whole(Packed),
+    Patch(Packed),
+}
+
+impl Delta {
+    /// A small state is logged whole, which spares every backup the merge.
+    pub fn between(state: Packed, patch: &Packed) -> Delta {
+        if state.bytes().len() <= 128 + patch.bytes().len() { Delta::Whole(state) } else { Delta::Patch(patch.clone()) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TurnRecord {
+    pub handler: u64,
+    /// Present if the notes begin here.
+    pub start: Option<Arc<Start>>,
+    pub notes: Bytes,
+    pub progress: Progress,
+}
+
+impl Effect {
+    /// The object whose view this changes.
+    fn subject(&self) -> Option<&Name> {
+        match self {
+            Effect::Create { id, .. }
+            | Effect::State { id, .. }
+            | Effect::Items { id, .. }
+            | Effect::Delete { id }
+            | Effect::Hold { id, .. }
+            | Effect::Release { id, .. }
+            | Effect::Commit { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+}
+
+const CHECKED: &str = "the owner checked this effect against the same ledger";
+
+impl Ledger {
+    /// Applies a saved entry, and names each object whose view changes.
+    pub(crate) fn apply_entry(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> io::Result<()> {
+        let mut entry = check_format(entry)?;
+        let header: EntryHeader = wire::take(&mut entry).map_err(io::Error::other)?;
+        (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
+        while !entry.is_empty() {
+            let effect: Effect = wire::take(&mut entry).map_err(io::Error::other)?;
+            if let Some(id) = effect.subject() {
+                changed(id);
+            }
+            self.apply(effect);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply(&mut self, effect: Effect) {
+        self.revision += 1;
+        let revision = self.revision;
+        match effect {
+            Effect::Create { id, kind, state, items } => {
+                let object = Object { version: revision, revision, life: revision as u32, kind, state, items };
+                self.objects.insert(id, object);
+            }
+            Effect::State { id, change } => {
+                let object = self.change(&id);
+                object.state = match change {
+                    Delta::Whole(state) => state,
+                    Delta::Patch(patch) => object.state.patched(&patch),
+                };
+            }
+            Effect::Items { id, items } => self.change(&id).items = items,
+            Effect::Delete { id } => {
+                self.objects.remove(&id);
+                self.plans.remove(&id);
+            }
+
+            Effect::Kind { position, kind } => {
+                let kinds = Arc::make_mut(&mut self.kinds);
+                match kinds.get_mut(position as usize) {
+                    Some(known) => *known = *kind,
+                    None => kinds.push(*kind),
+                }
+            }
+            Effect::Script(script) => self.scripts.insert(script.hash, script),
+            Effect::ForgetScript(hash) => drop(self.scripts.remove(&hash)),
+
+            Effect::Timer { id, timer } => {
+                let timers = &mut self.plans.get_or_insert_with(&id, Plans::default).timers;
+                timers.retain(|set| set.name != timer.name);
+                timers.reserve_exact(1);
+                timers.push(timer);
+            }
+            Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name)),
+            Effect::Watch { id, watch } => {
+                let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;
+                watches.retain(|set| set.target != watch.target);
+                watches.reserve_exact(1);
+                watches.push(watch);
+            }
+            Effect::Unwatch { id, target } => self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target)),
+
+            Effect::Suspend(_) | Effect::Finish { .. } if self.is_ahead => {}
+            Effect::Suspend(turn) => self.suspend(*turn),
+            Effect::Finish { handler } => drop(self.handlers.remove(&handler)),
+
+            Effect::Post(letter) => self.outbox.insert(revision, letter),
+            Effect::Delivered { letter } => drop(self.outbox.remove(&letter)),
+
+            Effect::Hold { id, trade, coordinator, debit, credit } => {
+                self.objects.get_mut(&id).expect(CHECKED).revision = revision;
+                let holds = self.holds.get_or_insert_with(&id, || Vec::with_capacity(1));
+                holds.push(Hold { trade, number: revision, coordinator, debit, credit });
+            }
+            Effect::Release { id, hold, committed } => self.release(&id, hold, committed),
+            Effect::Commit { id, trade, with, hold, give, take, transfer } => {
+                self.exchange(&id, &with, &give, &take);
+                let verdict = Verdict { coordinator: id, participant: with, hold, version: revision, transfer };
+                self.verdicts.insert(trade, verdict);
+            }
+            Effect::Confirmed(trade) => drop(self.verdicts.remove(&trade)),
+
+            Effect::Session { .. } | Effect::Outcome { .. } | Effect::ForgetSession(_) if self.is_ahead => {}
+            Effect::Session { session, heard, expires_ms } => {
+                let session = self.sessions.get_or_insert_with(&session, SavedSession::default);
+                (session.heard, session.expires_ms) = (heard, expires_ms);
+                while session.outcomes.pop_front_if(|(seq, _)| *seq < heard).is_some() {}
+                if session.outcomes.is_empty() {
+                    session.outcomes.shrink_to(16);
+                }
+            }
+            Effect::Outcome { session, seq, outcome } => {
+                self.sessions.get_mut(&session).expect(CHECKED).outcomes.push_back((seq, outcome));
+            }
+            Effect::ForgetSession(session) => drop(self.sessions.remove(&session)),
+            Effect::Key { hash, key } => {
+                let used = self.key_use.entry(key.holder).or_default();
+                (used.keys, used.bytes) = (used.keys + 1, used.bytes + outcome_bytes(&key.outcome));
+                self.keys.insert(hash, key);
+            }
+            Effect::ForgetKeys(hashes) => hashes.iter().for_each(|hash| self.forget_key(*hash)),
+        }
+    }
+
+    fn change(&mut self, id: &Name) -> &mut Object {
+        let object = self.objects.get_mut(id).expect(CHECKED);
+        (object.version, object.revision) = (self.revision, self.revision);
+        object
+    }
+
+    fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) {
+        let object = self.change(id);
+        assert!(object.items.covers(gave), "{id} gave away items that were not reserved");
+        object.items = object.items.minus(gave).plus(got);
+        if !self.is_ahead {
+            self.history.push(id, with, gave, got, self.revision, self.unix_ms);
+        }
+    }
+
+    fn release(&mut self, id: &Name, number: u64, committed: bool) {
+        let holds = self.holds.get_mut(id).expect(CHECKED);
+        let hold = holds.remove(holds.iter().position(|hold| hold.number == number).expect(CHECKED));
+        if holds.is_empty() {
+            self.holds.remove(id);
+        }
+        if committed {
+            self.exchange(id, &hold.coordinator, &hold.debit, &hold.credit);
+        } else {
+            self.objects.get_mut(id).expect(CHECKED).revision = self.revision;
+        }
+    }
+
+    fn unplan(&mut self, id: &Name, remove: impl FnOnce(&mut Plans)) {
+        let plans = self.plans.get_mut(id).expect(CHECKED);
+        remove(plans);
+        if plans.timers.is_empty() && plans.watches.is_empty() {
+            self.plans.remove(id);
+        }
+    }
+
+    fn suspend(&mut self, TurnRecord { handler, start, notes, progress }: TurnRecord) {
+        match start {
+            Some(start) => self.handlers.insert(handler, Arc::new(SavedHandler { start, notes: vec![notes], progress })),
+            None => {
+                let saved = Arc::make_mut(self.handlers.get_mut(&handler).expect(CHECKED));
+                saved.notes.push(notes);
+                saved.progress = progress;
+            }
+        }
+    }
+
+    fn forget_key(&mut self, hash: u128) {
+        let key = self.keys.remove(&hash).expect(CHECKED);
+        let used = self.key_use.get_mut(&key.holder).expect(CHECKED);
+        (used.keys, used.bytes) = (used.keys - 1, used.bytes - outcome_bytes(&key.outcome));
+        if used.keys == 0 {
+            self.key_use.remove(&key.holder);
+        }
+    }
+}
+
+/// About how much memory or frame an outcome takes.
+pub fn outcome_bytes(outcome: &Outcome) -> usize {
+    16 + match outcome {
+        Ok(Reply::Result { result, .. }) => result.bytes().len(),
+        Ok(Reply::Object(view)) => 256 + view.state.bytes().len() + view.items.0.bytes().len(),
+        Ok(Reply::Ids(ids)) => ids.iter().map(|id| id.len() + 1).sum(),
+        Ok(Reply::Transfers(rows)) => rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum(),
+        Ok(_) => 0,
+        Err(error) => error.message.len(),
+    }
+}

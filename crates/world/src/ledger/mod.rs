@@ -1,0 +1,125 @@
+//! A shard's state: everything that must survive its owner.
+//!
+//! Only [`Effect`]s change it. Every member applies the saved ones, and the owner also keeps a second ledger that runs
+//! ahead of the log. Losing ownership is then just dropping that copy.
+
+mod effect;
+mod history;
+mod records;
+
+pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes};
+pub use records::*;
+
+use crate::table::Table;
+use crate::{Contents, Letter, TradeId, View};
+use history::History;
+use lanternfall_model::protocol::TransferRecord;
+use lanternfall_model::{Items, Map, Name, ShardId, Slot, wire};
+use lanternfall_script::Script;
+use serde::{Deserialize, Serialize};
+use std::{io, sync::Arc};
+
+/// The first byte of every snapshot and log entry.
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) shard: ShardId,
+    pub(crate) first_slot: Slot,
+    pub(crate) last_slot: Slot,
+    /// How many splits have made this shard.
+    pub(crate) splits: u8,
+    /// Counts effects. Versions, holds and letters take their numbers from it, so none repeats after a deletion.
+    pub(crate) revision: u64,
+    /// Advanced only by elapsed monotonic time. Timers and retention run on it.
+    pub(crate) clock_ms: u64,
+    pub(crate) unix_ms: u64,
+    pub(crate) objects: Table<Name, Object>,
+    pub(crate) kinds: Arc<Vec<Kind>>,
+    pub(crate) scripts: Table<u128, Arc<Script>>,
+    pub(crate) plans: Table<Name, Plans>,
+    pub(crate) handlers: Table<u64, Arc<SavedHandler>>,
+    pub(crate) outbox: Table<u64, Arc<Letter>>,
+    pub(crate) holds: Table<Name, Vec<Hold>>,
+    pub(crate) verdicts: Table<TradeId, Verdict>,
+    pub(crate) sessions: Table<u64, SavedSession>,
+    pub(crate) keys: Table<u128, SavedKey>,
+    pub(crate) key_use: Map<u64, KeyUse>,
+    history: History,
+    /// The copy that runs ahead skips what only a new owner or a query of saved state needs.
+    #[serde(skip)]
+    is_ahead: bool,
+}
+
+impl Ledger {
+    pub(crate) fn new(shard: ShardId, first_slot: Slot, last_slot: Slot) -> Ledger {
+        Ledger { shard, first_slot, last_slot, ..Ledger::default() }
+    }
+
+    pub(crate) fn to_ahead(&self) -> Ledger {
+        let (sessions, handlers, history) = Default::default();
+        Ledger { is_ahead: true, sessions, handlers, history, ..self.clone() }
+    }
+
+    pub(crate) fn has_slot(&self, slot: Slot) -> bool {
+        (self.first_slot..=self.last_slot).contains(&slot)
+    }
+
+    pub(crate) fn kind_of(&self, object: &Object) -> &Kind {
+        &self.kinds[object.kind as usize]
+    }
+
+    pub(crate) fn holds_on(&self, id: &Name) -> &[Hold] {
+        if self.holds.is_empty() { &[] } else { self.holds.get(id).map_or(&[], Vec::as_slice) }
+    }
+
+    /// Whether every transfer that had reached the object by `revision` has its verdict.
+    pub(crate) fn settled_up_to(&self, id: &Name, revision: u64) -> bool {
+        self.holds_on(id).first().is_none_or(|oldest| oldest.number > revision)
+    }
+
+    /// The revision that an answer about this object depends on.
+    pub(crate) fn revision_of(&self, id: &Name) -> u64 {
+        self.objects.get(id).map_or(self.revision, |object| object.revision)
+    }
+
+    pub(crate) fn view(&self, id: &Name) -> View {
+        let Some(object) = self.objects.get(id) else {
+            return View { id: id.clone(), revision: self.revision, object: None };
+        };
+        let kind = self.kind_of(object);
+        let contents = Contents {
+            version: object.version,
+            creator: kind.creator.clone(),
+            script: kind.script.clone(),
+            state: object.state.clone(),
+            items: object.items.clone(),
+            held: self.holds_on(id).iter().fold(Items::NONE, |held, hold| held.plus(&hold.debit).plus(&hold.credit)),
+        };
+        View { id: id.clone(), revision: object.revision, object: Some(contents) }
+    }
+
+    pub(crate) fn transfers_of(&self, id: &str, limit: usize) -> Vec<TransferRecord> {
+        self.history.of(id, limit)
+    }
+}
+
+fn check_format(bytes: &[u8]) -> io::Result<&[u8]> {
+    match bytes {
+        [FORMAT, rest @ ..] => Ok(rest),
+        _ => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("shard data has format {:?}, and this version reads format {FORMAT}", bytes.first()),
+        )),
+    }
+}
+
+impl lanternfall_log::Machine for Ledger {
+    fn encode(&self) -> Vec<u8> {
+        wire::encode(&(FORMAT, self))
+    }
+
+    fn decode(bytes: &[u8]) -> io::Result<Ledger> {
+        wire::decode(check_format(bytes)?).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,185 @@
+//! The rows of a ledger's tables.
+
+use crate::TradeId;
+use bytes::Bytes;
+use lanternfall_model::protocol::Outcome;
+use lanternfall_model::{Items, Name, Packed, Slot};
+use lanternfall_script::{Answer, Invocation, Query, Ticket};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Object {
+    pub version: u64,
+    /// Rises with the version, and also when a hold comes or goes.
+    pub revision: u64,
+    /// Tells this object from an earlier one with its id.
+    pub life: u32,
+    /// A position in `Ledger::kinds`.
+    pub kind: u32,
+    pub state: Packed,
+    pub items: Items,
+}
+
+/// What objects with the same creator and script share.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Kind {
+    pub creator: Name,
+    pub script: Option<Name>,
+    /// `None` until the shard has fetched the script.
+    pub code: Option<Binding>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    pub hash: u128,
+    /// The creator's own script outranks the operator's, and then a later version an earlier one.
+    pub rank: (bool, u64),
+}
+
+/// An object's timers and watches.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Plans {
+    pub timers: Vec<Timer>,
+    pub watches: Vec<Watch>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Timer {
+    pub name: Name,
+    pub due_ms: u64,
+    pub every_ms: Option<u64>,
+    pub args: Packed,
+}
+
+/// The timer that runs `_init`. No script can use the name.
+pub const INIT_TIMER: Name = Name::new_static("");
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Watch {
+    pub target: Name,
+    pub handler: Name,
+    pub max_age_ms: u32,
+    pub gap_ms: u32,
+}
+
+/// Items that a participant has promised to a trade.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hold {
+    pub trade: TradeId,
+    pub number: u64,
+    pub coordinator: Name,
+    pub debit: Items,
+    pub credit: Items,
+}
+
+/// A committed trade that its participant has not yet confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Verdict {
+    pub coordinator: Name,
+    pub participant: Name,
+    pub hold: u64,
+    /// The coordinator's version with the trade.
+    pub version: u64,
+    /// A client's transfer is answered only once both versions are known.
+    pub transfer: Option<Box<Origin>>,
+}
+
+/// Which request something answers.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Origin {
+    pub session: u64,
+    pub seq: u64,
+    pub key: Option<Box<KeyClaim>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyClaim {
+    /// Of the holder, the object and the key.
+    pub hash: u128,
+    pub holder: u64,
+    pub slot: Slot,
+    /// Of the request, to notice a key that is reused for another.
+    pub fingerprint: u64,
+    pub life_ms: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedKey {
+    pub holder: u64,
+    pub slot: Slot,
+    pub fingerprint: u64,
+    pub expires_ms: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct KeyUse {
+    pub keys: usize,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedSession {
+    pub heard: u64,
+    /// After this, every request that the session has made here is too old to be taken again.
+    pub expires_ms: u64,
+    /// In the order in which they finished.
+    pub outcomes: VecDeque<(u64, Outcome)>,
+}
+
+/// A suspended handler that must finish. Its coroutine is rebuilt from the notes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedHandler {
+    pub start: Arc<Start>,
+    pub notes: Vec<Bytes>,
+    pub progress: Progress,
+}
+
+/// What a handler began with.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    pub event: Invocation,
+    pub life: u32,
+    pub kind: u32,
+    pub script: u128,
+    pub origin: Option<Origin>,
+    pub depth: u8,
+    pub is_init: bool,
+}
+
+/// What the world knows of a suspended handler without replaying it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub waits: Vec<Wait>,
+    pub locks: Vec<Name>,
+    pub offer_used: bool,
+    pub had_effect: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Wait {
+    pub ticket: Ticket,
+    pub due_ms: u64,
+    pub on: Awaited,
+    /// The letter that this call sent. It leaves the outbox in the same record as the turn that gets its answer.
+    pub letter: Option<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Awaited {
+    Read {
+        query: Query,
+        max_age_ms: Option<u32>,
+        #[serde(skip)]
+        attempt: crate::owner::ReadAttempt,
+    },
+    Receipt,
+    /// `number` is the live trade's. A new owner starts the trade again under another.
+    Trade { with: Name, give: Items, take: Items, number: u64 },
+    Lock(Name),
+    Sleep,
+    /// The answer has come, and the handler has not had it yet.
+    Turn(Answer),
+}

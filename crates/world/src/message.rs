@@ -1,0 +1,190 @@
+//! What nodes say to each other. Any message may be lost, repeated or overtaken.
+
+use lanternfall_model::protocol::{Op, Outcome};
+use lanternfall_model::{Error, Items, Micros, Name, Packed, Reign, ShardId, ShardMap};
+use lanternfall_script::Ticket;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Log(lanternfall_log::Message),
+
+    /// Asks who owns a shard. Only a serving owner answers.
+    Locate { shard: ShardId },
+    Owner { shard: ShardId, reign: Reign, map_version: u64 },
+    /// The sender dropped a message for an object that it does not own.
+    NotOwner { shard: ShardId, map_version: u64 },
+    WantMap,
+    Map(Arc<ShardMap>),
+
+    Fetch(Fetch),
+    Fetched { fetch: Fetch, view: View },
+    Subscribe(Subscribe),
+    Feed(Feed),
+
+    Letters(Letters),
+    /// The outcomes of letters from `shard`.
+    Receipts { shard: ShardId, outcomes: Vec<(u64, Outcome)> },
+    /// Shard `to` has missed a letter from `shard`, and took none after it.
+    LetterGap { shard: ShardId, to: ShardId, session: u64 },
+
+    Prepare(Prepare),
+    /// A `Yes` is repeated until a verdict comes, so it is also the question.
+    Vote { trade: TradeId, coordinator: Name, participant: Name, vote: Vote },
+    Commit { trade: TradeId, coordinator: Name, participant: Name, hold: u64 },
+    /// With no `hold`, the trade never committed, and any hold for it goes.
+    Abort { trade: TradeId, participant: Name, hold: Option<u64> },
+    Settled { trade: TradeId, coordinator: Name, version: u64 },
+}
+
+/// An object's saved state, private fields included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    pub id: Name,
+    /// Rises with the version, and also when a hold comes or goes.
+    pub revision: u64,
+    pub object: Option<Contents>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contents {
+    pub version: u64,
+    pub creator: Name,
+    pub script: Option<Name>,
+    pub state: Packed,
+    pub items: Items,
+    /// The items under undecided transfers. Their counts may already be wrong.
+    pub held: Items,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub id: Name,
+    /// The asker's clock, and which of its starts that clock belongs to.
+    pub stamp: Micros,
+    pub boot: u32,
+    /// Answer only once the transfers that are undecided now have their verdicts.
+    pub settle: bool,
+}
+
+/// How soon a subscriber wants news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The time between watermarks.
+    pub period_ms: u16,
+    /// Send a change at once, not with the next watermark.
+    pub eager: bool,
+}
+
+/// Changes a stream's subscriptions. An empty one keeps the stream alive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Subscribe {
+    pub stream: u64,
+    pub stamp: Micros,
+    /// Each with whether the receiver should get it from the owner, if it is not the owner itself.
+    pub add: Vec<(Name, Pace, bool)>,
+    pub remove: Vec<Name>,
+    pub remove_shards: Vec<ShardId>,
+}
+
+/// The next piece of a stream. It counts only if every earlier piece has arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    pub stream: u64,
+    /// Differs if the sender has forgotten the stream and begun again.
+    pub incarnation: u32,
+    pub seq: u64,
+    /// The subscriber's clock read at least this when the piece was sent.
+    pub sent: Micros,
+    /// When to expect the next piece. 0 ends a stream that has no subscriptions left.
+    pub period_ms: u16,
+    pub news: Vec<News>,
+    pub marks: Vec<Mark>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// From here on, marks with this source cover the object.
+    View { source: Source, view: View, age: Option<Micros> },
+    Ended(Name),
+    EndedShard(ShardId),
+}
+
+/// An unbroken supply of one shard's changes: an owner's reign, or one spell of a relay's own subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub shard: ShardId,
+    pub generation: u64,
+}
+
+/// A watermark: the stream has carried every change that was saved up to `age` before this piece was sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub source: Source,
+    pub age: Micros,
+}
+
+/// A script's write, call or send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Letter {
+    /// The sending shard's letters of one creator share a session.
+    pub session: u64,
+    pub sender: Sender,
+    pub to: Name,
+    pub op: Op,
+    pub key: Option<Name>,
+    /// The handler and call that wait for the outcome. A send has none.
+    pub waiter: Option<(u64, Ticket)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sender {
+    pub object: Name,
+    pub creator: Name,
+    /// How many calls are waiting on this one.
+    pub depth: u8,
+}
+
+/// Letters from one shard to another, under the rules of a client's batch. Their outcomes are always logged, so they
+/// name no reign.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Letters {
+    pub session: u64,
+    pub from: ShardId,
+    pub to: ShardId,
+    pub heard: u64,
+    pub after: u64,
+    pub letters: Vec<(u64, Arc<Letter>)>,
+}
+
+/// Only the reign that made a trade can commit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TradeId {
+    pub shard: ShardId,
+    pub reign: Reign,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub trade: TradeId,
+    pub coordinator: Name,
+    pub participant: Name,
+    pub debit: Items,
+    pub credit: Items,
+    /// Whether the participant asked for this trade. If not, it is a gift.
+    pub wanted: bool,
+    /// Lower is older.
+    pub priority: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Vote {
+    /// The items are held, under this number. A verdict names it, so it cannot apply to a later copy's hold.
+    Yes { hold: u64 },
+    No(Error),
+    /// Other trades have reserved the items. If one of those is older and may be waiting too, this one must `release`
+    /// its own side before it asks again.
+    Busy { release: bool },
+}

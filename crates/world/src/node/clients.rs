@@ -1,0 +1,170 @@
+//! Clients' connections, and the requests that any node can serve.
+
+use super::Node;
+use crate::replica::{Miss, Need, Part, Waiter};
+use crate::{ClientId, Pace};
+use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, Role, ShardId, check_id, limits, wire};
+
+const PEEKS: usize = 100_000;
+const PEEK_CHECK_INTERVAL: Micros = 20 * MS;
+const PEEK_ROUNDS: u8 = 5;
+
+/// A client's read through this node's replica.
+struct Peek {
+    client: ClientId,
+    number: u64,
+    id: Name,
+    max_age_ms: u32,
+    min_version: u64,
+    asked: Micros,
+    deadline: Micros,
+    rounds: u8,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    holders: Map<ClientId, Principal>,
+    peeks: Map<u64, Peek>,
+    last_peek: u64,
+    next_check: Micros,
+}
+
+impl Clients {
+    pub fn deadline(&self) -> Micros {
+        if self.peeks.is_empty() { Micros::MAX } else { self.next_check }
+    }
+}
+
+impl Node {
+    pub fn handle_client_opened(&mut self, client: ClientId, holder: Principal) {
+        self.clients.holders.insert(client, holder);
+    }
+
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        self.clients.holders.remove(&client);
+        self.shards.owners.iter_mut().for_each(|owner| owner.handle_client_closed(client));
+    }
+
+    /// On an error, close the connection.
+    pub fn handle_client_frame(&mut self, client: ClientId, mut frame: &[u8]) -> Result<(), Error> {
+        let holder = self.clients.holders.get(&client).cloned().ok_or_else(|| Code::Denied.because("the connection is closed"))?;
+        while !frame.is_empty() {
+            self.handle_client_message(client, &holder, wire::take(&mut frame)?)?;
+        }
+        Ok(())
+    }
+
+    fn handle_client_message(&mut self, client: ClientId, holder: &Principal, message: ToNode) -> Result<(), Error> {
+        match message {
+            ToNode::Batch(batch) => {
+                let shard = batch.shard;
+                match self.shards.owner(shard).filter(|owner| owner.reign == batch.reign) {
+                    None => self.locate(client, shard),
+                    Some(owner) if owner.handle_batch(client, holder, batch, &mut self.cx) => {}
+                    Some(_) => self.redirect_client(client, shard),
+                }
+            }
+            ToNode::Locate { shard } => self.locate(client, shard),
+            ToNode::WantMap => self.cx.link.send_to_client(client, &ToClient::Map(self.map().clone())),
+            ToNode::Follow { shard, reign, ids } => {
+                ids.iter().try_for_each(|id| check_id(id))?;
+                match self.shards.owner(shard).filter(|owner| owner.reign == reign) {
+                    None => self.locate(client, shard),
+                    Some(owner) if !ids.iter().all(|id| owner.has_object_slot(id)) => self.redirect_client(client, shard),
+                    Some(owner) if ids.into_iter().all(|id| owner.follow(client, holder, id)) => {}
+                    Some(_) => {
+                        let most = limits::FOLLOWS_PER_CONNECTION;
+                        return Err(Code::Limit.because(format!("a connection may follow {most} objects of a shard")));
+                    }
+                }
+            }
+            ToNode::Unfollow { shard, ids } => {
+                self.shards.owner(shard).into_iter().for_each(|owner| ids.iter().for_each(|id| owner.unfollow(client, id)));
+            }
+            ToNode::Announce { .. } if holder.role == Role::Creator => {
+                return Err(Code::Denied.because("only a game server announces avatars"));
+            }
+            ToNode::Announce { ids } => {
+                let pace = Pace::for_bound(limits::DEFAULT_MAX_AGE_MS, false);
+                for id in ids.iter().take(limits::READ_ALL_IDS).filter(|id| check_id(id).is_ok()) {
+                    self.cx.replicas.prefetch(id, Some(pace), &mut self.cx.link);
+                }
+            }
+            ToNode::Peek { number, id, max_age_ms, min_version, timeout_ms } => {
+                let asked = self.cx.link.now;
+                let deadline = asked + u64::from(timeout_ms.min(limits::TIMEOUT_MS)) * MS;
+                let peek = Peek { client, number, id, max_age_ms, min_version, asked, deadline, rounds: 0 };
+                match check_id(&peek.id) {
+                    Err(error) => self.answer_peek(&peek, Err(error)),
+                    Ok(()) if self.clients.peeks.len() >= PEEKS => {
+                        self.answer_peek(&peek, Err(Code::Overloaded.because("too many reads are waiting")));
+                    }
+                    Ok(()) => self.peek(peek),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn locate(&mut self, client: ClientId, shard: ShardId) {
+        let map_version = self.map().version;
+        match self.shards.owner(shard) {
+            Some(owner) => {
+                let message = ToClient::Owner { shard, reign: owner.reign, clock_ms: owner.clock_ms(), map_version };
+                self.cx.link.send_to_client(client, &message);
+            }
+            None => self.redirect_client(client, shard),
+        }
+    }
+
+    fn redirect_client(&mut self, client: ClientId, shard: ShardId) {
+        let hint = self.log.leader(shard).filter(|leader| *leader != self.cx.link.me);
+        self.cx.link.send_to_client(client, &ToClient::NotOwner { shard, hint, map_version: self.map().version });
+    }
+
+    fn answer_peek(&mut self, peek: &Peek, outcome: Outcome) {
+        self.cx.link.send_to_client(peek.client, &ToClient::Peeked { number: peek.number, outcome });
+    }
+
+    fn peek(&mut self, mut peek: Peek) {
+        let Some(holder) = self.clients.holders.get(&peek.client) else { return };
+        let (id, now) = (&peek.id, self.cx.link.now);
+        // A bound of 0 can only mean a fresh read.
+        let (max_age_ms, since) = if peek.max_age_ms == 0 { (None, peek.asked) } else { (Some(peek.max_age_ms), 0) };
+        let need = Need { part: Part::Items, max_age_ms, since, is_new: peek.rounds == 0 };
+        let miss = match self.cx.replicas.look(id, need, &mut self.cx.link) {
+            Ok((view, age_ms)) if view.version() >= peek.min_version => {
+                let view = view.for_client(holder, age_ms).ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
+                return self.answer_peek(&peek, view.map(Reply::Object));
+            }
+            Ok(_) => Miss { since: now, settle: false },
+            Err(miss) => miss,
+        };
+        if peek.rounds >= PEEK_ROUNDS {
+            let error = Code::Stale.because(format!("{id} cannot be read within that age and at that version"));
+            return self.answer_peek(&peek, Err(error));
+        }
+        self.clients.last_peek += 1;
+        self.cx.replicas.fetch(id, miss, Some((Waiter::Peek(self.clients.last_peek), peek.deadline)), now);
+        peek.rounds += 1;
+        self.clients.peeks.insert(self.clients.last_peek, peek);
+    }
+
+    pub(super) fn retry_peek(&mut self, number: u64) {
+        if let Some(peek) = self.clients.peeks.remove(&number) {
+            self.peek(peek);
+        }
+    }
+
+    pub(super) fn expire_peeks(&mut self) {
+        let now = self.cx.link.now;
+        if now < self.clients.next_check {
+            return;
+        }
+        self.clients.next_check = now + PEEK_CHECK_INTERVAL;
+        for (_, peek) in self.clients.peeks.extract_if(|_, peek| now >= peek.deadline).collect::<Vec<_>>() {
+            self.answer_peek(&peek, Err(Code::Timeout.because(format!("the owner of {} did not answer in time", peek.id))));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! One node: its shards, and the order in which a step serves them.
+
+mod clients;
+mod peers;
+mod shards;
+
+use crate::context::{Context, Link, Usage};
+use crate::ledger::Ledger;
+use crate::replica::{Feeds, Replicas, Waiter};
+use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status};
+use lanternfall_log::{Disk, Event, Founding, Log};
+use lanternfall_model::{Error, Micros, Routes, ShardId, ShardMap};
+use lanternfall_script::{Engine, Script};
+use shards::{Leased, Shards};
+use std::{io, sync::Arc};
+
+/// The script work of one step, in the engine's units of about a nanosecond. Leases and the log come between steps.
+const STEP_BUDGET: u64 = 4_000_000;
+
+/// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
+/// `poll_output`. Frames between nodes may be lost, repeated or reordered.
+pub struct Node {
+    log: Log<Ledger>,
+    shards: Shards,
+    feeds: Feeds,
+    clients: clients::Clients,
+    /// The nodes that have been told, in this step, that a shard is not here.
+    redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
+    next_map_request: Micros,
+    cx: Context,
+    engine: Engine,
+}
+
+impl Node {
+    pub fn open(config: Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Node> {
+        let map = config.founding;
+        let founding = map.shards.iter().filter(|shard| shard.members.contains(&config.node)).map(|shard| Founding {
+            shard: shard.id,
+            members: shard.members.clone(),
+            machine: Ledger::new(shard.id, shard.first_slot, map.last_slot(shard.first_slot)),
+        });
+        let settings = lanternfall_log::Config { node: config.node, boot: config.boot, snapshot_after_bytes: config.snapshot_after_bytes };
+        let mut node = Node {
+            log: Log::open(settings, founding.collect(), disk, now)?,
+            shards: Shards::default(),
+            feeds: Feeds::default(),
+            clients: Default::default(),
+            redirected: Vec::new(),
+            next_map_request: 0,
+            cx: Context {
+                link: Link::new(config.node, config.boot, Routes::new(map), now),
+                replicas: Replicas::default(),
+                usage: Usage::default(),
+                abandoned: Vec::new(),
+            },
+            engine: Engine::new(config.watchdog),
+        };
+        node.take_log_events()?;
+        Ok(node)
+    }
+
+    pub fn set_time(&mut self, now: Micros, unix_ms: u64) {
+        // No two steps share a time, so "sent no earlier than it was asked for" also means "sent after".
+        self.cx.link.now = now.max(self.cx.link.now + 1);
+        self.cx.link.unix_ms = unix_ms;
+        self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
+    }
+
+    pub fn handle_disk_done(&mut self, done: DiskDone) {
+        self.log.disk_done(self.cx.link.now, done);
+    }
+
+    pub fn handle_compiled(&mut self, job: u64, script: Result<Script, Error>) {
+        if let Some(owner) = self.shards.owners.iter_mut().find(|owner| owner.is_compiling(job)) {
+            owner.handle_compiled(job, script, &mut self.cx);
+        }
+    }
+
+    /// Does a few milliseconds of work at most.
+    pub fn step(&mut self) {
+        for message in std::mem::take(&mut self.cx.link.to_self) {
+            self.handle_peer_message(self.cx.link.me, message);
+        }
+        self.step_log();
+        self.wake_readers();
+        self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
+        self.run_scripts();
+
+        let mut has_proposed = false;
+        for owner in &mut self.shards.owners {
+            owner.send_letters(&mut self.cx);
+            let shard = owner.shard;
+            for entry in owner.take_entries() {
+                self.log.propose(shard, entry);
+                has_proposed = true;
+            }
+        }
+        if has_proposed {
+            self.step_log();
+        }
+
+        let now = self.cx.link.now;
+        for owner in &mut self.shards.owners {
+            owner.release(self.log.holds_lease(owner.shard, now), &mut self.cx);
+        }
+        self.expire_peeks();
+        self.feeds.flush(&Leased { shards: &self.shards, log: &self.log, now }, &mut self.cx.replicas, &mut self.cx.link);
+        self.cx.replicas.flush(&mut self.cx.link);
+        self.cx.link.close_frames();
+        self.redirected.clear();
+    }
+
+    fn step_log(&mut self) {
+        self.log.step(self.cx.link.now);
+        self.take_log_events().expect("a saved entry must be readable; is a newer version in this cluster?");
+        while let Some((to, message)) = self.log.poll_message() {
+            self.cx.link.send(to, PeerMessage::Log(message));
+        }
+        while let Some(job) = self.log.poll_disk_job() {
+            self.cx.link.outputs.push_back(Output::Disk(job));
+        }
+    }
+
+    fn take_log_events(&mut self) -> io::Result<()> {
+        while let Some(event) = self.log.poll_event() {
+            match event {
+                Event::Committed { shard, data } => self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)?,
+                Event::Restored { shard, machine } => {
+                    self.end_reign(shard);
+                    self.shards.restore(machine, self.cx.link.now);
+                }
+                Event::Leading { shard, term } => self.begin_reign(shard, term),
+                Event::Deposed { shard } => self.end_reign(shard),
+                Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.shards.saved(shard).clone()),
+                Event::Dropped { shard } => {
+                    self.end_reign(shard);
+                    self.shards.drop_copy(shard);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_reign(&mut self, shard: ShardId, term: u64) {
+        self.end_reign(shard);
+        self.feeds.end_shard(shard, None, &mut self.cx.replicas);
+        let reign = self.shards.take_over(shard, term, &mut self.cx);
+        self.cx.link.counters.takeovers += 1;
+        self.learn_owner(shard, self.cx.link.me, reign);
+    }
+
+    fn end_reign(&mut self, shard: ShardId) {
+        if self.shards.step_down(shard, &mut self.cx) {
+            self.feeds.end_shard(shard, None, &mut self.cx.replicas);
+            self.cx.link.counters.depositions += 1;
+        }
+    }
+
+    fn wake_readers(&mut self) {
+        for waiter in std::mem::take(&mut self.cx.replicas.woken) {
+            match waiter {
+                Waiter::Handler { shard, reign, handler, ticket } => {
+                    if let Some(owner) = self.shards.owner(shard).filter(|owner| owner.reign == reign) {
+                        owner.handle_read_ready(handler, ticket);
+                    }
+                }
+                Waiter::Scripts(shard) => self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_script_fetched()),
+                Waiter::Peek(number) => self.retry_peek(number),
+            }
+        }
+        for id in std::mem::take(&mut self.cx.replicas.changed) {
+            self.shards.owners.iter_mut().for_each(|owner| owner.handle_replica_changed(&id, &mut self.cx));
+        }
+    }
+
+    /// The shards take turns, and within each its creators do.
+    fn run_scripts(&mut self) {
+        let mut spent = 0;
+        while spent < STEP_BUDGET {
+            let Some(owner) = self.shards.next_with_work() else { break };
+            spent += owner.run_queue(&mut self.engine, &mut self.cx);
+        }
+        // A lost shard may leave many behind, so they are freed a few at a time.
+        let kept = self.cx.abandoned.len().saturating_sub(2_000);
+        self.cx.abandoned.drain(kept..).for_each(|handler| self.engine.discard(handler));
+        if spent == 0 {
+            self.engine.collect();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.link.outputs.pop_front()
+    }
+
+    /// When `step` is next needed if nothing arrives. It is not in the future while work is left.
+    pub fn deadline(&self) -> Micros {
+        if !self.cx.link.to_self.is_empty() || !self.cx.abandoned.is_empty() || self.cx.link.has_open_frames() {
+            return 0;
+        }
+        let others = [self.log.deadline(), self.feeds.deadline(), self.cx.replicas.deadline(), self.clients.deadline()];
+        self.shards.owners.iter().map(|owner| owner.deadline()).chain(others).min().unwrap_or(Micros::MAX)
+    }
+
+    /// Hands shards over before a clean stop, which is safe once `status().owned` is empty.
+    pub fn retire(&mut self) {
+        self.log.retire();
+    }
+
+    pub fn map(&self) -> &Arc<ShardMap> {
+        self.cx.link.routes.map()
+    }
+
+    pub fn status(&self) -> Status {
+        let mut gauges = Gauges {
+            replicas: self.cx.replicas.len() as u64,
+            subscriptions_served: self.feeds.subscriptions() as u64,
+            script_heap_bytes: self.engine.heap_bytes() as u64,
+            ..Gauges::default()
+        };
+        let owned = self.shards.owners.iter().map(|owner| owner.report(&mut gauges)).collect();
+        let (node, groups) = (self.cx.link.me, self.log.status());
+        let is_serving = |shard: ShardId| groups.iter().any(|it| it.shard == shard && it.caught_up && it.leader.is_some());
+        let mut expected = self.map().shards.iter().filter(|shard| shard.members.contains(&node));
+        let ready = expected.all(|shard| is_serving(shard.id));
+        Status { node, ready, groups, owned, counters: self.cx.link.counters.clone(), gauges, scripts: self.cx.usage.scripts.clone() }
+    }
+}

@@ -1,0 +1,126 @@
+//! Hands each message from another node to the part of this one that it is for.
+
+use super::Node;
+use super::shards::Leased;
+use crate::context::Context;
+use crate::owner::Owner;
+use crate::{Output, PeerMessage};
+use lanternfall_model::{Error, MS, Micros, NodeId, Reign, ShardId, ShardMap, wire};
+use std::sync::Arc;
+
+const MAP_REQUEST_INTERVAL: Micros = 100 * MS;
+
+impl Node {
+    pub fn handle_peer_frame(&mut self, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
+        while !frame.is_empty() {
+            self.handle_peer_message(from, wire::take(&mut frame)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_peer_message(&mut self, from: NodeId, message: PeerMessage) {
+        let (now, map_version) = (self.cx.link.now, self.map().version);
+        match message {
+            PeerMessage::Log(message) => self.log.receive(now, from, message),
+
+            PeerMessage::Locate { shard } => {
+                if let Some(reign) = self.shards.owner(shard).map(|owner| owner.reign) {
+                    self.cx.link.send(from, PeerMessage::Owner { shard, reign, map_version });
+                } else if self.log.leader(shard).is_none() && !self.is_member(shard) {
+                    self.cx.link.send(from, PeerMessage::NotOwner { shard, map_version });
+                }
+            }
+            PeerMessage::Owner { shard, reign, map_version } => {
+                self.compare_maps(from, map_version);
+                self.learn_owner(shard, from, reign);
+            }
+            PeerMessage::NotOwner { shard, map_version } => {
+                self.compare_maps(from, map_version);
+                self.cx.link.probe(shard);
+            }
+            PeerMessage::WantMap => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
+            PeerMessage::Map(map) => self.set_map(map),
+
+            PeerMessage::Fetch(fetch) => self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now)),
+            PeerMessage::Fetched { fetch, view } => self.cx.replicas.handle_fetched(fetch, view),
+            PeerMessage::Subscribe(subscribe) => {
+                let sources = Leased { shards: &self.shards, log: &self.log, now };
+                for id in self.feeds.handle_subscribe(from, subscribe, &sources, &mut self.cx.replicas, &mut self.cx.link) {
+                    self.redirect(from, self.cx.link.routes.shard_of(&id));
+                }
+            }
+            PeerMessage::Feed(feed) => self.cx.replicas.handle_feed(from, feed, now),
+
+            PeerMessage::Letters(letters) => {
+                let shard = letters.to;
+                if !self.shards.owner(shard).is_some_and(|owner| owner.handle_letters(from, letters, &mut self.cx)) {
+                    self.redirect(from, shard);
+                }
+            }
+            PeerMessage::Receipts { shard, outcomes } => {
+                if let Some(owner) = self.shards.owner(shard) {
+                    outcomes.into_iter().for_each(|(letter, outcome)| owner.handle_receipt(letter, outcome, &mut self.cx));
+                }
+            }
+            PeerMessage::LetterGap { shard, to, session } => {
+                self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letter_gap(session, to, now));
+            }
+
+            PeerMessage::Prepare(prepare) => {
+                self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(prepare, cx));
+            }
+            PeerMessage::Vote { trade, coordinator, participant, vote } => {
+                self.deliver(from, &coordinator, |owner, cx| owner.handle_vote(trade, participant, vote, cx));
+            }
+            PeerMessage::Commit { trade, coordinator, participant, hold } => {
+                self.deliver(from, &participant.clone(), |owner, cx| owner.handle_commit(trade, coordinator, participant, hold, cx));
+            }
+            PeerMessage::Abort { trade, participant, hold } => {
+                self.deliver(from, &participant.clone(), |owner, cx| owner.handle_abort(trade, participant, hold, cx));
+            }
+            PeerMessage::Settled { trade, coordinator, version } => {
+                self.deliver(from, &coordinator, |owner, cx| owner.handle_settled(trade, version, cx));
+            }
+        }
+    }
+
+    fn is_member(&self, shard: ShardId) -> bool {
+        self.map().shards.iter().any(|known| known.id == shard && known.members.contains(&self.cx.link.me))
+    }
+
+    #[inline]
+    fn deliver(&mut self, from: NodeId, id: &str, handle: impl FnOnce(&mut Owner, &mut Context)) {
+        match self.shards.owner_of(id) {
+            Some(owner) => handle(owner, &mut self.cx),
+            None => self.redirect(from, self.cx.link.routes.shard_of(id)),
+        }
+    }
+
+    fn redirect(&mut self, to: NodeId, shard: ShardId) {
+        if !self.redirected.contains(&(to, shard)) {
+            self.redirected.push((to, shard));
+            self.cx.link.send(to, PeerMessage::NotOwner { shard, map_version: self.map().version });
+        }
+    }
+
+    pub(super) fn learn_owner(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
+        if self.cx.link.routes.learn(shard, node, reign) {
+            self.cx.replicas.reroute(shard, &mut self.cx.link);
+            self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
+        }
+    }
+
+    fn compare_maps(&mut self, with: NodeId, version: u64) {
+        if version > self.map().version && self.cx.link.now >= self.next_map_request {
+            self.next_map_request = self.cx.link.now + MAP_REQUEST_INTERVAL;
+            self.cx.link.send(with, PeerMessage::WantMap);
+        }
+    }
+
+    fn set_map(&mut self, map: Arc<ShardMap>) {
+        if self.cx.link.routes.set_map(map.clone()) {
+            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
+            self.cx.link.outputs.push_back(Output::Map(map));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The copies of shards that a node keeps: those it owns, and those it backs.
+
+use crate::View;
+use crate::context::Context;
+use crate::ledger::Ledger;
+use crate::owner::Owner;
+use crate::replica::{Feeds, Sources};
+use lanternfall_log::Log;
+use lanternfall_model::{Map, Micros, Name, Reign, ShardId, slot_of};
+
+struct Backup {
+    ledger: Ledger,
+    /// When it last applied an entry. The shard's clock has run on since.
+    applied: Micros,
+}
+
+#[derive(Default)]
+pub struct Shards {
+    /// A handful, so a scan is the quickest way to find one.
+    pub owners: Vec<Owner>,
+    backups: Map<ShardId, Backup>,
+    turn: usize,
+}
+
+const KEPT: &str = "the log restores a shard before it reports anything else of it";
+
+impl Shards {
+    pub fn owner(&mut self, shard: ShardId) -> Option<&mut Owner> {
+        self.owners.iter_mut().find(|owner| owner.shard == shard)
+    }
+
+    fn owned(&self, shard: ShardId) -> Option<&Owner> {
+        self.owners.iter().find(|owner| owner.shard == shard)
+    }
+
+    #[inline]
+    pub fn owner_of(&mut self, id: &str) -> Option<&mut Owner> {
+        let slot = slot_of(id);
+        self.owners.iter_mut().find(|owner| owner.saved.has_slot(slot))
+    }
+
+    pub fn next_with_work(&mut self) -> Option<&mut Owner> {
+        let count = self.owners.len();
+        self.turn = (1..=count).map(|step| (self.turn + step) % count).find(|at| self.owners[*at].has_work())?;
+        Some(&mut self.owners[self.turn])
+    }
+
+    pub fn saved(&self, shard: ShardId) -> &Ledger {
+        self.owned(shard).map_or_else(|| &self.backups.get(&shard).expect(KEPT).ledger, |owner| &owner.saved)
+    }
+
+    pub fn restore(&mut self, ledger: Ledger, now: Micros) {
+        self.backups.insert(ledger.shard, Backup { ledger, applied: now });
+    }
+
+    pub fn drop_copy(&mut self, shard: ShardId) {
+        self.backups.remove(&shard);
+    }
+
+    pub fn apply(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds, now: Micros) -> std::io::Result<()> {
+        if let Some(owner) = self.owner(shard) {
+            return owner.handle_saved(entry, |id| feeds.mark(id));
+        }
+        let backup = self.backups.get_mut(&shard).expect(KEPT);
+        backup.applied = now;
+        backup.ledger.apply_entry(entry, |_| {})
+    }
+
+    pub fn take_over(&mut self, shard: ShardId, term: u64, cx: &mut Context) -> Reign {
+        let Backup { ledger, applied } = self.backups.remove(&shard).expect(KEPT);
+        self.owners.push_mut(Owner::take_over(ledger, term, cx.link.now - applied, cx)).reign
+    }
+
+    /// Says whether this node owned the shard.
+    pub fn step_down(&mut self, shard: ShardId, cx: &mut Context) -> bool {
+        let Some(at) = self.owners.iter().position(|owner| owner.shard == shard) else { return false };
+        let ledger = self.owners.remove(at).step_down(cx);
+        self.restore(ledger, cx.link.now);
+        true
+    }
+}
+
+/// The owned shards, with their leases as of one moment.
+pub struct Leased<'a> {
+    pub shards: &'a Shards,
+    pub log: &'a Log<Ledger>,
+    pub now: Micros,
+}
+
+impl Sources for Leased<'_> {
+    fn owned_shard_of(&self, id: &Name) -> Option<ShardId> {
+        let slot = slot_of(id);
+        self.shards.owners.iter().find(|owner| owner.saved.has_slot(slot)).map(|owner| owner.shard)
+    }
+
+    fn reign(&self, shard: ShardId) -> Option<(Reign, bool)> {
+        self.shards.owned(shard).map(|owner| (owner.reign, self.log.holds_lease(shard, self.now)))
+    }
+
+    fn saved_view(&self, shard: ShardId, id: &Name) -> View {
+        self.shards.saved(shard).view(id)
+    }
+}

@@ -1,0 +1,105 @@
+//! Who may ask for what, and whether the request is well formed. Scripts' arguments were checked by the engine.
+
+use super::queue::Caller;
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Code, Error, OPERATOR, Principal, Role, Value, check_id, check_name, limits};
+use lanternfall_model::{region_of, script_object_id};
+
+fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
+    if is_allowed { Ok(()) } else { Err(Code::Denied.because(rule)) }
+}
+
+fn is_bare(id: &str) -> bool {
+    region_of(id).len() == id.len()
+}
+
+/// The script's name, if `id` is the object of one of `creator`'s scripts.
+pub fn script_name<'a>(id: &'a str, creator: &str) -> Option<&'a str> {
+    id.strip_prefix(script_object_id(creator, "").as_str())
+}
+
+fn check_write(write: &Write) -> Result<(), Error> {
+    write.set.check_map("set")?;
+    write.add.check_map("add")?;
+    match write.add.fields().find(|(_, amount)| !matches!(Value::read(amount), Value::Number(_))) {
+        Some((field, _)) => Err(Code::Invalid.because(format!("add.{} must be a number", String::from_utf8_lossy(field)))),
+        None => Ok(()),
+    }
+}
+
+/// The checks that need only the request.
+pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
+    let holder = match (caller, op) {
+        (Caller::Client(holder, _), _) => holder,
+        (Caller::Script { sender, .. }, Op::Event { name, .. }) => {
+            return allow(!name.starts_with('_') || sender.object == id, "only the object itself can raise a `_` handler");
+        }
+        (Caller::Script { .. }, Op::Write(write)) => return check_write(write),
+        (Caller::Script { .. }, _) => return allow(false, "scripts only write, call and send"),
+    };
+    let is_operator = holder.role == Role::Operator;
+    if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source) {
+        let name = holder.creator().and_then(|creator| script_name(id, creator));
+        check_name("script", name.ok_or_else(|| Code::Denied.because("only its creator can deploy or read a script"))?)?;
+    } else {
+        check_id(id)?;
+    }
+    match op {
+        Op::Event { name, args, avatar, offer } => {
+            check_name("handler", name)?;
+            allow(!name.starts_with('_'), "only the object itself can raise a `_` handler")?;
+            args.check("args")?;
+            allow(holder.role != Role::Creator || (avatar.is_none() && offer.is_none()), "only a game server speaks for an avatar")?;
+            avatar.as_deref().map_or(Ok(()), check_id)?;
+            let Some(offer) = offer else { return Ok(()) };
+            if avatar.is_none() {
+                return Err(Code::Invalid.because("an offer needs the avatar that makes it"));
+            }
+            offer.give.check("offer.give")?;
+            offer.want.check("offer.want")
+        }
+        Op::Write(write) => check_write(write),
+        Op::Supply(supply) => {
+            allow(is_operator, "only an operator can mint or burn")?;
+            supply.mint.check("mint")?;
+            supply.burn.check("burn")?;
+            check_write(&supply.write)
+        }
+        Op::Create(create) => {
+            allow(holder.role != Role::Game, "a game server cannot make objects")?;
+            allow(is_operator || !is_bare(id), "only an operator can make a bare name; use `region:name`")?;
+            create.state.check_map("state")?;
+            create.items.check("items")?;
+            allow(is_operator || create.items.is_empty(), "only an operator can mint items")?;
+            allow(create.creator.as_ref().is_none_or(|creator| holder.controls(creator)), "only an operator can make another creator's object")?;
+            create.creator.as_ref().map_or(Ok(()), |creator| check_name("creator", creator))?;
+            create.script.as_ref().map_or(Ok(()), |script| check_name("script", script))
+        }
+        Op::Transfer(transfer) => {
+            check_id(&transfer.to)?;
+            transfer.give.check("give")?;
+            transfer.take.check("take")?;
+            allow(is_operator || transfer.take.is_empty(), "only an operator can take items without an offer")
+        }
+        Op::Deploy { source } if source.len() > limits::SOURCE_BYTES => {
+            Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)))
+        }
+        Op::Deploy { .. } | Op::Rollback | Op::Source | Op::Delete | Op::Get { .. } | Op::List { .. } | Op::Transfers { .. } => Ok(()),
+    }
+}
+
+/// The checks that need the object's creator.
+pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result<(), Error> {
+    match (caller, op) {
+        (Caller::Script { sender, .. }, Op::Write(_)) => {
+            allow(sender.creator == creator, "a script can only write objects of its own creator")
+        }
+        (Caller::Script { .. }, _) | (_, Op::Get { .. }) => Ok(()),
+        (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
+        (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {
+            let is_private = write.set.fields().chain(write.add.fields()).any(|(field, _)| field.starts_with(b"_"));
+            allow(is_bare(id) && creator == OPERATOR && !is_private, "a game server can only write avatars' public fields")
+        }
+        (Caller::Client(holder, _), _) => allow(holder.controls(creator), "only the object's creator or an operator can do this"),
+    }
+}

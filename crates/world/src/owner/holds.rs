@@ -1,0 +1,107 @@
+//! The participant's side of a trade. It logs a hold, repeats its vote until it hears a verdict, and never decides.
+
+use super::Owner;
+use super::gate::Gated;
+use super::requests::no_such_object;
+use super::trades::Resend;
+use crate::context::Context;
+use crate::ledger::Effect;
+use crate::{PeerMessage, Prepare, TradeId, Vote};
+use lanternfall_model::{Code, Error, Items, Name, limits};
+
+/// Checking a trade reads all of its object's holds, so more than this wait their turn.
+const HOLDS_PER_OBJECT: usize = 1_024;
+
+impl Owner {
+    /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
+    /// An error means that no verdict would help.
+    pub(super) fn can_exchange(&self, id: &Name, debit: &Items, credit: &Items, wanted: bool) -> Result<bool, Error> {
+        let items = &self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?.items;
+        let (holds, reserved) = (self.ahead.holds_on(id), self.trades.reserved.get(id));
+        let held_in = |item| holds.iter().map(|hold| hold.credit.count(item)).sum::<u64>();
+        let mut is_ready = true;
+        for (item, count) in debit.iter() {
+            let have = items.count(item);
+            let out = holds.iter().map(|hold| &hold.debit).chain(reserved.map(|it| &it.debit)).map(|it| it.count(item));
+            if have < count + out.sum::<u64>() {
+                // Items on their way in may already have been acknowledged by their sender.
+                if have + held_in(item) < count {
+                    return Err(Code::Insufficient.because(format!("{id} has too few {}", String::from_utf8_lossy(item))));
+                }
+                is_ready = false;
+            }
+        }
+        let mut has_new_kind = false;
+        for (item, count) in credit.iter() {
+            let have = items.count(item);
+            has_new_kind |= have == 0;
+            if have + count + held_in(item) + reserved.map_or(0, |it| it.credit.count(item)) >= limits::COUNT_END {
+                return Err(Code::Limit.because(format!("{id}'s count of {} would reach 2^53", String::from_utf8_lossy(item))));
+            }
+        }
+        if has_new_kind {
+            let incoming = holds.iter().map(|hold| &hold.credit).chain(reserved.map(|it| &it.credit));
+            let most = if wanted { limits::ITEM_KINDS } else { limits::ITEM_KINDS_BY_GIFT };
+            if incoming.fold(items.plus(credit), |all, more| all.plus(more)).iter().count() > most {
+                let how = if wanted { "" } else { " and still take gifts of new kinds" };
+                return Err(Code::Limit.because(format!("{id} may hold {most} kinds of item{how}")));
+            }
+        }
+        Ok(is_ready)
+    }
+
+    pub fn handle_prepare(&mut self, prepare: Prepare, cx: &mut Context) {
+        let Prepare { trade, coordinator, participant: id, debit, credit, wanted, priority } = prepare;
+        let holds = self.ahead.holds_on(&id);
+        // Its vote is already being repeated.
+        if holds.iter().any(|hold| hold.trade == trade) {
+            return;
+        }
+        let is_crowded = holds.len() >= HOLDS_PER_OBJECT || self.is_log_full();
+        let to = cx.link.routes.shard_of(&coordinator);
+        let vote = match if is_crowded { Ok(false) } else { self.can_exchange(&id, &debit, &credit, wanted) } {
+            Ok(true) => {
+                self.record(Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit }, cx);
+                self.trades.resend_later(to, Resend::Vote(id.clone(), self.ahead.revision), cx.link.now);
+                Vote::Yes { hold: self.ahead.revision }
+            }
+            // A hold never waits for anything, but this object's own trades may be waiting for the asker.
+            Ok(false) => Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.priority <= priority) },
+            Err(error) => Vote::No(error),
+        };
+        let needs = if matches!(vote, Vote::Yes { .. }) { self.ahead.revision } else { self.ahead.revision_of(&id) };
+        self.emit_after(needs, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
+    }
+
+    /// Votes for a hold again, if it is still undecided.
+    pub(super) fn send_vote(&mut self, id: &Name, number: u64, cx: &Context) {
+        let Some(hold) = self.ahead.holds_on(id).iter().find(|hold| hold.number == number) else { return };
+        let (trade, coordinator, vote) = (hold.trade, hold.coordinator.clone(), Vote::Yes { hold: number });
+        let to = cx.link.routes.shard_of(&coordinator);
+        self.emit_after(number, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }));
+        self.trades.resend_later(to, Resend::Vote(id.clone(), number), cx.link.now);
+    }
+
+    pub fn handle_commit(&mut self, trade: TradeId, coordinator: Name, id: Name, hold: u64, cx: &mut Context) {
+        let version = if self.release_hold(&id, trade, Some(hold), true, cx) {
+            self.ahead.revision
+        } else {
+            self.ahead.objects.get(&id).map_or(self.ahead.revision, |object| object.version)
+        };
+        self.emit_to(&coordinator.clone(), || PeerMessage::Settled { trade, coordinator, version }, cx);
+    }
+
+    pub fn handle_abort(&mut self, trade: TradeId, id: Name, hold: Option<u64>, cx: &mut Context) {
+        self.release_hold(&id, trade, hold, false, cx);
+    }
+
+    fn release_hold(&mut self, id: &Name, trade: TradeId, number: Option<u64>, committed: bool, cx: &Context) -> bool {
+        let mut holds = self.ahead.holds_on(id).iter();
+        let Some(hold) = holds.find(|hold| hold.trade == trade && number.is_none_or(|number| number == hold.number)) else {
+            return false;
+        };
+        self.record(Effect::Release { id: id.clone(), hold: hold.number, committed }, cx);
+        self.readers.hold_released(id);
+        true
+    }
+}

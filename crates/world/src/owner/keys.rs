@@ -1,0 +1,110 @@
+//! Idempotency keys: requests from any session with the same holder, object and key share one logged outcome.
+
+use super::Owner;
+use super::queue::{Caller, Job};
+use crate::context::Context;
+use crate::ledger::{Effect, KeyClaim, Origin, SavedKey};
+use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::{Code, Error, Map, limits, slot_of, wire};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+/// How many resends may wait on one running request.
+const REPEATS: usize = 1_000;
+/// One part of the key table is swept at a time. Made keys live minutes, so a round takes less.
+const PARTS_PER_SWEEP: usize = 2;
+
+#[derive(Default)]
+pub struct Keys {
+    /// Requests that are still running: the fingerprint, and the resends that wait for the outcome.
+    running: Map<u128, (u64, Vec<Origin>)>,
+    sweeps: usize,
+}
+
+impl Keys {
+    /// Returns the resends that were waiting.
+    pub fn abandon(&mut self, claim: &KeyClaim) -> Vec<Origin> {
+        self.running.remove(&claim.hash).map(|(_, repeats)| repeats).unwrap_or_default()
+    }
+
+    pub fn mark_running(&mut self, origin: &Origin) {
+        if let Some(claim) = &origin.key {
+            self.running.insert(claim.hash, (claim.fingerprint, Vec::new()));
+        }
+    }
+}
+
+pub enum Claim {
+    New(KeyClaim),
+    /// It will be answered with the running request.
+    Joined,
+    Known(Outcome),
+}
+
+fn reused() -> Error {
+    Code::Invalid.because("this idempotency key was already used with a different request")
+}
+
+impl Owner {
+    pub(super) fn claim_key(&mut self, job: &Job, key: Key) -> Result<Claim, Error> {
+        let (holder, scope) = match &job.caller {
+            Caller::Client(holder, _) => (wire::encode(holder), ""),
+            Caller::Script { sender, .. } => (wire::encode(&(u8::MAX, &sender.creator)), sender.object.as_str()),
+        };
+        let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, &key)));
+        let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op)));
+        if let Some(known) = self.ahead.keys.get(&hash) {
+            return if known.fingerprint == fingerprint { Ok(Claim::Known(known.outcome.clone())) } else { Err(reused()) };
+        }
+        match self.keys.running.get_mut(&hash) {
+            Some((running, _)) if *running != fingerprint => return Err(reused()),
+            Some((_, repeats)) if repeats.len() >= REPEATS => {
+                return Err(Code::Timeout.because("the request with this key is still running"));
+            }
+            Some((_, repeats)) => {
+                repeats.push(job.origin.clone());
+                return Ok(Claim::Joined);
+            }
+            None => {}
+        }
+        let life_ms = match key {
+            Key::Caller(text) if text.len() > limits::KEY_BYTES => {
+                return Err(Code::Limit.because(format!("an idempotency key may have {} bytes", limits::KEY_BYTES)));
+            }
+            Key::Caller(_) => limits::CALLER_KEY_LIFE_MS,
+            Key::Made { born_ms, .. } if born_ms.abs_diff(self.clock_ms) > limits::MADE_KEY_LIFE_MS => {
+                return Err(Code::Expired.because("this key is too old to check; the request was not applied again"));
+            }
+            Key::Made { born_ms, .. } => born_ms.saturating_sub(self.clock_ms) + limits::MADE_KEY_LIFE_MS,
+        };
+        let used = self.ahead.key_use.get(&holder).copied().unwrap_or_default();
+        if used.keys >= limits::KEYS_PER_HOLDER || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
+            return Err(Code::Overloaded.because("this token's quota of idempotency keys is full; none was forgotten"));
+        }
+        Ok(Claim::New(KeyClaim { hash, holder, slot: slot_of(&job.object), fingerprint, life_ms }))
+    }
+
+    /// Logs the key's one outcome, and returns the resends that waited for it.
+    pub(super) fn save_key(&mut self, claim: KeyClaim, outcome: &Outcome, cx: &Context) -> Vec<Origin> {
+        let KeyClaim { hash, holder, slot, fingerprint, life_ms } = claim.clone();
+        // A clock that runs fast must not shorten a key's life.
+        let expires_ms = self.clock_ms + crate::replica::longest(life_ms);
+        let key = SavedKey { holder, slot, fingerprint, expires_ms, outcome: outcome.clone() };
+        self.record(Effect::Key { hash, key }, cx);
+        self.keys.abandon(&claim)
+    }
+
+    pub(super) fn expire_keys(&mut self, cx: &Context) {
+        for _ in 0..PARTS_PER_SWEEP {
+            self.keys.sweeps += 1;
+            let part = self.ahead.keys.iter_part(self.keys.sweeps);
+            let old: Vec<u128> = part.filter(|(_, key)| key.expires_ms < self.clock_ms).map(|(hash, _)| *hash).collect();
+            if !old.is_empty() {
+                self.record(Effect::ForgetKeys(old), cx);
+            }
+        }
+        // Without this, a shard with no other entries would start its keys' day again at every restart.
+        if !self.ahead.keys.is_empty() && self.clock_ms >= self.ahead.clock_ms + 60_000 {
+            self.open_entry(cx);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! One reign over one shard.
+//!
+//! The owner changes its `ahead` ledger at once and records each effect for the log, so a hot object is not limited
+//! by the commit time. Nothing that it does is seen before the `gate` lets it out. All else here is rebuilt from the
+//! saved ledger at a takeover, and dropped when the reign ends.
+//!
+//! A request passes `sessions` (is it new?), `queue` (whose turn is it?) and `requests` (do it). An event goes on to
+//! `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
+
+mod access;
+mod gate;
+mod handlers;
+mod holds;
+mod keys;
+mod outbox;
+mod queue;
+mod readers;
+mod reads;
+mod requests;
+mod scripts;
+mod sessions;
+mod timers;
+mod trades;
+mod turn;
+mod waits;
+mod watches;
+
+pub use reads::ReadAttempt;
+
+use crate::context::Context;
+use crate::ledger::{Effect, EntryHeader, Ledger};
+use crate::replica::shortest;
+use crate::{Gauges, OwnedShard};
+use bytes::Bytes;
+use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, wire};
+
+/// Past this much that is not yet saved, the owner takes no more work.
+const UNSAVED_BYTES: usize = 16 << 20;
+const ENTRY_BYTES: usize = 512 << 10;
+/// How often the clock is logged while timers wait, which bounds how late a whole-cluster restart makes them.
+const CLOCK_INTERVAL_MS: u64 = 1_000;
+const HOUSEKEEPING_INTERVAL: Micros = 2 * SECOND;
+
+pub struct Owner {
+    pub shard: ShardId,
+    pub reign: Reign,
+    pub saved: Ledger,
+    ahead: Ledger,
+    /// When the reign began, and what the shard's clock read then.
+    since: Micros,
+    clock_ms_since: u64,
+    clock_ms: u64,
+    /// The log entry being filled, and the finished ones that wait to be proposed.
+    entry: Vec<u8>,
+    entries: Vec<Bytes>,
+    unsaved_bytes: usize,
+    next_housekeeping: Micros,
+    requests: u64,
+
+    gate: gate::Gate,
+    sessions: sessions::Sessions,
+    keys: keys::Keys,
+    queues: queue::Queues,
+    scripts: scripts::Scripts,
+    handlers: handlers::Handlers,
+    timers: timers::Timers,
+    watches: watches::Watches,
+    outbox: outbox::Outbox,
+    trades: trades::Trades,
+    readers: readers::Readers,
+}
+
+impl Owner {
+    /// `idle` is how long ago this node applied the shard's last entry.
+    pub fn take_over(saved: Ledger, term: u64, idle: Micros, cx: &mut Context) -> Owner {
+        let clock_ms = saved.clock_ms + shortest(idle) / MS;
+        let mut owner = Owner {
+            shard: saved.shard,
+            reign: term << 6 | u64::from(saved.splits),
+            ahead: saved.to_ahead(),
+            sessions: sessions::Sessions::restore(&saved),
+            saved,
+            since: cx.link.now,
+            clock_ms_since: clock_ms,
+            clock_ms,
+            entry: Vec::new(),
+            entries: Vec::new(),
+            unsaved_bytes: 0,
+            next_housekeeping: cx.link.now + HOUSEKEEPING_INTERVAL,
+            requests: 0,
+            gate: Default::default(),
+            keys: Default::default(),
+            queues: Default::default(),
+            scripts: Default::default(),
+            handlers: Default::default(),
+            timers: Default::default(),
+            watches: Default::default(),
+            outbox: Default::default(),
+            trades: Default::default(),
+            readers: Default::default(),
+        };
+        owner.restore_scripts(cx);
+        owner.restore_outbox(cx);
+        owner.restore_trades(cx);
+        owner.restore_handlers(cx);
+        owner.restore_timers();
+        owner.restore_watches(cx);
+        owner
+    }
+
+    /// Ends the reign. Whatever was not saved is forgotten, and those who asked for it will ask the next owner.
+    pub fn step_down(mut self, cx: &mut Context) -> Ledger {
+        self.unpin_scripts(cx);
+        self.unpin_watches(cx);
+        self.abandon_handlers(cx);
+        self.saved
+    }
+
+    pub fn set_time(&mut self, now: Micros) {
+        self.clock_ms = self.clock_ms_since + (now - self.since) / MS;
+    }
+
+    pub fn clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
+    /// When the shard's clock will read `clock_ms`.
+    fn time_of(&self, clock_ms: u64) -> Micros {
+        self.since.saturating_add(clock_ms.saturating_sub(self.clock_ms_since).saturating_mul(MS))
+    }
+
+    fn record(&mut self, effect: Effect, cx: &Context) {
+        self.open_entry(cx);
+        wire::put(&mut self.entry, &effect);
+        self.ahead.apply(effect);
+    }
+
+    #[inline]
+    fn open_entry(&mut self, cx: &Context) {
+        if self.entry.is_empty() {
+            EntryHeader { clock_ms: self.clock_ms, unix_ms: cx.link.unix_ms }.put(&mut self.entry);
+            self.ahead.clock_ms = self.clock_ms;
+        }
+    }
+
+    /// An entry is saved whole or not at all, so this is called only between pieces of work.
+    fn close_entry(&mut self, at_least: usize) {
+        if self.entry.len() >= at_least {
+            self.unsaved_bytes += self.entry.len();
+            self.entries.push(Bytes::copy_from_slice(&self.entry));
+            self.entry.clear();
+        }
+    }
+
+    fn is_log_full(&self) -> bool {
+        self.unsaved_bytes + self.entry.len() > UNSAVED_BYTES
+    }
+
+    /// The entries to propose, in order.
+    pub fn take_entries(&mut self) -> impl Iterator<Item = Bytes> {
+        self.close_entry(1);
+        self.entries.drain(..)
+    }
+
+    /// One of this reign's entries is saved.
+    pub fn handle_saved(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> std::io::Result<()> {
+        self.unsaved_bytes -= entry.len();
+        self.saved.apply_entry(entry, |id| {
+            self.readers.mark(id);
+            changed(id);
+        })
+    }
+
+    /// Queues or does whatever has come due.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.fire_timers(cx);
+        self.expire_waits(cx);
+        self.check_watches(cx);
+        self.check_scripts(cx);
+        self.retry_trades(cx);
+        self.wake_settled(cx);
+        if cx.link.now >= self.next_housekeeping {
+            self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
+            self.expire_sessions(cx);
+            self.expire_keys(cx);
+            self.forget_old_scripts(cx);
+            self.expire_settling(cx);
+        }
+        if self.clock_due().is_some_and(|due| self.clock_ms >= due) {
+            self.open_entry(cx);
+        }
+    }
+
+    fn clock_due(&self) -> Option<u64> {
+        let is_needed = self.timers.next_ms().is_some() || self.handlers.next_ms().is_some();
+        (is_needed && self.unsaved_bytes == 0).then_some(self.ahead.clock_ms + CLOCK_INTERVAL_MS)
+    }
+
+    /// Another shard has a new owner, so what was sent to the old one should go again now.
+    pub fn reroute(&mut self, shard: ShardId, cx: &mut Context) {
+        self.outbox.rewind_all(shard, cx.link.now);
+        self.hurry_trades(shard, cx);
+    }
+
+    pub fn deadline(&self) -> Micros {
+        if self.has_work() || self.readers.may_wake() || !self.entry.is_empty() {
+            return 0;
+        }
+        let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];
+        let on_node_clock =
+            [self.trades.deadline(), self.outbox.deadline(), self.scripts.deadline(), self.watches.deadline()];
+        let times = on_shard_clock.into_iter().flatten().map(|due| self.time_of(due));
+        times.chain(on_node_clock.into_iter().flatten()).fold(self.next_housekeeping.min(self.gate.deadline()), u64::min)
+    }
+
+    pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {
+        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &self.ahead;
+        let count = |count: usize| count as u64;
+        gauges.queued_tasks += count(self.queues.len() + self.readers.waiting());
+        gauges.suspended_handlers += count(self.handlers.len());
+        gauges.gated_outputs += count(self.gate.len());
+        gauges.queued_messages += count(outbox.len());
+        gauges.open_trades += count(self.trades.len() + holds.len() + verdicts.len());
+        gauges.locks += count(self.handlers.locks());
+        gauges.unheard_outcomes += count(self.sessions.unheard());
+        gauges.timers += count(plans.iter().map(|(_, plans)| plans.timers.len()).sum());
+        gauges.watches += count(self.watches.len());
+        OwnedShard { shard: self.shard, objects: count(objects.len()), requests: self.requests }
+    }
+}

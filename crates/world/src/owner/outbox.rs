@@ -1,0 +1,253 @@
+//! Scripts' writes, calls and sends, on their way to other objects.
+//!
+//! A letter is logged with the turn that wrote it, and its number is its place in the log, so a new owner sends the
+//! same letter under the same number. Each creator's letters to one shard form a channel, which keeps their order and
+//! is the only thing that a dead or full receiver holds up.
+
+use super::Owner;
+use super::gate::Gated;
+use crate::context::{Context, FRAME_BYTES, Link};
+use crate::ledger::{Awaited, Effect};
+use crate::{Letter, Letters, LogLine, Output, PeerMessage};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, limits, wire};
+use lanternfall_script::Answered;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const CHECK_INTERVAL: Micros = 50 * MS;
+const PROBE_AFTER: Micros = 100 * MS;
+const RESEND_AFTER: Micros = 300 * MS;
+/// Gaps come in runs, and one resend mends them all.
+const REWIND_INTERVAL: Micros = 50 * MS;
+/// Letters of one channel that may be on their way at once.
+const WINDOW: usize = 4_096;
+/// An empty channel reports what it has heard this many times, since a report can be lost.
+const LAST_REPORTS: u8 = 3;
+
+#[derive(Default)]
+struct Channel {
+    sent: BTreeSet<u64>,
+    unsent: BTreeSet<u64>,
+    /// The oldest letter that was sent, and since when it has been the oldest.
+    oldest: (u64, Micros),
+    rewound: Micros,
+    reports_left: u8,
+    is_listed: bool,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    /// By session and receiving shard.
+    channels: Map<(u64, ShardId), Channel>,
+    /// The channels with letters to send.
+    listed: Vec<(u64, ShardId)>,
+    /// Each creator's session, and the size of its letters.
+    creators: Map<Name, (u64, usize)>,
+    next_check: Micros,
+    map_version: u64,
+}
+
+fn size_of(letter: &Letter) -> usize {
+    128 + match &letter.op {
+        Op::Event { args, .. } => args.bytes().len(),
+        Op::Write(write) => write.set.bytes().len() + write.add.bytes().len(),
+        _ => 0,
+    }
+}
+
+impl Outbox {
+    pub fn check_room(&self, creator: &Name, to: &str, link: &Link) -> Result<(), Error> {
+        let Some(&(session, bytes)) = self.creators.get(creator) else { return Ok(()) };
+        let channel = self.channels.get(&(session, link.routes.shard_of(to)));
+        if bytes >= limits::QUEUED_MESSAGE_BYTES
+            || channel.is_some_and(|channel| channel.sent.len() + channel.unsent.len() >= limits::QUEUED_MESSAGES)
+        {
+            return Err(Code::Overloaded.because("too many of this creator's sends, writes and calls are undelivered"));
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, key: (u64, ShardId)) -> &mut Channel {
+        let channel = self.channels.entry(key).or_default();
+        if !std::mem::replace(&mut channel.is_listed, true) {
+            self.listed.push(key);
+        }
+        channel
+    }
+
+    /// Sends a channel's letters again from the oldest.
+    pub fn rewind(&mut self, session: u64, to: ShardId, now: Micros) {
+        if self.channels.get(&(session, to)).is_some_and(|channel| now >= channel.rewound + REWIND_INTERVAL) {
+            let channel = self.list((session, to));
+            channel.unsent.append(&mut channel.sent);
+            channel.rewound = now;
+        }
+    }
+
+    pub fn rewind_all(&mut self, to: ShardId, now: Micros) {
+        for (session, _) in self.channels.keys().copied().filter(|(_, shard)| *shard == to).collect::<Vec<_>>() {
+            self.rewind(session, to, now);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        if self.listed.is_empty() { (!self.channels.is_empty()).then_some(self.next_check) } else { Some(0) }
+    }
+}
+
+impl Owner {
+    /// Sorts the ledger's letters into channels, at a takeover and when shards have split.
+    pub(super) fn restore_outbox(&mut self, cx: &Context) {
+        self.outbox = Outbox { map_version: cx.link.routes.map().version, ..Outbox::default() };
+        for (number, letter) in self.ahead.outbox.clone().iter() {
+            self.add_letter(*number, letter, cx);
+        }
+    }
+
+    pub(super) fn letter_session(&mut self, creator: &Name) -> u64 {
+        let session = || xxhash_rust::xxh3::xxh3_64(&wire::encode(&(u8::MAX, self.shard, self.ahead.splits, creator)));
+        self.outbox.creators.entry(creator.clone()).or_insert_with(|| (session(), 0)).0
+    }
+
+    /// Returns the letter's number.
+    pub(super) fn post(&mut self, letter: Letter, cx: &Context) -> u64 {
+        let letter = Arc::new(letter);
+        self.record(Effect::Post(letter.clone()), cx);
+        self.add_letter(self.ahead.revision, &letter, cx);
+        self.ahead.revision
+    }
+
+    fn add_letter(&mut self, number: u64, letter: &Letter, cx: &Context) {
+        let session = self.letter_session(&letter.sender.creator);
+        self.outbox.creators.get_mut(&letter.sender.creator).expect("just made").1 += size_of(letter);
+        self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
+    }
+
+    pub(super) fn remove_letter(&mut self, number: u64, cx: &Context) {
+        let Some(letter) = self.ahead.outbox.get(&number) else { return };
+        let (session, bytes) = self.outbox.creators.get_mut(&letter.sender.creator).expect("counted when it was added");
+        *bytes -= size_of(letter);
+        let key = (*session, cx.link.routes.shard_of(&letter.to));
+        let channel = self.outbox.channels.get_mut(&key).expect("channels are rebuilt with the map");
+        channel.sent.remove(&number);
+        channel.reports_left = LAST_REPORTS;
+        if !channel.unsent.remove(&number) && !channel.unsent.is_empty() {
+            self.outbox.list(key);
+        }
+        self.record(Effect::Delivered { letter: number }, cx);
+    }
+
+    pub fn handle_map_changed(&mut self, cx: &Context) {
+        if self.outbox.map_version != cx.link.routes.map().version {
+            self.restore_outbox(cx);
+        }
+    }
+
+    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, now: Micros) {
+        self.outbox.rewind(session, to, now);
+    }
+
+    pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
+        let Some(letter) = self.ahead.outbox.get(&number).cloned() else { return };
+        let Some((handler, ticket)) = letter.waiter else {
+            if let Err(error) = outcome {
+                self.report_undelivered(&letter, &error, cx);
+            }
+            return self.remove_letter(number, cx);
+        };
+        let (version, answer) = match outcome {
+            Ok(Reply::Result { result, version }) => (Some(version), Ok(Answered::Value(result))),
+            Ok(Reply::Version(version)) => (Some(version), Ok(Answered::Value(Packed::number(version as f64)))),
+            Ok(_) => unreachable!("scripts only write, call and send"),
+            Err(error) => (None, Err(error)),
+        };
+        cx.replicas.raise(&letter.to, version, cx.link.now);
+        match self.handlers.by_id.get_mut(&handler).and_then(|handler| handler.wait(ticket)) {
+            Some(wait) if wait.letter == Some(number) && matches!(wait.on, Awaited::Turn(_)) => {}
+            Some(wait) if wait.letter == Some(number) => self.end_wait(handler, ticket, answer),
+            _ => self.remove_letter(number, cx),
+        }
+    }
+
+    fn report_undelivered(&self, letter: &Letter, error: &Error, cx: &mut Context) {
+        let object = self.ahead.objects.get(&letter.sender.object);
+        cx.link.outputs.push_back(Output::Log(LogLine {
+            unix_ms: cx.link.unix_ms,
+            creator: letter.sender.creator.clone(),
+            script: object.and_then(|object| self.ahead.kind_of(object).script.clone()).unwrap_or_default(),
+            object: letter.sender.object.clone(),
+            is_error: true,
+            text: format!("a send to {} was refused: {error}", letter.to),
+        }));
+    }
+
+    /// Passes new and overdue letters to the gate.
+    pub fn send_letters(&mut self, cx: &mut Context) {
+        if cx.link.now >= self.outbox.next_check && !self.outbox.channels.is_empty() {
+            self.check_channels(cx);
+        }
+        for key in std::mem::take(&mut self.outbox.listed) {
+            self.outbox.channels.get_mut(&key).expect("a listed channel is kept").is_listed = false;
+            while let Some(letters) = self.next_letters(key, cx.link.now) {
+                self.emit(Gated::ToShard(key.1, PeerMessage::Letters(letters)));
+            }
+        }
+    }
+
+    fn next_letters(&mut self, (session, to): (u64, ShardId), now: Micros) -> Option<Letters> {
+        let channel = self.outbox.channels.get_mut(&(session, to))?;
+        let first = *channel.sent.first().or(channel.unsent.first())?;
+        if channel.sent.is_empty() {
+            channel.oldest = (first, now);
+        }
+        let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
+        let mut batch = Letters { session, from: self.shard, to, heard: first, after: 0, letters: Vec::new() };
+        // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
+        // nothing behind it, and reports nothing as heard.
+        if letter_at(first).session != session {
+            (batch.session, batch.heard) = (letter_at(first).session, 0);
+            batch.letters.push((first, letter_at(first).clone()));
+            return (channel.unsent.remove(&first) && channel.sent.insert(first)).then_some(batch);
+        }
+        batch.after = channel.sent.last().copied().unwrap_or(0);
+        let mut bytes = 0;
+        while let Some(number) = (channel.sent.len() < WINDOW && bytes < FRAME_BYTES).then(|| channel.unsent.pop_first()).flatten() {
+            bytes += size_of(letter_at(number));
+            channel.sent.insert(number);
+            batch.letters.push((number, letter_at(number).clone()));
+        }
+        (!batch.letters.is_empty()).then_some(batch)
+    }
+
+    fn check_channels(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        self.outbox.next_check = now + CHECK_INTERVAL;
+        let (mut overdue, mut reports) = (Vec::new(), Vec::new());
+        self.outbox.channels.retain(|&key, channel| {
+            match channel.sent.first() {
+                Some(&oldest) if oldest != channel.oldest.0 => channel.oldest = (oldest, now),
+                Some(_) if now >= channel.oldest.1 + RESEND_AFTER => overdue.push(key),
+                Some(_) if now >= channel.oldest.1 + PROBE_AFTER => cx.link.probe(key.1),
+                None if channel.unsent.is_empty() && now >= channel.oldest.1 + RESEND_AFTER => {
+                    if channel.reports_left == 0 {
+                        return channel.is_listed;
+                    }
+                    (channel.reports_left, channel.oldest.1) = (channel.reports_left - 1, now);
+                    reports.push(key);
+                }
+                _ => {}
+            }
+            true
+        });
+        for (session, to) in overdue {
+            cx.link.probe(to);
+            self.outbox.rewind(session, to, now);
+        }
+        // A report passes the gate too: a receipt counts as heard only once its turn is saved.
+        for (session, to) in reports {
+            let report = Letters { session, from: self.shard, to, heard: self.ahead.revision, after: 0, letters: Vec::new() };
+            self.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
+        }
+    }
+}

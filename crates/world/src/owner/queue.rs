@@ -1,0 +1,182 @@
+//! Whose turn it is. Each creator has a queue in each shard, and the queues take equal turns at the core.
+//!
+//! All work on an object goes through its creator's queue, in order. So a preempted turn only has to stay at the head
+//! of that queue to keep its object to itself, and a creator's slow scripts delay no one else.
+
+use super::Owner;
+use super::handlers::Preempted;
+use crate::Sender;
+use crate::context::Context;
+use crate::ledger::Origin;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, SECOND};
+use lanternfall_script::{Engine, Ticket};
+use std::collections::VecDeque;
+
+/// One queue's turn at the core, in the engine's units of about a nanosecond.
+const QUANTUM: u64 = 500_000;
+/// What a piece of work costs besides its script.
+const OVERHEAD: u64 = 700;
+/// A long queue refuses new requests once its oldest has waited this long, and any queue does after a second.
+const PATIENCE: Micros = 100 * MS;
+const LONG_QUEUE: usize = 256;
+const QUEUE_LENGTH: usize = 200_000;
+const PARKED_PER_OBJECT: usize = 10_000;
+
+pub enum Caller {
+    /// With the time that a transfer may take.
+    Client(Principal, Option<u32>),
+    Script { sender: Box<Sender>, is_send: bool },
+}
+
+pub struct Job {
+    pub origin: Origin,
+    pub object: Name,
+    pub op: Op,
+    pub caller: Caller,
+}
+
+pub enum Work {
+    Request(Job),
+    Timer { object: Name, name: Name, due_ms: u64 },
+    Watch { object: Name, target: Name },
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pub preempted: Option<Box<Preempted>>,
+    /// Handlers that have begun come before new work.
+    resumes: VecDeque<(u64, Ticket)>,
+    works: VecDeque<(Micros, Work)>,
+    pub suspended: usize,
+    is_listed: bool,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    pub all: Vec<Queue>,
+    positions: Map<Name, usize>,
+    /// The queues that have work, in the order of their turns.
+    listed: VecDeque<usize>,
+    /// Work for objects that wait for their script or their `_init`.
+    pub parked: Map<Name, Vec<Work>>,
+}
+
+impl Queues {
+    pub fn of_creator(&mut self, creator: &Name) -> usize {
+        *self.positions.entry(creator.clone()).or_insert_with(|| {
+            self.all.push(Queue::default());
+            self.all.len() - 1
+        })
+    }
+
+    #[inline]
+    fn list(&mut self, position: usize) -> &mut Queue {
+        let queue = &mut self.all[position];
+        if !std::mem::replace(&mut queue.is_listed, true) {
+            self.listed.push_back(position);
+        }
+        queue
+    }
+
+    #[inline]
+    pub fn push(&mut self, position: usize, work: Work, now: Micros) {
+        self.list(position).works.push_back((now, work));
+    }
+
+    pub fn push_resume(&mut self, position: usize, handler: u64, ticket: Ticket) {
+        self.list(position).resumes.push_back((handler, ticket));
+    }
+
+    pub fn len(&self) -> usize {
+        let queued = self.all.iter().map(|queue| queue.works.len() + queue.resumes.len());
+        queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
+    }
+
+    #[inline]
+    pub fn is_parked(&self, id: &Name) -> bool {
+        !self.parked.is_empty() && self.parked.contains_key(id)
+    }
+
+    pub fn park(&mut self, id: &Name) -> &mut Vec<Work> {
+        self.parked.entry(id.clone()).or_default()
+    }
+}
+
+impl Owner {
+    /// The queue of an object's creator, if there is such an object.
+    #[inline]
+    pub(super) fn queue_of(&self, id: &Name) -> Option<usize> {
+        self.ahead.objects.get(id).map(|object| self.scripts.kinds[object.kind as usize].queue)
+    }
+
+    /// Says whether new work for the object can be taken, and gives its queue.
+    #[inline]
+    pub(super) fn has_room_for(&self, id: &Name, now: Micros) -> Result<Option<usize>, Error> {
+        if self.is_log_full() || self.gate.len() > QUEUE_LENGTH {
+            return Err(Code::Overloaded.because("the shard's log is behind"));
+        }
+        if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT {
+            return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
+        }
+        let position = self.queue_of(id);
+        if let Some(works) = position.map(|position| &self.queues.all[position].works)
+            && let Some((oldest, _)) = works.front()
+            && (now >= oldest + if works.len() >= LONG_QUEUE { PATIENCE } else { SECOND } || works.len() >= QUEUE_LENGTH)
+        {
+            return Err(Code::Overloaded.because("this creator's queue is full"));
+        }
+        Ok(position)
+    }
+
+    /// Puts an object's parked work back at the head of its queue, before anything that came for it later.
+    pub(super) fn unpark(&mut self, id: &Name, creator: &Name, now: Micros) {
+        let position = self.queues.of_creator(creator);
+        for work in self.queues.parked.remove(id).unwrap_or_default().into_iter().rev() {
+            let works = &mut self.queues.list(position).works;
+            works.push_front((works.front().map_or(now, |(oldest, _)| *oldest), work));
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.queues.listed.is_empty() && !self.is_log_full()
+    }
+
+    /// Gives the next queue its turn, and returns what that cost.
+    pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let Some(position) = self.queues.listed.pop_front() else { return 0 };
+        let mut spent = 0;
+        while spent < QUANTUM {
+            let (queue, logged) = (&mut self.queues.all[position], self.entry.len());
+            spent += OVERHEAD;
+            spent += if let Some(turn) = queue.preempted.take() {
+                self.proceed(*turn, engine, cx)
+            } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
+                match ticket {
+                    super::waits::START_AGAIN => self.start_again(handler, engine, cx),
+                    _ => self.resume(handler, ticket, engine, cx),
+                }
+            } else if let Some((_, work)) = queue.works.pop_front() {
+                self.run(work, engine, cx)
+            } else {
+                queue.is_listed = false;
+                return spent;
+            };
+            // Every byte logged is copied, checked and applied on four nodes.
+            spent += 4 * self.entry.len().saturating_sub(logged) as u64;
+            self.end_turns();
+            self.close_entry(super::ENTRY_BYTES);
+        }
+        self.queues.listed.push_back(position);
+        spent
+    }
+
+    fn run(&mut self, work: Work, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let (begin, cost) = match work {
+            Work::Request(job) => self.execute(job, cx),
+            Work::Timer { object, name, due_ms } => (self.take_timer(object, name, due_ms, cx), 0),
+            Work::Watch { object, target } => (self.take_watch(object, target, cx), 0),
+        };
+        cost + begin.map_or(0, |handler| self.start(handler, engine, cx))
+    }
+}

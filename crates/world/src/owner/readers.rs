@@ -1,0 +1,238 @@
+//! Those who read this shard from outside, and those who wait for an object's undecided transfers.
+//!
+//! Fetches and followers get the saved ledger, so they never wait for the log. It holds everything that anyone has
+//! been told, because the gate opens only after an entry is applied to it.
+
+use super::Owner;
+use super::queue::{Caller, Job};
+use super::requests::no_such_object;
+use crate::context::{Context, Link};
+use crate::replica::age_ms;
+use crate::{ClientId, Fetch, PeerMessage, View};
+use lanternfall_model::protocol::{ObjectView, ToClient};
+use lanternfall_model::{Code, MS, Map, Micros, Name, NodeId, Packed, Principal, limits};
+use lanternfall_script::Ticket;
+
+/// Its sender has asked again by then.
+const FETCH_LIFE: Micros = 400 * MS;
+const SETTLING: usize = 100_000;
+
+struct Followed {
+    clients: Vec<(ClientId, Principal)>,
+    is_marked: bool,
+    /// The version that they have all been sent.
+    version: u64,
+}
+
+enum Settling {
+    Request(Job),
+    Read(u64, Ticket),
+}
+
+#[derive(Default)]
+pub struct Readers {
+    /// Each with its arrival, and the saved revision then.
+    fetches: Vec<(NodeId, Fetch, Micros, u64)>,
+    followed: Map<Name, Followed>,
+    follows: Map<ClientId, usize>,
+    marked: Vec<Name>,
+    joined: Vec<(ClientId, Principal, Name)>,
+    /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
+    settling: Map<Name, std::collections::VecDeque<(u64, Micros, Settling)>>,
+    settling_count: usize,
+    /// Objects with waiters, of which a hold has gone.
+    released: Vec<Name>,
+}
+
+impl View {
+    pub(crate) fn for_client(&self, holder: &Principal, age_ms: u32) -> Option<Box<ObjectView>> {
+        let contents = self.object.as_ref()?;
+        Some(Box::new(ObjectView {
+            id: self.id.clone(),
+            script: contents.script.clone(),
+            creator: contents.creator.clone(),
+            state: if holder.controls(&contents.creator) { contents.state.clone() } else { contents.state.public() },
+            items: contents.items.clone(),
+            version: contents.version,
+            age_ms,
+        }))
+    }
+
+    /// The object's version, or the one as of which there is no such object.
+    pub(crate) fn version(&self) -> u64 {
+        self.object.as_ref().map_or(self.revision, |contents| contents.version)
+    }
+
+    fn send_to(&self, client: ClientId, holder: &Principal, link: &mut Link) {
+        let message = ToClient::View { id: self.id.clone(), version: self.version(), object: self.for_client(holder, 0) };
+        link.send_to_client(client, &message);
+    }
+}
+
+impl Readers {
+    pub fn waiting(&self) -> usize {
+        self.fetches.len() + self.settling_count
+    }
+
+    pub fn may_wake(&self) -> bool {
+        !self.released.is_empty()
+    }
+
+    #[inline]
+    pub fn is_followed(&self, id: &Name) -> bool {
+        !self.followed.is_empty() && self.followed.contains_key(id)
+    }
+
+    #[inline]
+    pub fn mark(&mut self, id: &Name) {
+        if !self.followed.is_empty()
+            && let Some(followed) = self.followed.get_mut(id).filter(|followed| !followed.is_marked)
+        {
+            followed.is_marked = true;
+            self.marked.push(id.clone());
+        }
+    }
+
+    pub fn hold_released(&mut self, id: &Name) {
+        if self.settling_count > 0 && self.settling.contains_key(id) {
+            self.released.push(id.clone());
+        }
+    }
+
+    pub fn send_emit(&self, id: Name, name: Name, data: Packed, link: &mut Link) {
+        let Some(followed) = self.followed.get(&id) else { return };
+        let message = ToClient::Emit { id, name, data };
+        followed.clients.iter().for_each(|(client, _)| link.send_to_client(*client, &message));
+    }
+
+    fn add_settling(&mut self, id: &Name, revision: u64, now: Micros, waiter: Settling) {
+        self.settling.entry(id.clone()).or_default().push_back((revision, now, waiter));
+        self.settling_count += 1;
+    }
+}
+
+impl Owner {
+    pub fn handle_fetch(&mut self, from: NodeId, fetch: Fetch, now: Micros) {
+        self.readers.fetches.push((from, fetch, now, self.saved.revision));
+    }
+
+    /// Returns false if the client follows too many objects.
+    pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> bool {
+        let follows = self.readers.follows.entry(client).or_default();
+        if *follows >= limits::FOLLOWS_PER_CONNECTION {
+            return false;
+        }
+        let followed = self.readers.followed.entry(id.clone());
+        let clients = &mut followed.or_insert(Followed { clients: Vec::new(), is_marked: false, version: 0 }).clients;
+        if !clients.iter().any(|(known, _)| *known == client) {
+            clients.push((client, holder.clone()));
+            *follows += 1;
+        }
+        self.readers.joined.push((client, holder.clone(), id));
+        true
+    }
+
+    pub fn unfollow(&mut self, client: ClientId, id: &Name) {
+        let Some(followed) = self.readers.followed.get_mut(id) else { return };
+        for _ in followed.clients.extract_if(.., |(known, _)| *known == client) {
+            *self.readers.follows.get_mut(&client).expect("it follows this object") -= 1;
+        }
+        if followed.clients.is_empty() {
+            self.readers.followed.remove(id);
+        }
+    }
+
+    pub fn handle_client_closed(&mut self, client: ClientId) {
+        if self.readers.follows.remove(&client).is_some_and(|follows| follows > 0) {
+            self.readers.followed.retain(|_, followed| {
+                followed.clients.retain(|(known, _)| *known != client);
+                !followed.clients.is_empty()
+            });
+        }
+    }
+
+    /// Needs the lease.
+    pub(super) fn serve_readers(&mut self, cx: &mut Context) {
+        let (Readers { fetches, followed, marked, joined, .. }, saved, link) = (&mut self.readers, &self.saved, &mut cx.link);
+        let now = link.now;
+        let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
+            !fetch.settle || saved.settled_up_to(&fetch.id, *revision) || now >= *since + FETCH_LIFE
+        };
+        for (to, fetch, _, revision) in fetches.extract_if(.., is_done) {
+            if !fetch.settle || saved.settled_up_to(&fetch.id, revision) {
+                link.send(to, PeerMessage::Fetched { view: saved.view(&fetch.id), fetch });
+            }
+        }
+        for (client, holder, id) in joined.drain(..) {
+            saved.view(&id).send_to(client, &holder, link);
+        }
+        for id in marked.drain(..) {
+            let Some(followed) = followed.get_mut(&id) else { continue };
+            let view = saved.view(&id);
+            followed.is_marked = false;
+            if std::mem::replace(&mut followed.version, view.version()) != view.version() {
+                followed.clients.iter().for_each(|(client, holder)| view.send_to(*client, holder, link));
+            }
+        }
+    }
+
+    /// Does the request once the transfers that are undecided now have their verdicts.
+    pub(super) fn wait_until_settled(&mut self, job: Job, cx: &mut Context) {
+        if self.readers.settling_count >= SETTLING {
+            return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
+        }
+        self.readers.add_settling(&job.object.clone(), self.ahead.revision, cx.link.now, Settling::Request(job));
+    }
+
+    pub(super) fn wake_when_settled(&mut self, id: &Name, handler: u64, ticket: Ticket, cx: &Context) {
+        self.readers.add_settling(id, self.ahead.revision, cx.link.now, Settling::Read(handler, ticket));
+    }
+
+    pub(super) fn wake_settled(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.readers.released) {
+            while let Some((since, waiter)) = self.pop_settling(&id, |owner, revision, _| owner.ahead.settled_up_to(&id, revision)) {
+                match waiter {
+                    Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
+                    Settling::Request(job) => self.perform_settled(job, since, cx),
+                }
+            }
+        }
+    }
+
+    fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
+        // An earlier waiter may have deleted the object.
+        if self.ahead.objects.get(&job.object).is_none() {
+            let error = no_such_object(&job.object);
+            return self.refuse(job, error, self.ahead.revision, cx);
+        }
+        let age_ms = if self.ahead.holds_on(&job.object).is_empty() { 0 } else { age_ms(cx.link.now, since) };
+        self.perform(job, age_ms, cx);
+    }
+
+    fn pop_settling(&mut self, id: &Name, is_due: impl Fn(&Owner, u64, Micros) -> bool) -> Option<(Micros, Settling)> {
+        let &(revision, since, _) = self.readers.settling.get(id)?.front()?;
+        if !is_due(self, revision, since) {
+            return None;
+        }
+        let waiters = self.readers.settling.get_mut(id)?;
+        let (_, since, waiter) = waiters.pop_front()?;
+        if waiters.is_empty() {
+            self.readers.settling.remove(id);
+        }
+        self.readers.settling_count -= 1;
+        Some((since, waiter))
+    }
+
+    /// Drops the waiters whose askers have given up, and fetches that no lease came for.
+    pub(super) fn expire_settling(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        self.readers.fetches.retain(|(_, _, since, _)| now < since + FETCH_LIFE);
+        for id in self.readers.settling.keys().cloned().collect::<Vec<_>>() {
+            while let Some((_, waiter)) = self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS) {
+                if let Settling::Request(job @ Job { caller: Caller::Client(..), .. }) = waiter {
+                    self.refuse(job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! A script's reads. Objects of the same shard are read in place, and all others through the node's replicas.
+
+use super::Owner;
+use super::requests::no_such_object;
+use crate::context::Context;
+use crate::replica::{Miss, Need, Part, Waiter, age_ms};
+use lanternfall_model::{Code, Error, Items, MS, Micros, Name, Packed, slot_of};
+use lanternfall_script::{Answer, Answered, Query, Ticket, View};
+
+/// After this many answers that were too old on arrival, the bound cannot be met.
+const ROUNDS: u8 = 4;
+
+/// How far a read has come.
+#[derive(Clone, Default)]
+pub struct ReadAttempt {
+    asked: Micros,
+    /// For held items in this shard: the transfers to wait for, and when those were all there were.
+    holds_up_to: u64,
+    holds_as_of: Micros,
+    /// The fetches that it still waits for.
+    pub missing: u32,
+    rounds: u8,
+}
+
+#[derive(Clone, Copy)]
+pub struct Reader {
+    pub handler: u64,
+    pub ticket: Ticket,
+    pub kind: u32,
+    pub timeout_ms: u32,
+}
+
+/// The part of an object that was asked for, with what the reader may not see taken out.
+pub struct Seen {
+    pub part: Packed,
+    pub version: u64,
+    pub age_ms: u32,
+}
+
+pub enum Unready {
+    Remote(Miss),
+    /// The items are under a transfer in this shard.
+    Held,
+}
+
+fn select(part: Part, state: &Packed, items: &Items, is_own_creator: bool) -> Packed {
+    match part {
+        Part::State if is_own_creator => state.clone(),
+        Part::State => state.public(),
+        Part::Item(_) | Part::Items => items.0.clone(),
+    }
+}
+
+impl Seen {
+    pub fn into_view(self, id: &Name) -> View {
+        View { id: id.clone(), state: self.part, version: self.version, age_ms: self.age_ms }
+    }
+}
+
+impl Owner {
+    pub fn has_object_slot(&self, id: &str) -> bool {
+        self.saved.has_slot(slot_of(id))
+    }
+
+    #[inline]
+    pub(super) fn new_read(&self, cx: &Context) -> ReadAttempt {
+        ReadAttempt { asked: cx.link.now, holds_up_to: self.ahead.revision, holds_as_of: cx.link.now, missing: 0, rounds: 0 }
+    }
+
+    /// What a script of this kind can see of an object now. `None` means that there is no such object.
+    #[inline]
+    pub(super) fn look(&self, id: &Name, need: Need, kind: u32, attempt: &ReadAttempt, needs: &mut u64, cx: &mut Context) -> Result<Option<Seen>, Unready> {
+        let creator = &self.ahead.kinds[kind as usize].creator;
+        if !self.has_object_slot(id) {
+            // Whatever an earlier owner's scripts saw was saved before this reign began.
+            let need = Need { since: need.since.max(self.since), ..need };
+            let looked = cx.replicas.look(id, need, &mut cx.link);
+            if need.is_new {
+                *(if looked.is_ok() { &mut cx.link.counters.replica_hits } else { &mut cx.link.counters.replica_misses }) += 1;
+            }
+            let (view, age_ms) = looked.map_err(Unready::Remote)?;
+            cx.link.counters.ages[(age_ms as usize / 10).min(31)] += 1;
+            return Ok(view.object.as_ref().map(|contents| Seen {
+                part: select(need.part, &contents.state, &contents.items, contents.creator == *creator),
+                version: contents.version,
+                age_ms,
+            }));
+        }
+        let Some(object) = self.ahead.objects.get(id) else {
+            *needs = self.ahead.revision;
+            return Ok(None);
+        };
+        let mut holds = self.ahead.holds_on(id).iter();
+        let age_ms = match holds.find(|hold| need.part.is_in(&hold.debit) || need.part.is_in(&hold.credit)) {
+            None => 0,
+            Some(oldest) if oldest.number > attempt.holds_up_to => age_ms(cx.link.now, attempt.holds_as_of),
+            Some(_) => return Err(Unready::Held),
+        };
+        if need.max_age_ms.is_some_and(|bound| age_ms > bound) {
+            return Err(Unready::Held);
+        }
+        *needs = object.revision.max(*needs);
+        let part = select(need.part, &object.state, &object.items, self.ahead.kind_of(object).creator == *creator);
+        Ok(Some(Seen { part, version: object.version, age_ms }))
+    }
+
+    /// Answers a read, or arranges for the reader to be woken when it is worth another look.
+    #[inline]
+    pub(super) fn read(&mut self, query: &Query, max_age_ms: Option<u32>, attempt: &mut ReadAttempt, reader: Reader, needs: &mut u64, cx: &mut Context) -> Option<Answer> {
+        let since = if max_age_ms.is_some() { 0 } else { attempt.asked };
+        let is_new = attempt.rounds == 0;
+        let may_wait = attempt.rounds <= ROUNDS;
+        attempt.missing = 0;
+        let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
+            let unready = match self.look(id, Need { part, max_age_ms, since, is_new }, reader.kind, attempt, needs, cx) {
+                Ok(seen) => return seen.map(Some).ok_or_else(|| no_such_object(id)),
+                Err(_) if !may_wait => {
+                    let bound = max_age_ms.unwrap_or_default();
+                    return Err(Code::Stale.because(format!("{id} cannot be read within its bound of {bound} ms")));
+                }
+                Err(unready) => unready,
+            };
+            attempt.missing += 1;
+            let Reader { handler, ticket, timeout_ms, .. } = reader;
+            match unready {
+                Unready::Remote(miss) => {
+                    let waiter = Waiter::Handler { shard: self.shard, reign: self.reign, handler, ticket };
+                    cx.replicas.fetch(id, miss, Some((waiter, cx.link.now + u64::from(timeout_ms) * MS)), cx.link.now);
+                }
+                Unready::Held => {
+                    (attempt.holds_up_to, attempt.holds_as_of) = (self.ahead.revision, cx.link.now);
+                    self.wake_when_settled(id, handler, ticket, cx);
+                }
+            }
+            Ok(None)
+        };
+        let answer = match query {
+            Query::State(id) => one(id, Part::State).map(|seen| seen.map(|seen| Answered::View(seen.into_view(id)))),
+            Query::Count(id, item) => one(id, Part::Item(item)).map(|seen| {
+                seen.map(|Seen { part, version, age_ms }| Answered::Count { count: Items(part).count(item.as_bytes()), version, age_ms })
+            }),
+            Query::Items(id) => one(id, Part::Items)
+                .map(|seen| seen.map(|Seen { part, version, age_ms }| Answered::Items { items: Items(part), version, age_ms })),
+            // Every id is looked at, so that all the missing ones are fetched together.
+            Query::States(ids) => ids
+                .iter()
+                .filter_map(|id| one(id, Part::State).map(|seen| seen.map(|seen| seen.into_view(id))).transpose())
+                .collect::<Result<Vec<View>, Error>>()
+                .map(|views| (views.len() == ids.len()).then_some(Answered::Views(views))),
+        };
+        // A fresh read has no bound to miss, so only its deadline ends it.
+        attempt.rounds = if max_age_ms.is_some() { attempt.rounds + 1 } else { 1 };
+        answer.transpose()
+    }
+
+    /// One of the things that a read waits for has come.
+    pub fn handle_read_ready(&mut self, id: u64, ticket: Ticket) {
+        let wait = self.handlers.by_id.get_mut(&id).and_then(|handler| handler.wait(ticket));
+        if let Some(crate::ledger::Awaited::Read { attempt, .. }) = wait.map(|wait| &mut wait.on) {
+            attempt.missing = attempt.missing.saturating_sub(1);
+            if attempt.missing == 0 {
+                self.wake(id, ticket);
+            }
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! What each kind of request does.
+
+use super::handlers::Handler;
+use super::keys::Claim;
+use super::queue::{Caller, Job, Work};
+use super::{Owner, access};
+use crate::context::Context;
+use crate::ledger::{Delta, Effect, Object, Start};
+use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, Value, limits, region_of};
+use lanternfall_script::Invocation;
+
+/// About what it costs to scan a shard's ids or its transfers, in the engine's units.
+const SCAN_COST: u64 = 2_000_000;
+
+pub fn no_such_object(id: &str) -> Error {
+    Code::NotFound.because(format!("there is no object {id}"))
+}
+
+pub fn check_state_size(state: &Packed) -> Result<(), Error> {
+    if state.bytes().len() > limits::VALUE_BYTES {
+        return Err(Code::Limit.because(format!("an object's state may have {} bytes", limits::VALUE_BYTES)));
+    }
+    Ok(())
+}
+
+/// The fields that a write sets, with its additions worked out.
+fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
+    if let Some(wanted) = write.if_version.filter(|wanted| *wanted != object.version) {
+        return Err(Code::Conflict.because(format!("the version is {}, not {wanted}", object.version)));
+    }
+    if !write.add.has_fields() {
+        return Ok(write.set.clone());
+    }
+    let (base, mut failed) = (object.state.patched(&write.set), None);
+    let patch = write.set.merge(&write.add, |field, _, amount, writer| match (Value::read(base.field(field)), Value::read(amount)) {
+        (Value::Nil, Value::Number(amount)) => writer.number(amount),
+        (Value::Number(old), Value::Number(amount)) if (old + amount).is_finite() => writer.number(old + amount),
+        _ => failed = Some(String::from_utf8_lossy(field).into_owned()),
+    });
+    match failed {
+        Some(field) => Err(Code::Invalid.because(format!("cannot add to `{field}`: the result is not a finite number"))),
+        None => Ok(patch),
+    }
+}
+
+impl Owner {
+    /// Takes a request that its session has not seen before.
+    #[inline]
+    pub(super) fn begin(&mut self, mut job: Job, key: Option<Key>, cx: &mut Context) {
+        self.requests += 1;
+        cx.link.counters.requests += 1;
+        if let Err(error) = access::check_request(&job.caller, &job.object, &job.op) {
+            return self.refuse(job, error, 0, cx);
+        }
+        let changes_nothing = matches!(job.op, Op::Get { .. } | Op::Source | Op::List { .. } | Op::Transfers { .. });
+        let claim = match key.filter(|_| !changes_nothing).map(|key| self.claim_key(&job, key)) {
+            None => None,
+            Some(Ok(Claim::New(claim))) => Some(Box::new(claim)),
+            Some(Ok(Claim::Joined)) => return,
+            Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.ahead.revision), cx),
+            Some(Err(error)) => return self.refuse(job, error, self.ahead.revision, cx),
+        };
+        let queue = match self.has_room_for(&job.object, cx.link.now) {
+            Ok(queue) => queue,
+            Err(error) => {
+                cx.link.counters.overloaded += 1;
+                return self.refuse(job, error, 0, cx);
+            }
+        };
+        job.origin.key = claim;
+        self.keys.mark_running(&job.origin);
+        // A scan is charged to whoever asks for it.
+        let queue = match (&job.op, &job.caller) {
+            (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => Some(self.queues.of_creator(&holder.name)),
+            _ => queue,
+        };
+        match queue {
+            Some(queue) => self.queues.push(queue, Work::Request(job), cx.link.now),
+            None => {
+                let (handler, _) = self.execute(job, cx);
+                assert!(handler.is_none(), "only an object that exists has handlers");
+                self.close_entry(super::ENTRY_BYTES);
+            }
+        }
+    }
+
+    /// Refuses a request that was taken but not done. Its key stays free, so that it can be sent again.
+    pub(super) fn refuse_for_load(&mut self, mut job: Job, why: &str, cx: &mut Context) {
+        cx.link.counters.overloaded += 1;
+        let error = Code::Overloaded.because(why);
+        for repeat in job.origin.key.take().map(|claim| self.keys.abandon(&claim)).unwrap_or_default() {
+            self.answer(repeat, Err(error.clone()), Some(0), cx);
+        }
+        self.refuse(job, error, 0, cx);
+    }
+
+    /// Answers a request that did nothing, because of the state at revision `needs`.
+    pub(super) fn refuse(&mut self, job: Job, error: Error, needs: u64, cx: &mut Context) {
+        self.answer(job.origin, Err(error), Some(needs), cx);
+    }
+
+    /// Does a request, or returns the handler that will. Also returns the cost, if that is more than usual.
+    #[inline]
+    pub(super) fn execute(&mut self, job: Job, cx: &mut Context) -> (Option<Handler>, u64) {
+        let object = self.ahead.objects.get(&job.object);
+        if self.queues.is_parked(&job.object) && (object.is_none() || matches!(job.op, Op::Event { .. })) {
+            self.queues.park(&job.object).push(Work::Request(job));
+            return (None, 0);
+        }
+        let needs = object.map_or(self.ahead.revision, |object| object.revision);
+        let allowed = match (&job.op, object) {
+            (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
+            (Op::Create(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => Ok(()),
+            (op, Some(object)) => access::check_object(&job.caller, &job.object, op, &self.ahead.kind_of(object).creator),
+            (_, None) => Err(no_such_object(&job.object)),
+        };
+        match (allowed, &job.op) {
+            (Err(error), _) => self.refuse(job, error, needs, cx),
+            (Ok(()), Op::Event { .. }) => {
+                let (life, kind) = object.map(|object| (object.life, object.kind)).expect("checked above");
+                return (self.begin_event(job, life, kind, cx), 0);
+            }
+            (Ok(()), Op::List { .. } | Op::Transfers { .. }) => {
+                let outcome = self.scan(&job);
+                self.answer(job.origin, outcome, Some(self.ahead.revision), cx);
+                return (None, SCAN_COST);
+            }
+            // A transfer that its other side has acknowledged may not have been applied here yet.
+            (Ok(()), Op::Get { items: true } | Op::Supply(_) | Op::Delete) if !self.ahead.holds_on(&job.object).is_empty() => {
+                self.wait_until_settled(job, cx);
+            }
+            (Ok(()), _) => self.perform(job, 0, cx),
+        }
+        (None, 0)
+    }
+
+    /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
+    pub(super) fn perform(&mut self, job: Job, age_ms: u32, cx: &mut Context) {
+        let (id, before) = (&job.object, self.ahead.revision);
+        let outcome = match &job.op {
+            Op::Write(write) => self.write(id, write, None, cx),
+            Op::Supply(supply) => self.supply(id, supply, cx),
+            Op::Delete => self.check_removable(id).map(|()| {
+                self.delete(id, cx);
+                Reply::Version(self.ahead.revision)
+            }),
+            Op::Get { .. } => {
+                let Caller::Client(holder, _) = &job.caller else { unreachable!("scripts read through replicas") };
+                let view = self.ahead.view(id).for_client(holder, age_ms);
+                view.map(Reply::Object).ok_or_else(|| no_such_object(id))
+            }
+            Op::Create(create) => {
+                let creator = match (&create.creator, &job.caller) {
+                    (Some(creator), _) => creator.clone(),
+                    (None, Caller::Client(holder, _)) => holder.creator().unwrap_or(OPERATOR).into(),
+                    (None, Caller::Script { .. }) => unreachable!("scripts spawn in their own shard"),
+                };
+                let Some(kind) = self.bound_kind(&creator, &create.script, cx) else {
+                    let (id, script) = (id.clone(), create.script.clone().expect("only a script needs binding"));
+                    return self.wait_for_script(&id, &creator, &script, Work::Request(job), cx);
+                };
+                Ok(Reply::Version(self.create(id, kind, create, cx)))
+            }
+            Op::Transfer(_) => return self.begin_transfer(job, cx),
+            Op::Deploy { .. } => return self.begin_deploy(job, cx),
+            Op::Rollback => self.roll_back(id, cx),
+            Op::Source => self.source(id),
+            Op::Event { .. } | Op::List { .. } | Op::Transfers { .. } => unreachable!("`execute` does these"),
+        };
+        let unlogged = match &outcome {
+            _ if self.ahead.revision != before => None,
+            Ok(Reply::Object(_)) => Some(self.ahead.revision_of(id)),
+            _ => Some(before),
+        };
+        self.answer(job.origin, outcome, unlogged, cx);
+    }
+
+    #[inline]
+    fn begin_event(&mut self, job: Job, life: u32, kind: u32, cx: &mut Context) -> Option<Handler> {
+        let Some(script) = self.scripts.kinds[kind as usize].script.clone() else {
+            self.need_script(&job.object.clone(), kind, Work::Request(job), cx);
+            return None;
+        };
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller } = job else { unreachable!() };
+        let (from, depth, is_send) = match caller {
+            Caller::Client(..) => (None, 0, false),
+            Caller::Script { sender, is_send } => (Some(Box::new((sender.object, sender.creator))), sender.depth, is_send),
+        };
+        let event = Invocation { object, name, args, avatar, offer, from, view: None };
+        // A send is received the moment its handler starts, and no one will send it again.
+        let origin = if is_send {
+            self.answer_logged(origin, Ok(Reply::Version(0)), cx);
+            None
+        } else {
+            Some(origin)
+        };
+        let start = Start { event, life, kind, script: script.hash, origin, depth, is_init: false };
+        Some(Handler::new(start, script, is_send))
+    }
+
+    fn write(&mut self, id: &Name, write: &Write, items: Option<Items>, cx: &Context) -> Outcome {
+        let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
+        let patch = patch_of(object, write)?;
+        let (state, mut version) = (object.state.patched(&patch), object.version);
+        check_state_size(&state)?;
+        if patch.has_fields() {
+            self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
+            version = self.ahead.revision;
+        }
+        if let Some(items) = items {
+            self.record(Effect::Items { id: id.clone(), items }, cx);
+            version = self.ahead.revision;
+        }
+        Ok(Reply::Version(version))
+    }
+
+    fn supply(&mut self, id: &Name, Supply { write, mint, burn }: &Supply, cx: &Context) -> Outcome {
+        // What is minted can be burned in the same request.
+        let (debit, credit) = (burn.minus(mint), mint.minus(burn));
+        if !self.can_exchange(id, &debit, &credit, true)? {
+            return Err(Code::Conflict.because(format!("trades under way have reserved {id}'s items; try again")));
+        }
+        let items = &self.ahead.objects.get(id).expect("`can_exchange` found it").items;
+        let items = (!debit.is_empty() || !credit.is_empty()).then(|| items.minus(&debit).plus(&credit));
+        self.write(id, write, items, cx)
+    }
+
+    /// Returns the new object's version.
+    pub(super) fn create(&mut self, id: &Name, kind: u32, create: &Create, cx: &mut Context) -> u64 {
+        let (state, items) = (Packed::EMPTY_MAP.patched(&create.state), Items::NONE.plus(&create.items));
+        self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
+        let version = self.ahead.revision;
+        let script = &self.scripts.kinds[kind as usize].script;
+        if create.script.is_some() && script.as_ref().is_none_or(|script| script.has_handler("_init")) {
+            self.plan_init(id, cx);
+        }
+        version
+    }
+
+    pub(super) fn check_removable(&self, id: &Name) -> Result<(), Error> {
+        if !self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?.items.is_empty() {
+            return Err(Code::Conflict.because(format!("{id} still holds items; transfer or burn them first")));
+        }
+        if !self.ahead.holds_on(id).is_empty() || self.trades.has_reserved(id) {
+            return Err(Code::Conflict.because(format!("{id} is part of a trade that is under way")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete(&mut self, id: &Name, cx: &mut Context) {
+        let creator = self.ahead.kind_of(self.ahead.objects.get(id).expect("the caller found it")).creator.clone();
+        self.drop_timers(id);
+        self.drop_watches(id, cx);
+        self.record(Effect::Delete { id: id.clone() }, cx);
+        self.unpark(id, &creator, cx.link.now);
+    }
+
+    fn scan(&self, job: &Job) -> Outcome {
+        match &job.op {
+            Op::List { after, limit } => {
+                let region = region_of(&job.object);
+                let ids = self.ahead.objects.iter().map(|(id, _)| id);
+                let mut ids: Vec<_> = ids.filter(|id| id.starts_with(region) && region_of(id) == region && *id > after).collect();
+                let limit = (*limit as usize).min(limits::LIST_PAGE);
+                if ids.len() > limit {
+                    ids.select_nth_unstable(limit);
+                    ids.truncate(limit);
+                }
+                ids.sort_unstable();
+                Ok(Reply::Ids(ids.into_iter().cloned().collect()))
+            }
+            Op::Transfers { limit } => {
+                Ok(Reply::Transfers(self.saved.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
+            }
+            _ => unreachable!("only these two scan"),
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! Scripts as objects, and each shard's own copy of the ones that it uses.
+//!
+//! A deployed script is the object `$script/creator/name`. A shard that needs it fetches it once and logs it, and then
+//! keeps a subscription for later deploys. So a script's home can be down without stopping its objects.
+
+use super::queue::{Caller, Job, Work};
+use super::{Owner, access};
+use crate::context::Context;
+use crate::ledger::{Binding, Delta, Effect, INIT_TIMER, Kind};
+use crate::replica::{Need, Part};
+use crate::{Output, Pace};
+use lanternfall_model::protocol::{Create, Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
+use lanternfall_model::{format_name, script_object_id, wire};
+use lanternfall_script::Script;
+use std::sync::Arc;
+
+/// A redeploy is answered this much later, so that its deployer's next event nearly always finds the new code.
+pub const SPREAD: Micros = 100 * MS;
+const CHECK_INTERVAL: Micros = 50 * MS;
+const LOOKUP_TIME: Micros = 2 * SECOND;
+const COMPILES: usize = 1_000;
+const CURRENT: &str = "_current";
+const PREVIOUS: &str = "_previous";
+
+/// What the owner keeps beside each of the ledger's kinds.
+pub struct KindInUse {
+    pub queue: usize,
+    pub usage: usize,
+    pub script: Option<Arc<Script>>,
+}
+
+/// A search for a script that the shard does not have.
+struct Lookup {
+    since: Micros,
+    objects: Vec<Name>,
+}
+
+#[derive(Default)]
+pub struct Scripts {
+    pub kinds: Vec<KindInUse>,
+    positions: Map<(Name, Option<Name>), u32>,
+    /// The kinds that each pinned script object may serve.
+    users: Map<Name, Vec<u32>>,
+    lookups: Map<(Name, Name), Lookup>,
+    next_check: Micros,
+    compiling: Map<u64, Job>,
+    may_have_unused: bool,
+    redeployed: Option<Micros>,
+}
+
+impl Scripts {
+    pub fn is_spreading(&self, now: Micros) -> bool {
+        self.redeployed == Some(now)
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        (!self.lookups.is_empty()).then_some(self.next_check)
+    }
+}
+
+/// Where a creator's script may be, best first, and whether that is the creator's own.
+fn homes(creator: &str, script: &str) -> impl Iterator<Item = (Name, bool)> + use<> {
+    let fallback = (creator != OPERATOR).then(|| (script_object_id(OPERATOR, script), false));
+    [(script_object_id(creator, script), true)].into_iter().chain(fallback)
+}
+
+fn stored(state: &Packed, field: &str) -> Option<Script> {
+    match Value::read(state.field(field.as_bytes())) {
+        Value::Text(bytes) => wire::decode(bytes).ok(),
+        _ => None,
+    }
+}
+
+fn deployed(script: &Script) -> Reply {
+    Reply::Deployed { hash: format_name!("{:032x}", script.hash) }
+}
+
+fn no_such_script(name: &str) -> Error {
+    Code::NotFound.because(format!("there is no script {name}"))
+}
+
+impl Owner {
+    pub(super) fn restore_scripts(&mut self, cx: &mut Context) {
+        self.scripts.may_have_unused = true;
+        let count = self.ahead.kinds.len() as u32;
+        (0..count).for_each(|position| self.use_kind(position, cx));
+        (0..count).for_each(|position| self.rebind(position, cx));
+    }
+
+    pub(super) fn unpin_scripts(&mut self, cx: &mut Context) {
+        self.scripts.users.keys().for_each(|id| cx.replicas.unpin(id));
+    }
+
+    fn use_kind(&mut self, position: u32, cx: &mut Context) {
+        let Kind { creator, script, code } = &self.ahead.kinds[position as usize];
+        self.scripts.kinds.push(KindInUse {
+            queue: self.queues.of_creator(creator),
+            usage: script.as_ref().map_or(usize::MAX, |script| cx.usage.position(creator, script)),
+            script: code.and_then(|code| self.ahead.scripts.get(&code.hash).cloned()),
+        });
+        self.scripts.positions.insert((creator.clone(), script.clone()), position);
+        for (id, _) in script.iter().flat_map(|script| homes(creator, script)) {
+            let users = self.scripts.users.entry(id.clone()).or_insert_with(|| {
+                cx.replicas.pin(&id, Pace::UNBOUNDED, &mut cx.link);
+                Vec::new()
+            });
+            users.push(position);
+        }
+    }
+
+    /// The kind for these, which is added if it is new. Its script may not be here yet.
+    pub(super) fn kind(&mut self, creator: &Name, script: &Option<Name>, cx: &mut Context) -> u32 {
+        if let Some(position) = self.scripts.positions.get(&(creator.clone(), script.clone())) {
+            return *position;
+        }
+        let position = self.ahead.kinds.len() as u32;
+        let kind = Box::new(Kind { creator: creator.clone(), script: script.clone(), code: None });
+        self.record(Effect::Kind { position, kind }, cx);
+        self.use_kind(position, cx);
+        position
+    }
+
+    /// The kind for these, if its objects could run at once.
+    pub(super) fn bound_kind(&mut self, creator: &Name, script: &Option<Name>, cx: &mut Context) -> Option<u32> {
+        if script.is_none() {
+            return Some(self.kind(creator, script, cx));
+        }
+        let position = self.scripts.positions.get(&(creator.clone(), script.clone())).copied();
+        position.filter(|position| self.scripts.kinds[*position as usize].script.is_some())
+    }
+
+    /// A pinned replica has changed, and may be a script.
+    pub(super) fn script_changed(&mut self, id: &Name, cx: &mut Context) {
+        for position in self.scripts.users.get(id).cloned().unwrap_or_default() {
+            if self.scripts.kinds[position as usize].script.is_some() {
+                self.rebind(position, cx);
+            }
+        }
+    }
+
+    /// Gives a kind the best script that this node has seen for it.
+    fn rebind(&mut self, position: u32, cx: &Context) {
+        let mut kind = self.ahead.kinds[position as usize].clone();
+        let Some(name) = &kind.script else { return };
+        let best = homes(&kind.creator, name).find_map(|(id, is_own)| {
+            let contents = cx.replicas.newest(&id)?.object.as_ref()?;
+            Some(((is_own, contents.version), &contents.state))
+        });
+        let Some((rank, state)) = best.filter(|(rank, _)| kind.code.is_none_or(|code| *rank > code.rank)) else { return };
+        let script = Arc::new(stored(state, CURRENT).expect("a script object holds a script"));
+        if self.ahead.scripts.get(&script.hash).is_none() {
+            self.record(Effect::Script(script.clone()), cx);
+        }
+        self.scripts.may_have_unused |= kind.code.replace(Binding { hash: script.hash, rank }).is_some();
+        self.record(Effect::Kind { position, kind: Box::new(kind) }, cx);
+        self.scripts.kinds[position as usize].script = Some(script);
+    }
+
+    /// `work` needs a handler of an object whose kind has no code.
+    pub(super) fn need_script(&mut self, id: &Name, kind: u32, work: Work, cx: &mut Context) {
+        match self.ahead.kinds[kind as usize].clone() {
+            Kind { creator, script: Some(script), .. } => self.wait_for_script(id, &creator, &script, work, cx),
+            Kind { script: None, .. } => self.fail_work(work, Code::NotFound.because(format!("{id} has no script")), cx),
+        }
+    }
+
+    pub(super) fn wait_for_script(&mut self, id: &Name, creator: &Name, script: &Name, work: Work, cx: &mut Context) {
+        self.queues.park(id).insert(0, work);
+        let lookup = Lookup { since: cx.link.now, objects: Vec::new() };
+        self.scripts.lookups.entry((creator.clone(), script.clone())).or_insert(lookup).objects.push(id.clone());
+        self.scripts.next_check = 0;
+    }
+
+    /// Says whether fresh reads have found the script, or `None` while they are under way.
+    fn look_up(&self, creator: &Name, script: &Name, since: Micros, cx: &mut Context) -> Option<bool> {
+        let need = Need { part: Part::State, max_age_ms: None, since, is_new: false };
+        let mut is_known = true;
+        for (id, _) in homes(creator, script) {
+            match cx.replicas.look(&id, need, &mut cx.link) {
+                Ok((view, _)) if view.object.is_some() => return is_known.then_some(true),
+                Ok(_) => {}
+                Err(miss) => {
+                    let waiter = crate::replica::Waiter::Scripts(self.shard);
+                    cx.replicas.fetch(&id, miss, Some((waiter, cx.link.now + LOOKUP_TIME)), cx.link.now);
+                    is_known = false;
+                }
+            }
+        }
+        is_known.then_some(false)
+    }
+
+    pub fn handle_script_fetched(&mut self) {
+        self.scripts.next_check = 0;
+    }
+
+    pub(super) fn check_scripts(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        if self.scripts.lookups.is_empty() || now < self.scripts.next_check {
+            return;
+        }
+        self.scripts.next_check = now + CHECK_INTERVAL;
+        for ((creator, script), lookup) in std::mem::take(&mut self.scripts.lookups) {
+            let failure = match self.look_up(&creator, &script, lookup.since, cx) {
+                Some(true) => {
+                    let position = self.kind(&creator, &Some(script), cx);
+                    self.rebind(position, cx);
+                    None
+                }
+                Some(false) => Some(no_such_script(&script)),
+                None if now >= lookup.since + LOOKUP_TIME => {
+                    Some(Code::Refused.because(format!("the server that keeps script {script} did not answer")))
+                }
+                None => {
+                    self.scripts.lookups.insert((creator, script), lookup);
+                    continue;
+                }
+            };
+            for id in lookup.objects {
+                self.end_lookup(&id, &creator, failure.as_ref(), cx);
+            }
+        }
+    }
+
+    /// Fails the work that asked for a script, if the lookup failed, and lets the object's other work go on.
+    fn end_lookup(&mut self, id: &Name, creator: &Name, failure: Option<&Error>, cx: &mut Context) {
+        let Some(parked) = self.queues.parked.get_mut(id).filter(|parked| !parked.is_empty()) else { return };
+        let is_request = matches!(&parked[0], Work::Request(job) if !matches!(job.caller, Caller::Script { is_send: true, .. }));
+        // What no one is waiting for tries again until the script's home answers.
+        if let Some(error) = failure.filter(|error| is_request || error.code == Code::NotFound) {
+            let work = parked.remove(0);
+            self.fail_work(work, error.clone(), cx);
+        }
+        self.unpark(id, creator, cx.link.now);
+        if self.timer(id, &INIT_TIMER).is_some() {
+            self.queues.park(id);
+        }
+    }
+
+    fn fail_work(&mut self, work: Work, error: Error, cx: &mut Context) {
+        match work {
+            Work::Request(job) => self.refuse(job, error, self.ahead.revision, cx),
+            Work::Timer { object, name, .. } => {
+                if let Some(kind) = self.ahead.objects.get(&object).map(|object| object.kind) {
+                    self.log_line(kind, &object, true, error.to_string(), cx);
+                }
+                self.cancel_timer(&object, &name, cx);
+            }
+            Work::Watch { .. } => unreachable!("only a script can have set a watch"),
+        }
+    }
+
+    /// Drops the code that no kind and no suspended handler uses any more.
+    pub(super) fn forget_old_scripts(&mut self, cx: &Context) {
+        if !self.scripts.may_have_unused {
+            return;
+        }
+        let current: Set<u128> = self.ahead.kinds.iter().filter_map(|kind| Some(kind.code?.hash)).collect();
+        let mut old: Set<u128> = self.ahead.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
+        let old_count = old.len();
+        if old_count > 0 {
+            self.running_scripts().for_each(|hash| drop(old.remove(&hash)));
+        }
+        self.scripts.may_have_unused = old.len() < old_count;
+        old.into_iter().for_each(|hash| self.record(Effect::ForgetScript(hash), cx));
+    }
+
+    pub(super) fn begin_deploy(&mut self, mut job: Job, cx: &mut Context) {
+        if self.scripts.compiling.len() >= COMPILES {
+            return self.refuse_for_load(job, "too many scripts are waiting to be compiled", cx);
+        }
+        let (Op::Deploy { source }, Caller::Client(holder, _)) = (&mut job.op, &job.caller) else { unreachable!() };
+        let name = holder.creator().and_then(|creator| access::script_name(&job.object, creator)).expect("checked");
+        let number = cx.link.random.u64(..);
+        cx.link.outputs.push_back(Output::Compile { job: number, name: name.into(), source: std::mem::take(source) });
+        self.scripts.compiling.insert(number, job);
+    }
+
+    pub fn is_compiling(&self, number: u64) -> bool {
+        self.scripts.compiling.contains_key(&number)
+    }
+
+    pub fn handle_compiled(&mut self, number: u64, script: Result<Script, Error>, cx: &mut Context) {
+        let job = self.scripts.compiling.remove(&number).expect("the caller checked");
+        let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
+        let outcome = script.map(|script| {
+            let encoded = Packed::build(|writer| writer.text(&wire::encode(&script)));
+            match self.ahead.objects.get(&job.object).map(|object| object.state.clone()) {
+                Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
+                Some(old) => self.replace_script(&job.object, encoded, &old, cx),
+                None => {
+                    let kind = self.kind(&holder.creator().expect("checked").into(), &None, cx);
+                    let state = Packed::map([(CURRENT, encoded)]);
+                    self.create(&job.object, kind, &Create { state, ..Create::default() }, cx);
+                }
+            }
+            deployed(&script)
+        });
+        self.answer_logged(job.origin, outcome, cx);
+    }
+
+    fn replace_script(&mut self, id: &Name, current: Packed, old: &Packed, cx: &Context) {
+        let state = Packed::map([(CURRENT, current), (PREVIOUS, Packed::from_bytes(old.field(CURRENT.as_bytes())))]);
+        self.record(Effect::State { id: id.clone(), change: Delta::Whole(state) }, cx);
+        self.scripts.redeployed = Some(cx.link.now);
+    }
+
+    fn script_state(&self, id: &Name) -> Result<Packed, Error> {
+        let name = id.rsplit('/').next().unwrap_or_default();
+        self.ahead.objects.get(id).map(|object| object.state.clone()).ok_or_else(|| no_such_script(name))
+    }
+
+    pub(super) fn roll_back(&mut self, id: &Name, cx: &Context) -> Outcome {
+        let old = self.script_state(id)?;
+        let script = stored(&old, PREVIOUS).ok_or_else(|| Code::Conflict.because("this script has no earlier version"))?;
+        self.replace_script(id, Packed::from_bytes(old.field(PREVIOUS.as_bytes())), &old, cx);
+        Ok(deployed(&script))
+    }
+
+    pub(super) fn source(&self, id: &Name) -> Outcome {
+        let script = stored(&self.script_state(id)?, CURRENT).expect("a script object holds a script");
+        let version = self.ahead.objects.get(id).map_or(0, |object| object.version);
+        Ok(Reply::Result { result: Packed::build(|writer| writer.text(&script.source)), version })
+    }
+}

@@ -1,0 +1,308 @@
+//! Admission: each request of a client or of another shard starts once, and in its sender's order.
+//!
+//! A request that changes something logs its outcome in the same entry. One that changes nothing logs nothing: its
+//! outcome is kept in memory, and since a client's batch names the reign, no other owner will take a late copy of it.
+
+use super::Owner;
+use super::gate::Gated;
+use super::queue::{Caller, Job};
+use crate::context::{Context, FRAME_BYTES};
+use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
+use crate::{ClientId, Letters, PeerMessage};
+use lanternfall_model::protocol::{Batch, Key, Outcome, Reply, Request, ToClient};
+use lanternfall_model::{Code, Error, Map, NodeId, Principal, Role, ShardId, limits, slot_of, wire};
+use std::collections::VecDeque;
+use xxhash_rust::xxh3::xxh3_64;
+
+const NEVER: u64 = u64::MAX;
+/// The memory that one client may pin in a shard by not reporting what it has heard.
+const UNHEARD_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Default)]
+enum Address {
+    #[default]
+    Unknown,
+    Client(ClientId),
+    Shard(NodeId, ShardId),
+}
+
+#[derive(Default)]
+struct Session {
+    address: Address,
+    heard: u64,
+    expires_ms: u64,
+    /// What the log has of those two, if it knows the session.
+    logged: Option<(u64, u64)>,
+    has_logged_outcomes_up_to: u64,
+    /// The last request that this reign has taken in order.
+    admitted: u64,
+    /// In order of number. `None` is still running.
+    outcomes: VecDeque<(u64, Option<Outcome>)>,
+    outcome_bytes: usize,
+    answers: Vec<(u64, Outcome)>,
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    by_id: Map<u64, Session>,
+    answering: Vec<u64>,
+}
+
+impl Session {
+    #[inline]
+    fn position(&self, seq: u64) -> Result<usize, usize> {
+        match self.outcomes.back() {
+            Some((last, _)) if *last >= seq => self.outcomes.binary_search_by_key(&seq, |(seq, _)| *seq),
+            _ => Err(self.outcomes.len()),
+        }
+    }
+
+    fn hear(&mut self, heard: u64) {
+        self.heard = self.heard.max(heard);
+        while let Some((_, outcome)) = self.outcomes.pop_front_if(|(seq, _)| *seq < self.heard) {
+            self.outcome_bytes -= outcome.as_ref().map_or(0, outcome_bytes);
+        }
+        if self.outcomes.is_empty() {
+            self.outcomes.shrink_to(64);
+        }
+    }
+
+    /// Brings the log up to date, so that it can take an outcome of this session.
+    fn update(&mut self, id: u64) -> Option<Effect> {
+        let Session { heard, expires_ms, .. } = *self;
+        (self.logged.replace((heard, expires_ms)) != Some((heard, expires_ms)))
+            .then_some(Effect::Session { session: id, heard, expires_ms })
+    }
+}
+
+impl Sessions {
+    pub fn restore(ledger: &Ledger) -> Sessions {
+        let restored = ledger.sessions.iter().map(|(id, saved)| {
+            let unheard = saved.outcomes.iter().filter(|(seq, _)| *seq >= saved.heard);
+            let mut outcomes: Vec<_> = unheard.map(|(seq, outcome)| (*seq, Some(outcome.clone()))).collect();
+            outcomes.sort_by_key(|(seq, _)| *seq);
+            let session = Session {
+                heard: saved.heard,
+                expires_ms: saved.expires_ms,
+                logged: Some((saved.heard, saved.expires_ms)),
+                has_logged_outcomes_up_to: outcomes.last().map_or(0, |(seq, _)| *seq),
+                outcome_bytes: outcomes.iter().flat_map(|(_, outcome)| outcome).map(outcome_bytes).sum(),
+                outcomes: outcomes.into(),
+                ..Session::default()
+            };
+            (*id, session)
+        });
+        Sessions { by_id: restored.collect(), answering: Vec::new() }
+    }
+
+    pub fn unheard(&self) -> usize {
+        self.by_id.values().map(|session| session.outcomes.len()).sum()
+    }
+
+    pub fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome) {
+        let Some(session) = self.by_id.get_mut(&id) else { return };
+        if session.answers.is_empty() {
+            self.answering.push(id);
+        }
+        session.answers.push((seq, outcome));
+    }
+}
+
+fn too_old() -> Error {
+    Code::Expired.because("this resend is too old to check; it was not applied again")
+}
+
+impl Owner {
+    /// Returns false if some object is not in this shard, and then runs nothing.
+    pub fn handle_batch(&mut self, client: ClientId, holder: &Principal, batch: Batch, cx: &mut Context) -> bool {
+        if !batch.requests.iter().all(|request| self.saved.has_slot(slot_of(&request.object))) {
+            return false;
+        }
+        // The holder is part of the id, so that no one can read or free another's outcomes.
+        let id = xxh3_64(&wire::encode(&(holder, batch.session)));
+        // Whole minutes, so that the log seldom needs telling.
+        let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
+        let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
+        let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
+        if !self.open_batch(id, Address::Client(client), batch.heard, expires_ms, batch.after) {
+            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+            return true;
+        }
+        if batch.requests.is_empty() {
+            self.free_heard(id, cx);
+        }
+        for Request { seq, born_ms, object, op, extra } in batch.requests {
+            if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
+                self.skip(id, seq, too_old());
+            } else if self.admit(id, seq) {
+                let extra = extra.map(|extra| *extra).unwrap_or_default();
+                let holder = extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
+                let caller = Caller::Client(holder, extra.timeout_ms);
+                self.begin(Job { origin: Origin { session: id, seq, key: None }, object, op, caller }, extra.key, cx);
+            }
+        }
+        true
+    }
+
+    /// Returns false if some object is not in this shard, and then runs nothing.
+    pub fn handle_letters(&mut self, from: NodeId, batch: Letters, cx: &mut Context) -> bool {
+        if !batch.letters.iter().all(|(_, letter)| self.saved.has_slot(slot_of(&letter.to))) {
+            return false;
+        }
+        let id = batch.session;
+        if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
+            cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
+            return true;
+        }
+        if batch.letters.is_empty() {
+            self.free_heard(id, cx);
+        }
+        for (seq, letter) in batch.letters {
+            let is_send = letter.waiter.is_none();
+            // No one could be told that a send was refused, so it stays in its outbox until there is room.
+            if is_send && self.has_room_for(&letter.to, cx.link.now).is_err() {
+                break;
+            }
+            if self.admit(id, seq) {
+                let letter = std::sync::Arc::unwrap_or_clone(letter);
+                let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
+                let job = Job { origin: Origin { session: id, seq, key: None }, object: letter.to, op: letter.op, caller };
+                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
+            }
+        }
+        true
+    }
+
+    /// Says whether the batch follows on from what this reign has taken.
+    fn open_batch(&mut self, id: u64, address: Address, heard: u64, expires_ms: u64, after: u64) -> bool {
+        let session = self.sessions.by_id.entry(id).or_default();
+        session.address = address;
+        session.expires_ms = session.expires_ms.max(expires_ms);
+        session.hear(heard);
+        after <= session.admitted || after < session.heard
+    }
+
+    /// Lets the backups, too, drop the outcomes that a session has heard.
+    fn free_heard(&mut self, id: u64, cx: &Context) {
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        let is_worth_logging = session.logged.is_some_and(|(heard, _)| heard <= session.has_logged_outcomes_up_to);
+        if let Some(update) = is_worth_logging.then(|| session.update(id)).flatten() {
+            self.record(update, cx);
+        }
+    }
+
+    fn skip(&mut self, id: u64, seq: u64, error: Error) {
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        session.admitted = session.admitted.max(seq);
+        self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
+    }
+
+    /// Says whether the request is new. A resent one gets its outcome again, if it has one yet.
+    #[inline]
+    fn admit(&mut self, id: u64, seq: u64) -> bool {
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        let position = session.position(seq);
+        let is_full = session.outcomes.len() >= limits::UNHEARD_REQUESTS || session.outcome_bytes > UNHEARD_BYTES;
+        // With no room to remember a refusal, the only safe answer is none.
+        if position.is_err() && is_full && session.expires_ms != NEVER {
+            return false;
+        }
+        session.admitted = session.admitted.max(seq);
+        match position {
+            _ if seq < session.heard => self.skip(id, seq, too_old()),
+            Ok(at) => {
+                if let Some(outcome) = session.outcomes[at].1.clone() {
+                    self.emit(Gated::Answer { session: id, seq, outcome });
+                }
+            }
+            Err(at) => {
+                session.outcomes.insert(at, (seq, None));
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The log is about to name this request as still running, so a later owner must know its session.
+    pub(super) fn log_session(&mut self, origin: &Origin, cx: &Context) {
+        if let Some(update) = self.sessions.by_id.get_mut(&origin.session).and_then(|it| it.update(origin.session)) {
+            self.record(update, cx);
+        }
+    }
+
+    /// At a takeover: the log says that this request is still running.
+    pub(super) fn restore_origin(&mut self, origin: &Origin) {
+        if let Some(session) = self.sessions.by_id.get_mut(&origin.session).filter(|it| origin.seq >= it.heard)
+            && let Err(at) = session.position(origin.seq)
+        {
+            session.outcomes.insert(at, (origin.seq, None));
+        }
+        self.keys.mark_running(origin);
+    }
+
+    /// Answers a request that has recorded effects. Its outcome is saved with them.
+    pub(super) fn answer_logged(&mut self, origin: Origin, outcome: Outcome, cx: &mut Context) {
+        self.answer(origin, outcome, None, cx);
+    }
+
+    /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
+    pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
+        let Origin { session: id, seq, key } = origin;
+        let mut needs = unlogged;
+        if let Some(claim) = key {
+            needs = None;
+            for repeat in self.save_key(*claim, &outcome, cx) {
+                self.answer_logged(repeat, outcome.clone(), cx);
+            }
+        }
+        let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
+        let Ok(at) = session.position(seq) else { return };
+        session.outcomes[at].1 = Some(outcome.clone());
+        session.outcome_bytes += outcome_bytes(&outcome);
+        if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {
+            return self.emit_after(needs, Gated::Answer { session: id, seq, outcome });
+        }
+        session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(seq);
+        if let Some(update) = session.update(id) {
+            self.record(update, cx);
+        }
+        self.record(Effect::Outcome { session: id, seq, outcome: outcome.clone() }, cx);
+        match outcome {
+            Ok(Reply::Deployed { .. }) if self.scripts.is_spreading(cx.link.now) => {
+                self.emit_at(cx.link.now + super::scripts::SPREAD, Gated::Answer { session: id, seq, outcome });
+            }
+            _ => self.emit(Gated::Answer { session: id, seq, outcome }),
+        }
+    }
+
+    pub(super) fn send_answers(&mut self, cx: &mut Context) {
+        let (shard, reign, clock_ms) = (self.shard, self.reign, self.clock_ms);
+        for id in self.sessions.answering.drain(..) {
+            let session = self.sessions.by_id.get_mut(&id).expect("sessions expire between steps");
+            let mut rest = std::mem::take(&mut session.answers);
+            while !rest.is_empty() {
+                let mut bytes = 0;
+                let fitting = rest.iter().take_while(|(_, outcome)| {
+                    let had_room = bytes < FRAME_BYTES;
+                    bytes += outcome_bytes(outcome);
+                    had_room
+                });
+                let later = rest.split_off(fitting.count());
+                let answers = std::mem::replace(&mut rest, later);
+                match session.address {
+                    Address::Unknown => {}
+                    Address::Client(to) => cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers }),
+                    Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
+                }
+            }
+        }
+    }
+
+    pub(super) fn expire_sessions(&mut self, cx: &Context) {
+        let clock_ms = self.clock_ms;
+        let expired: Vec<_> = self.sessions.by_id.extract_if(|_, session| session.expires_ms < clock_ms).collect();
+        for (id, _) in expired.into_iter().filter(|(_, session)| session.logged.is_some()) {
+            self.record(Effect::ForgetSession(id), cx);
+        }
+    }
+}

@@ -1,0 +1,378 @@
+//! The coordinator's side of a trade: two-phase commit with reservations, not locks.
+//!
+//! 1. This shard reserves its own object's side in memory, and sends `Prepare`.
+//! 2. The participant logs a hold and votes (see `holds`).
+//! 3. This shard logs the verdict, in the same entry as the handler's next turn, and repeats `Commit` until confirmed.
+//!
+//! Nothing is logged for a trade that fails. A trade that is neither live nor in the ledger is aborted for good, since
+//! only the reign that made it could have committed it.
+
+use super::Owner;
+use super::gate::Gated;
+use super::handlers::Handler;
+use super::queue::{Caller, Job};
+use crate::context::Context;
+use crate::ledger::{Effect, Origin};
+use crate::{PeerMessage, Prepare, TradeId, Vote};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Role, ShardId, limits};
+use lanternfall_script::Ticket;
+use std::collections::{BTreeSet, VecDeque};
+
+const RESEND_AFTER: Micros = 150 * MS;
+const PAUSE_MAX: Micros = 40 * MS;
+
+enum Asker {
+    Handler(u64, Ticket),
+    Transfer { origin: Origin, deadline: Micros },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Other trades have reserved what it needs, so it holds nothing and looks again later.
+    Paused,
+    Prepared,
+    /// It only waits for its handler's turn.
+    Voted { hold: u64 },
+}
+
+struct Trade {
+    /// Its `trade` changes each time that it reserves anew.
+    prepare: Prepare,
+    stage: Stage,
+    asker: Asker,
+    pause: Micros,
+}
+
+/// What an object's own live trades may take from it and bring to it.
+#[derive(Default)]
+pub struct Reserved {
+    pub debit: Items,
+    pub credit: Items,
+    trades: u32,
+    /// No live trade of the object is older.
+    pub priority: u64,
+}
+
+/// A message that is repeated until it has done its work.
+pub enum Resend {
+    Prepare(u64, u64),
+    Commit(TradeId),
+    Vote(Name, u64),
+}
+
+#[derive(Default)]
+pub struct Trades {
+    live: Map<u64, Trade>,
+    /// Trades that have reserved again: the number that they now go by, and their first one.
+    renumbered: Map<u64, u64>,
+    last_number: u64,
+    pub reserved: Map<Name, Reserved>,
+    paused: BTreeSet<(Micros, u64)>,
+    resends: VecDeque<(Micros, ShardId, Resend)>,
+}
+
+impl Trades {
+    pub fn len(&self) -> usize {
+        self.live.len()
+    }
+
+    pub fn has_reserved(&self, id: &Name) -> bool {
+        self.reserved.contains_key(id)
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        let due = [self.paused.first().map(|(due, _)| *due), self.resends.front().map(|(due, ..)| *due)];
+        due.into_iter().flatten().min()
+    }
+
+    pub fn resend_later(&mut self, to: ShardId, resend: Resend, now: Micros) {
+        // Rounded up, so that a quiet node wakes for several at once.
+        self.resends.push_back(((now + RESEND_AFTER).next_multiple_of(10 * MS), to, resend));
+    }
+
+    fn reserve(&mut self, prepare: &Prepare) {
+        let reserved = self.reserved.entry(prepare.coordinator.clone());
+        let reserved = reserved.or_insert_with(|| Reserved { priority: u64::MAX, ..Reserved::default() });
+        reserved.debit = reserved.debit.plus(&prepare.credit);
+        reserved.credit = reserved.credit.plus(&prepare.debit);
+        (reserved.trades, reserved.priority) = (reserved.trades + 1, reserved.priority.min(prepare.priority));
+    }
+
+    fn release(&mut self, prepare: &Prepare) {
+        let reserved = self.reserved.get_mut(&prepare.coordinator).expect("the trade reserved it");
+        reserved.trades -= 1;
+        if reserved.trades == 0 {
+            self.reserved.remove(&prepare.coordinator);
+        } else {
+            reserved.debit = reserved.debit.minus(&prepare.credit);
+            reserved.credit = reserved.credit.minus(&prepare.debit);
+        }
+    }
+
+    /// Ends a live trade, and frees what it reserved.
+    fn remove(&mut self, number: u64) -> Option<Trade> {
+        let trade = self.live.remove(&number)?;
+        if trade.stage != Stage::Paused {
+            self.release(&trade.prepare);
+        }
+        if trade.prepare.trade.number != number {
+            self.renumbered.remove(&trade.prepare.trade.number);
+        }
+        Some(trade)
+    }
+
+    fn pause(&mut self, number: u64, mut trade: Trade, cx: &mut Context) {
+        trade.pause = (2 * trade.pause).min(PAUSE_MAX);
+        self.paused.insert((cx.link.now + cx.link.random.u64(trade.pause / 2..=trade.pause), number));
+        self.live.insert(number, trade);
+    }
+}
+
+impl Owner {
+    pub(super) fn restore_trades(&mut self, cx: &mut Context) {
+        for (trade, verdict) in self.saved.verdicts.clone().iter() {
+            verdict.transfer.iter().for_each(|origin| self.restore_origin(origin));
+            self.send_commit(*trade, cx);
+        }
+        for (id, holds) in self.saved.holds.clone().iter() {
+            holds.iter().for_each(|hold| self.send_vote(id, hold.number, cx));
+        }
+    }
+
+    /// Returns the trade's number. The handler is woken when it has a vote or has failed.
+    pub(super) fn begin_trade(&mut self, handler: &Handler, ticket: Ticket, with: Name, give: Items, take: Items, cx: &mut Context) -> u64 {
+        let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
+        self.open_trade(own, with, (give, take), wanted, Asker::Handler(handler.id, ticket), cx)
+    }
+
+    pub(super) fn begin_transfer(&mut self, job: Job, cx: &mut Context) {
+        let (Op::Transfer(transfer), Caller::Client(holder, timeout_ms)) = (&job.op, &job.caller) else { unreachable!() };
+        if transfer.to == job.object {
+            return self.refuse(job, Code::Invalid.because("an object cannot transfer to itself"), 0, cx);
+        }
+        let timeout_ms = timeout_ms.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS);
+        let asker = Asker::Transfer { origin: job.origin, deadline: cx.link.now + u64::from(timeout_ms) * MS };
+        let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
+        self.open_trade(job.object, transfer.to.clone(), sides, wanted, asker, cx);
+    }
+
+    fn open_trade(&mut self, own: Name, with: Name, (give, take): (Items, Items), wanted: bool, asker: Asker, cx: &mut Context) -> u64 {
+        self.trades.last_number += 1;
+        let number = self.trades.last_number;
+        let prepare = Prepare {
+            trade: TradeId { shard: self.shard, reign: self.reign, number },
+            coordinator: own,
+            participant: with,
+            debit: take,
+            credit: give,
+            wanted,
+            priority: cx.link.unix_ms << 16 | u64::from(cx.link.random.u16(..)),
+        };
+        let trade = Trade { prepare, stage: Stage::Paused, asker, pause: MS };
+        // Its handler is still in its turn and cannot be told of a failure yet, so that waits for the next step.
+        if let Some(trade) = self.try_prepare(number, trade, cx).err().map(|failed| failed.0) {
+            self.trades.paused.insert((cx.link.now, number));
+            self.trades.live.insert(number, trade);
+        }
+        number
+    }
+
+    /// Reserves this side and asks for the other, or pauses the trade.
+    fn try_prepare(&mut self, number: u64, mut trade: Trade, cx: &mut Context) -> Result<(), Box<(Trade, Error)>> {
+        let Prepare { coordinator, debit, credit, .. } = &trade.prepare;
+        match self.can_exchange(coordinator, credit, debit, true) {
+            Err(error) => return Err(Box::new((trade, error))),
+            Ok(false) => self.trades.pause(number, trade, cx),
+            Ok(true) => {
+                trade.stage = Stage::Prepared;
+                self.trades.reserve(&trade.prepare);
+                self.send_prepare(number, &trade.prepare, cx);
+                self.trades.live.insert(number, trade);
+            }
+        }
+        Ok(())
+    }
+
+    /// A hold that nothing commits is harmless, so `Prepare` need not wait at the gate.
+    fn send_prepare(&mut self, number: u64, prepare: &Prepare, cx: &mut Context) {
+        let to = cx.link.routes.shard_of(&prepare.participant);
+        cx.link.send_to_shard(to, PeerMessage::Prepare(prepare.clone()));
+        self.trades.resend_later(to, Resend::Prepare(number, prepare.trade.number), cx.link.now);
+    }
+
+    fn fail_trade(&mut self, trade: Trade, error: Error, cx: &mut Context) {
+        match trade.asker {
+            Asker::Handler(id, ticket) => {
+                if let Some(handler) = self.handlers.by_id.get_mut(&id) {
+                    handler.needs = handler.needs.max(self.ahead.revision_of(&trade.prepare.coordinator));
+                }
+                self.end_wait(id, ticket, Err(error));
+            }
+            Asker::Transfer { origin, .. } => self.answer(origin, Err(error), Some(self.ahead.revision), cx),
+        }
+    }
+
+    fn withdraw(&mut self, number: u64, cx: &mut Context) -> Option<Trade> {
+        let trade = self.trades.remove(number)?;
+        if trade.stage != Stage::Paused {
+            let (to, participant) = (cx.link.routes.shard_of(&trade.prepare.participant), trade.prepare.participant.clone());
+            cx.link.send_to_shard(to, PeerMessage::Abort { trade: trade.prepare.trade, participant, hold: None });
+        }
+        Some(trade)
+    }
+
+    /// Its handler has ended.
+    pub(super) fn abort_trade(&mut self, number: u64, cx: &mut Context) {
+        self.withdraw(number, cx);
+    }
+
+    /// Its time is up. One that has its vote commits all the same.
+    pub(super) fn give_up_trade(&mut self, number: u64, cx: &mut Context) {
+        if self.trades.live.get(&number).is_some_and(|trade| !matches!(trade.stage, Stage::Voted { .. })) {
+            let trade = self.withdraw(number, cx).expect("just seen");
+            let code = if matches!(trade.asker, Asker::Handler(..)) { Code::Timeout } else { Code::Refused };
+            let message = format!("the trade with {} could not be agreed in time; nothing moved", trade.prepare.participant);
+            self.fail_trade(trade, code.because(message), cx);
+        }
+    }
+
+    pub fn handle_vote(&mut self, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
+        let number = if self.trades.renumbered.is_empty() { id.number } else { *self.trades.renumbered.get(&id.number).unwrap_or(&id.number) };
+        let live = self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
+        let Some(trade) = live else {
+            // A committed trade's `Commit` is already being repeated.
+            if let Vote::Yes { hold } = vote
+                && self.ahead.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
+            {
+                let abort = || PeerMessage::Abort { trade: id, participant: participant.clone(), hold: Some(hold) };
+                self.emit_to(&participant, abort, cx);
+            }
+            return;
+        };
+        match vote {
+            _ if trade.stage != Stage::Prepared => {}
+            Vote::Yes { hold } => {
+                trade.stage = Stage::Voted { hold };
+                match trade.asker {
+                    Asker::Handler(handler, ticket) => self.wake(handler, ticket),
+                    Asker::Transfer { .. } => drop(self.commit_trade(number, cx)),
+                }
+            }
+            Vote::No(error) => {
+                let trade = self.trades.remove(number).expect("just seen");
+                self.fail_trade(trade, error, cx);
+            }
+            Vote::Busy { release: false } => {
+                let trade = self.trades.live.remove(&number).expect("just seen");
+                self.trades.pause(number, trade, cx);
+            }
+            // A copy of the old `Prepare` may yet make a hold, which must never be taken for the new one's.
+            Vote::Busy { release: true } => {
+                let mut trade = self.trades.remove(number).expect("just seen");
+                self.trades.last_number += 1;
+                (trade.stage, trade.prepare.trade.number) = (Stage::Paused, self.trades.last_number);
+                self.trades.renumbered.insert(self.trades.last_number, number);
+                self.trades.pause(number, trade, cx);
+            }
+        }
+    }
+
+    /// Records the verdict, if the trade has its vote.
+    pub(super) fn commit_trade(&mut self, number: u64, cx: &mut Context) -> bool {
+        let Some(Stage::Voted { hold }) = self.trades.live.get(&number).map(|trade| trade.stage) else { return false };
+        let Trade { prepare, asker, .. } = self.trades.remove(number).expect("just seen");
+        let transfer = match asker {
+            Asker::Handler(..) => None,
+            Asker::Transfer { origin, .. } => {
+                self.log_session(&origin, cx);
+                Some(Box::new(origin))
+            }
+        };
+        // From here on, a replica of the participant must show the hold or what came of it.
+        cx.replicas.raise(&prepare.participant, Some(hold), cx.link.now);
+        cx.link.counters.trades_committed += 1;
+        let Prepare { trade, coordinator, participant, debit, credit, .. } = prepare;
+        let commit = PeerMessage::Commit { trade, coordinator: coordinator.clone(), participant: participant.clone(), hold };
+        let to = cx.link.routes.shard_of(&participant);
+        self.record(Effect::Commit { id: coordinator, trade, with: participant, hold, give: credit, take: debit, transfer }, cx);
+        self.emit(Gated::ToShard(to, commit));
+        self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
+        true
+    }
+
+    fn send_commit(&mut self, trade: TradeId, cx: &Context) {
+        let Some(verdict) = self.ahead.verdicts.get(&trade) else { return };
+        let (coordinator, participant, hold) = (verdict.coordinator.clone(), verdict.participant.clone(), verdict.hold);
+        let to = cx.link.routes.shard_of(&participant);
+        self.emit(Gated::ToShard(to, PeerMessage::Commit { trade, coordinator, participant, hold }));
+        self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
+    }
+
+    pub fn handle_settled(&mut self, trade: TradeId, to_version: u64, cx: &mut Context) {
+        let Some(verdict) = self.ahead.verdicts.get(&trade) else { return };
+        let (transfer, from_version) = (verdict.transfer.clone(), verdict.version);
+        self.record(Effect::Confirmed(trade), cx);
+        if let Some(origin) = transfer {
+            self.answer_logged(*origin, Ok(Reply::Transferred { from_version, to_version }), cx);
+        }
+    }
+
+    pub(super) fn retry_trades(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        while self.trades.paused.first().is_some_and(|(due, _)| *due <= now) {
+            let (_, number) = self.trades.paused.pop_first().expect("just seen");
+            self.retry(number, cx);
+        }
+        while let Some((_, to, resend)) = self.trades.resends.pop_front_if(|(due, ..)| *due <= now) {
+            if self.resend(resend, cx) {
+                cx.link.probe(to);
+            }
+        }
+    }
+
+    fn retry(&mut self, number: u64, cx: &mut Context) {
+        let Some(trade) = self.trades.live.get(&number) else { return };
+        match trade.stage {
+            _ if matches!(trade.asker, Asker::Transfer { deadline, .. } if cx.link.now >= deadline) => self.give_up_trade(number, cx),
+            Stage::Voted { .. } => {}
+            Stage::Prepared => {
+                let to = cx.link.routes.shard_of(&trade.prepare.participant);
+                cx.link.send_to_shard(to, PeerMessage::Prepare(trade.prepare.clone()));
+            }
+            Stage::Paused => {
+                let trade = self.trades.live.remove(&number).expect("just seen");
+                if let Err(failed) = self.try_prepare(number, trade, cx) {
+                    self.trades.renumbered.remove(&failed.0.prepare.trade.number);
+                    self.fail_trade(failed.0, failed.1, cx);
+                }
+            }
+        }
+    }
+
+    /// Says whether the message was still needed.
+    fn resend(&mut self, resend: Resend, cx: &mut Context) -> bool {
+        let waiting = self.trades.resends.len();
+        match resend {
+            Resend::Prepare(number, current) => {
+                let is_unanswered = |trade: &&Trade| trade.stage == Stage::Prepared && trade.prepare.trade.number == current;
+                if let Some(trade) = self.trades.live.get(&number).filter(is_unanswered) {
+                    let to = cx.link.routes.shard_of(&trade.prepare.participant);
+                    self.trades.resend_later(to, resend, cx.link.now);
+                    self.retry(number, cx);
+                }
+            }
+            Resend::Commit(trade) => self.send_commit(trade, cx),
+            Resend::Vote(id, hold) => self.send_vote(&id, hold, cx),
+        }
+        self.trades.resends.len() > waiting
+    }
+
+    pub(super) fn hurry_trades(&mut self, shard: ShardId, cx: &mut Context) {
+        if self.trades.resends.iter().any(|(_, to, _)| *to == shard) {
+            let (hurried, rest) = std::mem::take(&mut self.trades.resends).into_iter().partition(|(_, to, _)| *to == shard);
+            self.trades.resends = rest;
+            VecDeque::into_iter(hurried).for_each(|(_, _, resend)| drop(self.resend(resend, cx)));
+        }
+    }
+}

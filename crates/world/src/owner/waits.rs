@@ -1,0 +1,186 @@
+//! What suspended handlers wait for: deadlines, locks, and the answers that end a wait.
+
+use super::Owner;
+use super::handlers::Handler;
+use super::reads::Reader;
+use super::turn::NOTHING;
+use crate::context::Context;
+use crate::ledger::{Awaited, Progress, Wait};
+use lanternfall_model::{Code, Name, limits};
+use lanternfall_script::{Answer, Ticket};
+use std::collections::hash_map::Entry;
+
+/// Queued in place of a ticket, for a handler that must run its first turn again.
+pub const START_AGAIN: Ticket = Ticket::MAX;
+
+impl Handler {
+    pub fn wait(&mut self, ticket: Ticket) -> Option<&mut Wait> {
+        self.progress.waits.iter_mut().find(|wait| wait.ticket == ticket)
+    }
+}
+
+impl Owner {
+    /// The shard's clock counts whole milliseconds, so one more keeps a wait from ending early.
+    pub(super) fn due_in(&self, ms: u64) -> u64 {
+        self.clock_ms.saturating_add(ms).saturating_add(ms.min(1))
+    }
+
+    pub(super) fn add_wait<'a>(&mut self, handler: u64, progress: &'a mut Progress, ticket: Ticket, ms: u64, on: Awaited) -> &'a mut Wait {
+        let due_ms = self.due_in(ms);
+        self.handlers.deadlines.insert((due_ms, handler, ticket));
+        if progress.waits.capacity() == 0 {
+            progress.waits.reserve_exact(1);
+        }
+        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None })
+    }
+
+    /// Has the handler look at one of its waits in its next turn.
+    pub(super) fn wake(&mut self, id: u64, ticket: Ticket) {
+        if let Some(handler) = self.handlers.by_id.get(&id) {
+            self.queues.push_resume(self.queue_of_handler(handler), id, ticket);
+        }
+    }
+
+    /// Ends a wait with this answer, unless it has one already.
+    pub(super) fn end_wait(&mut self, id: u64, ticket: Ticket, answer: Answer) {
+        let wait = self.handlers.by_id.get_mut(&id).and_then(|handler| handler.wait(ticket));
+        if let Some(wait) = wait.filter(|wait| !matches!(wait.on, Awaited::Turn(_))) {
+            wait.on = Awaited::Turn(answer);
+            self.wake(id, ticket);
+        }
+    }
+
+    /// Removes a wait that can be answered now. Also says whether doing so recorded an effect.
+    pub(super) fn take_answer(&mut self, id: u64, ticket: Ticket, cx: &mut Context) -> Option<(Answer, bool)> {
+        let handler = self.handlers.by_id.get_mut(&id)?;
+        let at = handler.progress.waits.iter().position(|wait| wait.ticket == ticket)?;
+        let (mut wait, kind, mut needs) = (handler.progress.waits.remove(at), handler.start.kind, handler.needs);
+        let (before, mut offer_used) = (self.ahead.revision, false);
+        let answer = match &mut wait.on {
+            Awaited::Turn(answer) => Some(std::mem::replace(answer, NOTHING)),
+            Awaited::Read { query, max_age_ms, attempt } => {
+                let reader = Reader { handler: id, ticket, kind, timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32 };
+                self.read(query, *max_age_ms, attempt, reader, &mut needs, cx)
+            }
+            Awaited::Trade { number, take, .. } => {
+                offer_used = !take.is_empty();
+                self.commit_trade(*number, cx).then_some(NOTHING)
+            }
+            Awaited::Receipt | Awaited::Lock(_) | Awaited::Sleep => None,
+        };
+        if let (Some(letter), true) = (wait.letter, answer.is_some()) {
+            self.remove_letter(letter, cx);
+        }
+        let handler = self.handlers.by_id.get_mut(&id).expect("found above");
+        handler.needs = needs;
+        let Some(answer) = answer else {
+            handler.progress.waits.insert(at, wait);
+            return None;
+        };
+        let has_recorded = self.ahead.revision != before;
+        handler.progress.had_effect |= has_recorded;
+        handler.progress.offer_used |= offer_used;
+        self.handlers.deadlines.remove(&(wait.due_ms, id, ticket));
+        Some((answer, has_recorded))
+    }
+
+    pub(super) fn expire_waits(&mut self, cx: &mut Context) {
+        while let Some(&(_, id, ticket)) = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms) {
+            self.handlers.deadlines.pop_first();
+            let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
+            let message = match &handler.wait(ticket).expect("a deadline goes with its wait").on {
+                Awaited::Turn(_) => continue,
+                Awaited::Sleep => {
+                    self.end_wait(id, ticket, NOTHING);
+                    continue;
+                }
+                &Awaited::Trade { number, .. } => {
+                    self.give_up_trade(number, cx);
+                    continue;
+                }
+                Awaited::Read { .. } => "the read got no answer in time".to_owned(),
+                Awaited::Receipt => "no answer came in time; it may still apply, once".to_owned(),
+                Awaited::Lock(name) => format!("lock `{name}` was not free within {} ms", limits::LOCK_WAIT_MS),
+            };
+            self.end_wait(id, ticket, Err(Code::Timeout.because(message)));
+        }
+    }
+
+    /// Takes a free lock, or joins the line for it.
+    pub(super) fn try_lock(&mut self, object: &Name, name: &Name, handler: u64, ticket: Ticket) -> bool {
+        match self.handlers.locks.entry((object.clone(), name.clone())) {
+            Entry::Vacant(free) => {
+                free.insert(Default::default());
+                true
+            }
+            Entry::Occupied(mut held) => {
+                held.get_mut().push_back((handler, ticket));
+                false
+            }
+        }
+    }
+
+    /// Gives a lock to a handler that waits for it, on all its branches that do.
+    fn grant_lock(&mut self, id: u64, name: &Name) -> bool {
+        let Some(handler) = self.handlers.by_id.get_mut(&id) else { return false };
+        let waits = handler.progress.waits.iter().filter(|wait| matches!(&wait.on, Awaited::Lock(wanted) if wanted == name));
+        let tickets: Vec<Ticket> = waits.map(|wait| wait.ticket).collect();
+        if !tickets.is_empty() {
+            handler.progress.locks.push(name.clone());
+        }
+        tickets.iter().for_each(|ticket| self.end_wait(id, *ticket, NOTHING));
+        !tickets.is_empty()
+    }
+
+    /// Ends a handler's waits and frees its locks. Letters that it has sent still go.
+    pub(super) fn release_all(&mut self, handler: &mut Handler, cx: &mut Context) {
+        for wait in std::mem::take(&mut handler.progress.waits) {
+            self.handlers.deadlines.remove(&(wait.due_ms, handler.id, wait.ticket));
+            match (wait.on, wait.letter) {
+                (Awaited::Trade { number, .. }, _) => self.abort_trade(number, cx),
+                (Awaited::Turn(_), Some(letter)) => self.remove_letter(letter, cx),
+                _ => {}
+            }
+        }
+        for name in std::mem::take(&mut handler.progress.locks) {
+            let key = (handler.start.event.object.clone(), name);
+            // The line may still name handlers that have stopped waiting.
+            loop {
+                match self.handlers.locks.get_mut(&key).and_then(|line| line.pop_front()) {
+                    Some((next, _)) if self.grant_lock(next, &key.1) => break,
+                    Some(_) => {}
+                    None => break drop(self.handlers.locks.remove(&key)),
+                }
+            }
+        }
+    }
+
+    /// At a takeover: asks again for everything that a durable handler was waiting for.
+    pub(super) fn restore_waits(&mut self, id: u64, cx: &mut Context) {
+        let mut handler = self.handlers.by_id.remove(&id).expect("just restored");
+        let (mut woken, mut granted) = (Vec::new(), Vec::new());
+        if handler.progress.waits.is_empty() {
+            woken.push(START_AGAIN);
+        }
+        let mut waits = std::mem::take(&mut handler.progress.waits);
+        for wait in &mut waits {
+            self.handlers.deadlines.insert((wait.due_ms, id, wait.ticket));
+            match &mut wait.on {
+                Awaited::Turn(_) => woken.push(wait.ticket),
+                Awaited::Read { attempt, .. } => {
+                    *attempt = self.new_read(cx);
+                    woken.push(wait.ticket);
+                }
+                Awaited::Trade { with, give, take, number } => {
+                    *number = self.begin_trade(&handler, wait.ticket, with.clone(), give.clone(), take.clone(), cx);
+                }
+                Awaited::Lock(name) if self.try_lock(&handler.start.event.object, name, id, wait.ticket) => granted.push(name.clone()),
+                Awaited::Lock(_) | Awaited::Receipt | Awaited::Sleep => {}
+            }
+        }
+        handler.progress.waits = waits;
+        self.handlers.by_id.insert(id, handler);
+        granted.iter().for_each(|name| drop(self.grant_lock(id, name)));
+        woken.into_iter().for_each(|ticket| self.wake(id, ticket));
+    }
+}

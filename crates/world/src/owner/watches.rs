@@ -1,0 +1,234 @@
+//! Scripts' watches. However many objects here watch one target, the node has one subscription to it.
+//!
+//! A change queues each watcher once, and the watcher reads the newest view when its turn comes. So a slow one skips
+//! versions and holds up no one. If watermarks stop coming, the target is fetched directly before its bound runs out.
+
+use super::Owner;
+use super::handlers::Handler;
+use super::queue::Work;
+use crate::Pace;
+use crate::context::Context;
+use crate::ledger::{Effect, Start, Watch};
+use crate::replica::{Need, Part};
+use lanternfall_model::{MS, Map, Micros, Name, Packed};
+use lanternfall_script::Invocation;
+use std::collections::BTreeSet;
+
+const CHECK_INTERVAL: Micros = 20 * MS;
+/// How long a direct fetch may take before a watch counts as lost: at least, and for a first view.
+const GRACE: Micros = 60 * MS;
+const FIRST_GRACE: Micros = 1_000 * MS;
+
+struct Watcher {
+    handler: Name,
+    gap_ms: u32,
+    queue: usize,
+    /// The last version that it was given.
+    version: u64,
+    not_before_ms: u64,
+    is_queued: bool,
+    is_lost: bool,
+}
+
+/// The watchers of one target that have the same bound.
+struct Group {
+    max_age_ms: u32,
+    watchers: Map<Name, Watcher>,
+    next_check: Micros,
+    /// When a direct fetch will have failed to keep the bound.
+    lost_at: Option<Micros>,
+    has_been_live: bool,
+    is_lost: bool,
+    /// Some watcher is owed a view as soon as there is a young one.
+    is_behind: bool,
+}
+
+#[derive(Default)]
+pub struct Watches {
+    by_target: Map<Name, Vec<Group>>,
+    /// Watchers that wait for their `max_hz`: until when, who and of what.
+    paced: BTreeSet<(u64, Name, Name)>,
+    next_check: Micros,
+}
+
+impl Watches {
+    pub fn len(&self) -> usize {
+        self.by_target.values().flatten().map(|group| group.watchers.len()).sum()
+    }
+
+    pub fn next_ms(&self) -> Option<u64> {
+        self.paced.first().map(|(due_ms, ..)| *due_ms)
+    }
+
+    pub fn deadline(&self) -> Option<Micros> {
+        (!self.by_target.is_empty()).then_some(self.next_check)
+    }
+}
+
+impl Group {
+    fn queue_all(&mut self, target: &Name, queues: &mut super::queue::Queues, now: Micros) {
+        for (object, watcher) in self.watchers.iter_mut().filter(|(_, watcher)| !watcher.is_queued) {
+            watcher.is_queued = true;
+            queues.push(watcher.queue, Work::Watch { object: object.clone(), target: target.clone() }, now);
+        }
+    }
+}
+
+impl Owner {
+    pub(super) fn restore_watches(&mut self, cx: &mut Context) {
+        for (id, plans) in self.saved.plans.clone().iter() {
+            plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, cx));
+        }
+    }
+
+    pub(super) fn unpin_watches(&mut self, cx: &mut Context) {
+        for (target, groups) in &self.watches.by_target {
+            groups.iter().for_each(|_| cx.replicas.unpin(target));
+        }
+    }
+
+    pub(super) fn watch(&mut self, id: &Name, watch: Watch, cx: &mut Context) {
+        self.remove_watcher(id, &watch.target, cx);
+        self.add_watcher(id, &watch, cx);
+        self.record(Effect::Watch { id: id.clone(), watch }, cx);
+    }
+
+    pub(super) fn unwatch(&mut self, id: &Name, target: &Name, cx: &mut Context) {
+        if self.remove_watcher(id, target, cx) {
+            self.record(Effect::Unwatch { id: id.clone(), target: target.clone() }, cx);
+        }
+    }
+
+    pub(super) fn drop_watches(&mut self, id: &Name, cx: &mut Context) {
+        for watch in self.ahead.plans.get(id).map(|plans| plans.watches.clone()).unwrap_or_default() {
+            self.remove_watcher(id, &watch.target, cx);
+        }
+    }
+
+    fn add_watcher(&mut self, id: &Name, watch: &Watch, cx: &mut Context) {
+        let queue = self.queue_of(id).expect("watches go with their object");
+        let groups = self.watches.by_target.entry(watch.target.clone()).or_default();
+        let at = groups.iter().position(|group| group.max_age_ms == watch.max_age_ms).unwrap_or_else(|| {
+            cx.replicas.pin(&watch.target, Pace::for_bound(watch.max_age_ms, true), &mut cx.link);
+            groups.push(Group {
+                max_age_ms: watch.max_age_ms,
+                watchers: Map::default(),
+                next_check: 0,
+                lost_at: None,
+                has_been_live: false,
+                is_lost: false,
+                is_behind: false,
+            });
+            groups.len() - 1
+        });
+        let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
+        let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, is_lost: false };
+        groups[at].watchers.insert(id.clone(), watcher);
+        self.queues.push(queue, Work::Watch { object: id.clone(), target: watch.target.clone() }, cx.link.now);
+    }
+
+    fn remove_watcher(&mut self, id: &Name, target: &Name, cx: &mut Context) -> bool {
+        let Some(groups) = self.watches.by_target.get_mut(target) else { return false };
+        let Some(at) = groups.iter_mut().position(|group| group.watchers.remove(id).is_some()) else { return false };
+        if groups[at].watchers.is_empty() {
+            groups.swap_remove(at);
+            cx.replicas.unpin(target);
+        }
+        if groups.is_empty() {
+            self.watches.by_target.remove(target);
+        }
+        true
+    }
+
+    /// A pinned replica has a newer view.
+    pub fn handle_replica_changed(&mut self, id: &Name, cx: &mut Context) {
+        if id.starts_with('$') {
+            return self.script_changed(id, cx);
+        }
+        for group in self.watches.by_target.get_mut(id).into_iter().flatten() {
+            group.queue_all(id, &mut self.queues, cx.link.now);
+        }
+    }
+
+    pub(super) fn check_watches(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        while self.watches.next_ms().is_some_and(|due_ms| due_ms <= self.clock_ms) {
+            let (_, object, target) = self.watches.paced.pop_first().expect("just seen");
+            if let Some(queue) = self.queue_of(&object) {
+                self.queues.push(queue, Work::Watch { object, target }, now);
+            }
+        }
+        if now < self.watches.next_check {
+            return;
+        }
+        self.watches.next_check = (now + 1).next_multiple_of(CHECK_INTERVAL);
+        for (target, groups) in &mut self.watches.by_target {
+            for group in groups.iter_mut().filter(|group| now >= group.next_check) {
+                let need = |max_age_ms| Need { part: Part::State, max_age_ms: Some(max_age_ms), since: self.since, is_new: false };
+                let alarm_ms = group.max_age_ms - group.max_age_ms * 3 / 10;
+                let is_live = match cx.replicas.look(target, need(alarm_ms), &mut cx.link) {
+                    Ok((_, age_ms)) => {
+                        (group.lost_at, group.next_check) = (None, now + u64::from(alarm_ms - age_ms) * MS * 3 / 4);
+                        true
+                    }
+                    Err(miss) => {
+                        cx.replicas.fetch(target, miss, None, now);
+                        group.lost_at.get_or_insert(now + if group.has_been_live { GRACE } else { FIRST_GRACE });
+                        cx.replicas.look(target, need(group.max_age_ms), &mut cx.link).is_ok()
+                    }
+                };
+                let is_lost = !is_live && group.lost_at.is_some_and(|lost_at| now >= lost_at);
+                group.has_been_live |= is_live;
+                if is_lost != std::mem::replace(&mut group.is_lost, is_lost) || (is_live && std::mem::take(&mut group.is_behind)) {
+                    group.queue_all(target, &mut self.queues, now);
+                }
+            }
+        }
+    }
+
+    /// The handler for a queued watcher, if it has anything to be told.
+    pub(super) fn take_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Handler> {
+        let groups = self.watches.by_target.get(&target)?;
+        let (at, watcher) = groups.iter().enumerate().find_map(|(at, group)| Some((at, group.watchers.get(&id)?)))?;
+        if self.queues.is_parked(&id) {
+            self.queues.park(&id).push(Work::Watch { object: id.clone(), target });
+            return None;
+        }
+        if self.clock_ms < watcher.not_before_ms {
+            self.watches.paced.insert((watcher.not_before_ms, id, target));
+            return None;
+        }
+        let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
+        let need = Need { part: Part::State, max_age_ms: Some(groups[at].max_age_ms), since: 0, is_new: false };
+        let seen = self.look(&target, need, kind, &self.new_read(cx), &mut 0, cx);
+
+        let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
+        let watcher = group.watchers.get_mut(&id).expect("found above");
+        let script = self.scripts.kinds[kind as usize].script.clone().expect("only a script can have set a watch");
+        watcher.is_queued = false;
+        let lost_because = match seen {
+            Ok(Some(seen)) if seen.version <= watcher.version && !watcher.is_lost => return None,
+            Ok(Some(seen)) => {
+                (watcher.version, watcher.is_lost) = (seen.version, false);
+                watcher.not_before_ms = self.clock_ms + u64::from(watcher.gap_ms);
+                let view = Some(Box::new(seen.into_view(&target)));
+                let event = Invocation { object: id, name: watcher.handler.clone(), view, ..Invocation::default() };
+                let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };
+                return Some(Handler::new(start, script, false));
+            }
+            Ok(None) => "not_found",
+            Err(_) => {
+                (group.is_behind, group.next_check) = (true, 0);
+                if group.is_lost { "stale" } else { return None }
+            }
+        };
+        if std::mem::replace(&mut watcher.is_lost, true) {
+            return None;
+        }
+        self.log_line(kind, &id, true, format!("{lost_because}: the watch on {target} is lost, and will resume by itself"), cx);
+        let args = Packed::map([("id", Packed::text(&target)), ("code", Packed::text(lost_because))]);
+        let event = Invocation { object: id, name: Name::new_static("_watch_lost"), args, ..Invocation::default() };
+        let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };
+        script.has_handler("_watch_lost").then(|| Handler::new(start, script, false))
+    }
+}

@@ -1,0 +1,146 @@
+//! A hash map in parts that are copied on write.
+//!
+//! A clone costs a few reference counts, so a snapshot or a takeover never copies a whole shard on the core. Growing
+//! and sweeping also happen one part at a time.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
+use std::hash::{BuildHasher, Hash};
+use std::{borrow::Borrow, fmt, sync::Arc};
+
+pub const PARTS: usize = 64;
+
+#[derive(Clone)]
+pub struct Table<K, V> {
+    parts: Box<[Arc<HashTable<(K, V)>>; PARTS]>,
+    len: usize,
+}
+
+#[inline]
+fn hash<Q: Hash + ?Sized>(key: &Q) -> u64 {
+    FixedState::default().hash_one(key)
+}
+
+/// Uses the middle bits, which the parts' own tables do not.
+#[inline]
+fn part_of(hash: u64) -> usize {
+    (hash >> 40) as usize % PARTS
+}
+
+impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    #[inline]
+    pub fn get<Q: Hash + Eq + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: Borrow<Q>,
+    {
+        let hash = hash(key);
+        self.parts[part_of(hash)].find(hash, |(found, _)| found.borrow() == key).map(|(_, value)| value)
+    }
+
+    #[inline]
+    pub fn get_mut<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
+    where
+        K: Borrow<Q>,
+    {
+        let hash = hash(key);
+        let part = Arc::make_mut(&mut self.parts[part_of(hash)]);
+        part.find_mut(hash, |(found, _)| found.borrow() == key).map(|(_, value)| value)
+    }
+
+    #[inline]
+    pub fn get_or_insert_with(&mut self, key: &K, make: impl FnOnce() -> V) -> &mut V {
+        let key_hash = hash(key);
+        let part = Arc::make_mut(&mut self.parts[part_of(key_hash)]);
+        let entry = part.entry(key_hash, |(found, _)| found == key, |(found, _)| hash(found));
+        let entry = entry.or_insert_with(|| {
+            self.len += 1;
+            (key.clone(), make())
+        });
+        &mut entry.into_mut().1
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        let key_hash = hash(&key);
+        let part = Arc::make_mut(&mut self.parts[part_of(key_hash)]);
+        let before = part.len();
+        part.entry(key_hash, |(found, _)| *found == key, |(found, _)| hash(found)).insert((key, value));
+        self.len += part.len() - before;
+    }
+
+    pub fn remove<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        let hash = hash(key);
+        let part = Arc::make_mut(&mut self.parts[part_of(hash)]);
+        let ((_, value), _) = part.find_entry(hash, |(found, _)| found.borrow() == key).ok()?.remove();
+        self.len -= 1;
+        Some(value)
+    }
+
+    /// The order differs between copies of a shard, so no effect may depend on it.
+    pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
+        self.parts.iter().flat_map(|part| part.iter())
+    }
+
+    pub fn iter_part(&self, part: usize) -> impl Iterator<Item = &(K, V)> {
+        self.parts[part % PARTS].iter()
+    }
+
+    pub fn retain_part(&mut self, part: usize, mut keep: impl FnMut(&K, &mut V) -> bool) {
+        let part = Arc::make_mut(&mut self.parts[part % PARTS]);
+        let before = part.len();
+        part.retain(|(key, value)| keep(key, value));
+        self.len -= before - part.len();
+        if part.len() < part.capacity() / 4 {
+            part.shrink_to_fit(|(key, _)| hash(key));
+        }
+    }
+}
+
+impl<K, V> Default for Table<K, V> {
+    fn default() -> Self {
+        let empty = Arc::new(HashTable::new());
+        Table { parts: Box::new(std::array::from_fn(|_| empty.clone())), len: 0 }
+    }
+}
+
+impl<K: Hash + Eq + Clone + Serialize, V: Clone + Serialize> Serialize for Table<K, V> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut entries = serializer.serialize_seq(Some(self.len))?;
+        self.iter().try_for_each(|entry| entries.serialize_element(entry))?;
+        entries.end()
+    }
+}
+
+impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de> for Table<K, V> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Filling(Table::default()))
+    }
+}
+
+struct Filling<K, V>(Table<K, V>);
+
+impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> de::Visitor<'de> for Filling<K, V> {
+    type Value = Table<K, V>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a table's entries")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut entries: A) -> Result<Table<K, V>, A::Error> {
+        while let Some((key, value)) = entries.next_element()? {
+            self.0.insert(key, value);
+        }
+        Ok(self.0)
+    }
+}
