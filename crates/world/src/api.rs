@@ -43,6 +43,8 @@ pub enum Output {
         source: String,
     },
     Log(LogLine),
+    /// Something for the operator's log, such as damage found on the disk.
+    Note(String),
     /// The shard map has changed.
     Map(Arc<ShardMap>),
 }

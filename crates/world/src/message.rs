@@ -11,31 +11,68 @@ pub enum PeerMessage {
     Log(lanternfall_log::Message),
 
     /// Asks who owns a shard. Only a serving owner answers.
-    Locate { shard: ShardId },
-    Owner { shard: ShardId, reign: Reign, map_version: u64 },
+    Locate {
+        shard: ShardId,
+    },
+    Owner {
+        shard: ShardId,
+        reign: Reign,
+        map_version: u64,
+    },
     /// The sender dropped a message for an object that it does not own.
-    NotOwner { shard: ShardId, map_version: u64 },
+    NotOwner {
+        shard: ShardId,
+        map_version: u64,
+    },
     WantMap,
     Map(Arc<ShardMap>),
 
     Fetch(Fetch),
-    Fetched { fetch: Fetch, view: View },
+    Fetched {
+        fetch: Fetch,
+        view: View,
+    },
     Subscribe(Subscribe),
     Feed(Feed),
 
     Letters(Letters),
     /// The outcomes of letters from `shard`.
-    Receipts { shard: ShardId, outcomes: Vec<(u64, Outcome)> },
+    Receipts {
+        shard: ShardId,
+        outcomes: Vec<(u64, Outcome)>,
+    },
     /// Shard `to` has missed a letter from `shard`, and took none after it.
-    LetterGap { shard: ShardId, to: ShardId, session: u64 },
+    LetterGap {
+        shard: ShardId,
+        to: ShardId,
+        session: u64,
+    },
 
     Prepare(Prepare),
     /// A `Yes` is repeated until a verdict comes, so it is also the question.
-    Vote { trade: TradeId, coordinator: Name, participant: Name, vote: Vote },
-    Commit { trade: TradeId, coordinator: Name, participant: Name, hold: u64 },
+    Vote {
+        trade: TradeId,
+        coordinator: Name,
+        participant: Name,
+        vote: Vote,
+    },
+    Commit {
+        trade: TradeId,
+        coordinator: Name,
+        participant: Name,
+        hold: u64,
+    },
     /// With no `hold`, the trade never committed, and any hold for it goes.
-    Abort { trade: TradeId, participant: Name, hold: Option<u64> },
-    Settled { trade: TradeId, coordinator: Name, version: u64 },
+    Abort {
+        trade: TradeId,
+        participant: Name,
+        hold: Option<u64>,
+    },
+    Settled {
+        trade: TradeId,
+        coordinator: Name,
+        version: u64,
+    },
 }
 
 /// An object's saved state, private fields included.
@@ -106,7 +143,11 @@ pub struct Feed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum News {
     /// From here on, marks with this source cover the object.
-    View { source: Source, view: View, age: Option<Micros> },
+    View {
+        source: Source,
+        view: View,
+        age: Option<Micros>,
+    },
     Ended(Name),
     EndedShard(ShardId),
 }
@@ -182,9 +223,13 @@ pub struct Prepare {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Vote {
     /// The items are held, under this number. A verdict names it, so it cannot apply to a later copy's hold.
-    Yes { hold: u64 },
+    Yes {
+        hold: u64,
+    },
     No(Error),
     /// Other trades have reserved the items. If one of those is older and may be waiting too, this one must `release`
     /// its own side before it asks again.
-    Busy { release: bool },
+    Busy {
+        release: bool,
+    },
 }

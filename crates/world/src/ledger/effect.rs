@@ -153,7 +153,9 @@ impl Ledger {
                 watches.reserve_exact(1);
                 watches.push(watch);
             }
-            Effect::Unwatch { id, target } => self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target)),
+            Effect::Unwatch { id, target } => {
+                self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))
+            }
 
             Effect::Suspend(_) | Effect::Finish { .. } if self.is_ahead => {}
             Effect::Suspend(turn) => self.suspend(*turn),
@@ -235,7 +237,9 @@ impl Ledger {
 
     fn suspend(&mut self, TurnRecord { handler, start, notes, progress }: TurnRecord) {
         match start {
-            Some(start) => self.handlers.insert(handler, Arc::new(SavedHandler { start, notes: vec![notes], progress })),
+            Some(start) => {
+                self.handlers.insert(handler, Arc::new(SavedHandler { start, notes: vec![notes], progress }))
+            }
             None => {
                 let saved = Arc::make_mut(self.handlers.get_mut(&handler).expect(CHECKED));
                 saved.notes.push(notes);
@@ -260,7 +264,9 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         Ok(Reply::Result { result, .. }) => result.bytes().len(),
         Ok(Reply::Object(view)) => 256 + view.state.bytes().len() + view.items.0.bytes().len(),
         Ok(Reply::Ids(ids)) => ids.iter().map(|id| id.len() + 1).sum(),
-        Ok(Reply::Transfers(rows)) => rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum(),
+        Ok(Reply::Transfers(rows)) => {
+            rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum()
+        }
         Ok(_) => 0,
         Err(error) => error.message.len(),
     }

@@ -177,7 +177,12 @@ pub enum Awaited {
     },
     Receipt,
     /// `number` is the live trade's. A new owner starts the trade again under another.
-    Trade { with: Name, give: Items, take: Items, number: u64 },
+    Trade {
+        with: Name,
+        give: Items,
+        take: Items,
+        number: u64,
+    },
     Lock(Name),
     Sleep,
     /// The answer has come, and the handler has not had it yet.

@@ -48,7 +48,12 @@ impl Node {
 
     /// On an error, close the connection.
     pub fn handle_client_frame(&mut self, client: ClientId, mut frame: &[u8]) -> Result<(), Error> {
-        let holder = self.clients.holders.get(&client).cloned().ok_or_else(|| Code::Denied.because("the connection is closed"))?;
+        let holder = self
+            .clients
+            .holders
+            .get(&client)
+            .cloned()
+            .ok_or_else(|| Code::Denied.because("the connection is closed"))?;
         while !frame.is_empty() {
             self.handle_client_message(client, &holder, wire::take(&mut frame)?)?;
         }
@@ -61,7 +66,9 @@ impl Node {
                 let shard = batch.shard;
                 match self.shards.owner(shard).filter(|owner| owner.reign == batch.reign) {
                     None => self.locate(client, shard),
-                    Some(owner) if owner.handle_batch(client, holder, batch, &mut self.cx) => {}
+                    Some(owner) if batch.requests.iter().all(|request| owner.has_object_slot(&request.object)) => {
+                        owner.handle_batch(client, holder, batch, &mut self.cx);
+                    }
                     Some(_) => self.redirect_client(client, shard),
                 }
             }
@@ -71,16 +78,17 @@ impl Node {
                 ids.iter().try_for_each(|id| check_id(id))?;
                 match self.shards.owner(shard).filter(|owner| owner.reign == reign) {
                     None => self.locate(client, shard),
-                    Some(owner) if !ids.iter().all(|id| owner.has_object_slot(id)) => self.redirect_client(client, shard),
-                    Some(owner) if ids.into_iter().all(|id| owner.follow(client, holder, id)) => {}
-                    Some(_) => {
-                        let most = limits::FOLLOWS_PER_CONNECTION;
-                        return Err(Code::Limit.because(format!("a connection may follow {most} objects of a shard")));
+                    Some(owner) if !ids.iter().all(|id| owner.has_object_slot(id)) => {
+                        self.redirect_client(client, shard)
                     }
+                    Some(owner) => ids.into_iter().try_for_each(|id| owner.follow(client, holder, id))?,
                 }
             }
             ToNode::Unfollow { shard, ids } => {
-                self.shards.owner(shard).into_iter().for_each(|owner| ids.iter().for_each(|id| owner.unfollow(client, id)));
+                self.shards
+                    .owner(shard)
+                    .into_iter()
+                    .for_each(|owner| ids.iter().for_each(|id| owner.unfollow(client, id)));
             }
             ToNode::Announce { .. } if holder.role == Role::Creator => {
                 return Err(Code::Denied.because("only a game server announces avatars"));
@@ -135,7 +143,9 @@ impl Node {
         let need = Need { part: Part::Items, max_age_ms, since, is_new: peek.rounds == 0 };
         let miss = match self.cx.replicas.look(id, need, &mut self.cx.link) {
             Ok((view, age_ms)) if view.version() >= peek.min_version => {
-                let view = view.for_client(holder, age_ms).ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
+                let view = view
+                    .for_client(holder, age_ms)
+                    .ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
                 return self.answer_peek(&peek, view.map(Reply::Object));
             }
             Ok(_) => Miss { since: now, settle: false },
@@ -164,7 +174,10 @@ impl Node {
         }
         self.clients.next_check = now + PEEK_CHECK_INTERVAL;
         for (_, peek) in self.clients.peeks.extract_if(|_, peek| now >= peek.deadline).collect::<Vec<_>>() {
-            self.answer_peek(&peek, Err(Code::Timeout.because(format!("the owner of {} did not answer in time", peek.id))));
+            self.answer_peek(
+                &peek,
+                Err(Code::Timeout.because(format!("the owner of {} did not answer in time", peek.id))),
+            );
         }
     }
 }

@@ -39,7 +39,11 @@ impl Node {
             members: shard.members.clone(),
             machine: Ledger::new(shard.id, shard.first_slot, map.last_slot(shard.first_slot)),
         });
-        let settings = lanternfall_log::Config { node: config.node, boot: config.boot, snapshot_after_bytes: config.snapshot_after_bytes };
+        let settings = lanternfall_log::Config {
+            node: config.node,
+            boot: config.boot,
+            snapshot_after_bytes: config.snapshot_after_bytes,
+        };
         let mut node = Node {
             log: Log::open(settings, founding.collect(), disk, now)?,
             shards: Shards::default(),
@@ -104,7 +108,11 @@ impl Node {
             owner.release(self.log.holds_lease(owner.shard, now), &mut self.cx);
         }
         self.expire_peeks();
-        self.feeds.flush(&Leased { shards: &self.shards, log: &self.log, now }, &mut self.cx.replicas, &mut self.cx.link);
+        self.feeds.flush(
+            &Leased { shards: &self.shards, log: &self.log, now },
+            &mut self.cx.replicas,
+            &mut self.cx.link,
+        );
         self.cx.replicas.flush(&mut self.cx.link);
         self.cx.link.close_frames();
         self.redirected.clear();
@@ -116,6 +124,9 @@ impl Node {
         while let Some((to, message)) = self.log.poll_message() {
             self.cx.link.send(to, PeerMessage::Log(message));
         }
+        while let Some(note) = self.log.poll_note() {
+            self.cx.link.outputs.push_back(Output::Note(note));
+        }
         while let Some(job) = self.log.poll_disk_job() {
             self.cx.link.outputs.push_back(Output::Disk(job));
         }
@@ -124,7 +135,9 @@ impl Node {
     fn take_log_events(&mut self) -> io::Result<()> {
         while let Some(event) = self.log.poll_event() {
             match event {
-                Event::Committed { shard, data } => self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)?,
+                Event::Committed { shard, data } => {
+                    self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)?
+                }
                 Event::Restored { shard, machine } => {
                     self.end_reign(shard);
                     self.shards.restore(machine, self.cx.link.now);
@@ -164,7 +177,9 @@ impl Node {
                         owner.handle_read_ready(handler, ticket);
                     }
                 }
-                Waiter::Scripts(shard) => self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_script_fetched()),
+                Waiter::Scripts(shard) => {
+                    self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_script_fetched())
+                }
                 Waiter::Peek(number) => self.retry_peek(number),
             }
         }
@@ -219,9 +234,18 @@ impl Node {
         };
         let owned = self.shards.owners.iter().map(|owner| owner.report(&mut gauges)).collect();
         let (node, groups) = (self.cx.link.me, self.log.status());
-        let is_serving = |shard: ShardId| groups.iter().any(|it| it.shard == shard && it.caught_up && it.leader.is_some());
+        let is_serving =
+            |shard: ShardId| groups.iter().any(|it| it.shard == shard && it.caught_up && it.leader.is_some());
         let mut expected = self.map().shards.iter().filter(|shard| shard.members.contains(&node));
         let ready = expected.all(|shard| is_serving(shard.id));
-        Status { node, ready, groups, owned, counters: self.cx.link.counters.clone(), gauges, scripts: self.cx.usage.scripts.clone() }
+        Status {
+            node,
+            ready,
+            groups,
+            owned,
+            counters: self.cx.link.counters.clone(),
+            gauges,
+            scripts: self.cx.usage.scripts.clone(),
+        }
     }
 }

@@ -41,11 +41,15 @@ impl Node {
             PeerMessage::WantMap => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
             PeerMessage::Map(map) => self.set_map(map),
 
-            PeerMessage::Fetch(fetch) => self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now)),
+            PeerMessage::Fetch(fetch) => {
+                self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now))
+            }
             PeerMessage::Fetched { fetch, view } => self.cx.replicas.handle_fetched(fetch, view),
             PeerMessage::Subscribe(subscribe) => {
                 let sources = Leased { shards: &self.shards, log: &self.log, now };
-                for id in self.feeds.handle_subscribe(from, subscribe, &sources, &mut self.cx.replicas, &mut self.cx.link) {
+                for id in
+                    self.feeds.handle_subscribe(from, subscribe, &sources, &mut self.cx.replicas, &mut self.cx.link)
+                {
                     self.redirect(from, self.cx.link.routes.shard_of(&id));
                 }
             }
@@ -59,7 +63,9 @@ impl Node {
             }
             PeerMessage::Receipts { shard, outcomes } => {
                 if let Some(owner) = self.shards.owner(shard) {
-                    outcomes.into_iter().for_each(|(letter, outcome)| owner.handle_receipt(letter, outcome, &mut self.cx));
+                    outcomes
+                        .into_iter()
+                        .for_each(|(letter, outcome)| owner.handle_receipt(letter, outcome, &mut self.cx));
                 }
             }
             PeerMessage::LetterGap { shard, to, session } => {
@@ -73,7 +79,9 @@ impl Node {
                 self.deliver(from, &coordinator, |owner, cx| owner.handle_vote(trade, participant, vote, cx));
             }
             PeerMessage::Commit { trade, coordinator, participant, hold } => {
-                self.deliver(from, &participant.clone(), |owner, cx| owner.handle_commit(trade, coordinator, participant, hold, cx));
+                self.deliver(from, &participant.clone(), |owner, cx| {
+                    owner.handle_commit(trade, coordinator, participant, hold, cx)
+                });
             }
             PeerMessage::Abort { trade, participant, hold } => {
                 self.deliver(from, &participant.clone(), |owner, cx| owner.handle_abort(trade, participant, hold, cx));

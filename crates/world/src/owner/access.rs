@@ -22,7 +22,9 @@ fn check_write(write: &Write) -> Result<(), Error> {
     write.set.check_map("set")?;
     write.add.check_map("add")?;
     match write.add.fields().find(|(_, amount)| !matches!(Value::read(amount), Value::Number(_))) {
-        Some((field, _)) => Err(Code::Invalid.because(format!("add.{} must be a number", String::from_utf8_lossy(field)))),
+        Some((field, _)) => {
+            Err(Code::Invalid.because(format!("add.{} must be a number", String::from_utf8_lossy(field))))
+        }
         None => Ok(()),
     }
 }
@@ -32,7 +34,10 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     let holder = match (caller, op) {
         (Caller::Client(holder, _), _) => holder,
         (Caller::Script { sender, .. }, Op::Event { name, .. }) => {
-            return allow(!name.starts_with('_') || sender.object == id, "only the object itself can raise a `_` handler");
+            return allow(
+                !name.starts_with('_') || sender.object == id,
+                "only the object itself can raise a `_` handler",
+            );
         }
         (Caller::Script { .. }, Op::Write(write)) => return check_write(write),
         (Caller::Script { .. }, _) => return allow(false, "scripts only write, call and send"),
@@ -40,7 +45,10 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     let is_operator = holder.role == Role::Operator;
     if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source) {
         let name = holder.creator().and_then(|creator| script_name(id, creator));
-        check_name("script", name.ok_or_else(|| Code::Denied.because("only its creator can deploy or read a script"))?)?;
+        check_name(
+            "script",
+            name.ok_or_else(|| Code::Denied.because("only its creator can deploy or read a script"))?,
+        )?;
     } else {
         check_id(id)?;
     }
@@ -49,7 +57,10 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             check_name("handler", name)?;
             allow(!name.starts_with('_'), "only the object itself can raise a `_` handler")?;
             args.check("args")?;
-            allow(holder.role != Role::Creator || (avatar.is_none() && offer.is_none()), "only a game server speaks for an avatar")?;
+            allow(
+                holder.role != Role::Creator || (avatar.is_none() && offer.is_none()),
+                "only a game server speaks for an avatar",
+            )?;
             avatar.as_deref().map_or(Ok(()), check_id)?;
             let Some(offer) = offer else { return Ok(()) };
             if avatar.is_none() {
@@ -71,7 +82,10 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             create.state.check_map("state")?;
             create.items.check("items")?;
             allow(is_operator || create.items.is_empty(), "only an operator can mint items")?;
-            allow(create.creator.as_ref().is_none_or(|creator| holder.controls(creator)), "only an operator can make another creator's object")?;
+            allow(
+                create.creator.as_ref().is_none_or(|creator| holder.controls(creator)),
+                "only an operator can make another creator's object",
+            )?;
             create.creator.as_ref().map_or(Ok(()), |creator| check_name("creator", creator))?;
             create.script.as_ref().map_or(Ok(()), |script| check_name("script", script))
         }
@@ -84,7 +98,13 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         Op::Deploy { source } if source.len() > limits::SOURCE_BYTES => {
             Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)))
         }
-        Op::Deploy { .. } | Op::Rollback | Op::Source | Op::Delete | Op::Get { .. } | Op::List { .. } | Op::Transfers { .. } => Ok(()),
+        Op::Deploy { .. }
+        | Op::Rollback
+        | Op::Source
+        | Op::Delete
+        | Op::Get { .. }
+        | Op::List { .. }
+        | Op::Transfers { .. } => Ok(()),
     }
 }
 
@@ -98,8 +118,13 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {
             let is_private = write.set.fields().chain(write.add.fields()).any(|(field, _)| field.starts_with(b"_"));
-            allow(is_bare(id) && creator == OPERATOR && !is_private, "a game server can only write avatars' public fields")
+            allow(
+                is_bare(id) && creator == OPERATOR && !is_private,
+                "a game server can only write avatars' public fields",
+            )
         }
-        (Caller::Client(holder, _), _) => allow(holder.controls(creator), "only the object's creator or an operator can do this"),
+        (Caller::Client(holder, _), _) => {
+            allow(holder.controls(creator), "only the object's creator or an operator can do this")
+        }
     }
 }

@@ -165,7 +165,8 @@ impl Owner {
     fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> (bool, u64) {
         let Some(mut actions) = self.open_turn(handler, cx) else { return (false, 0) };
         let Handler { id, start, script, progress, needs, .. } = handler;
-        let turn = engine.start(script, &start.event, &mut TurnHost::new(self, cx, *id, start, progress, needs, &mut actions));
+        let turn =
+            engine.start(script, &start.event, &mut TurnHost::new(self, cx, *id, start, progress, needs, &mut actions));
         self.close_turn(handler, turn, actions, engine, cx)
     }
 
@@ -193,7 +194,12 @@ impl Owner {
         let (waits, locks) = (handler.progress.waits.len(), handler.progress.locks.len());
         let unlogged_answer = has_recorded.then(|| answer.clone());
         let Handler { start, progress, needs, .. } = &mut *handler;
-        let mut turn = engine.resume(frame, ticket, answer, &mut TurnHost::new(self, cx, id, start, progress, needs, &mut actions));
+        let mut turn = engine.resume(
+            frame,
+            ticket,
+            answer,
+            &mut TurnHost::new(self, cx, id, start, progress, needs, &mut actions),
+        );
         // A verdict or a receipt is in this log entry, and the turn that takes it will not be. So log it as pending.
         if let (Some(answer), TurnEnd::Preempted { handler: frame }) = (unlogged_answer, &mut turn.end) {
             let mut progress = handler.progress.clone();
@@ -209,7 +215,12 @@ impl Owner {
         cost
     }
 
-    pub(super) fn proceed(&mut self, Preempted { handler, mut actions }: Preempted, engine: &mut Engine, cx: &mut Context) -> u64 {
+    pub(super) fn proceed(
+        &mut self,
+        Preempted { handler, mut actions }: Preempted,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> u64 {
         let mut handler = self.take(handler);
         let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Running) else { unreachable!() };
         let Handler { id, start, progress, needs, .. } = &mut *handler;
@@ -235,7 +246,14 @@ impl Owner {
 
     /// Says whether the handler lives on, and what the turn cost.
     #[inline]
-    fn close_turn(&mut self, handler: &mut Handler, turn: Turn, mut actions: Actions, engine: &mut Engine, cx: &mut Context) -> (bool, u64) {
+    fn close_turn(
+        &mut self,
+        handler: &mut Handler,
+        turn: Turn,
+        mut actions: Actions,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> (bool, u64) {
         let usage = self.scripts.kinds[handler.start.kind as usize].usage;
         let (queue, cost) = (self.queue_of_handler(handler), turn.cost + std::mem::take(&mut actions.cost));
         cx.usage.scripts[usage].cpu_ns += cost;
@@ -312,7 +330,13 @@ impl Owner {
 
     /// Records a turn's changes and does its actions, or does none of it. Returns the object's version.
     #[inline]
-    fn commit_turn(&mut self, handler: &mut Handler, patch: Packed, actions: Actions, cx: &mut Context) -> Result<u64, Error> {
+    fn commit_turn(
+        &mut self,
+        handler: &mut Handler,
+        patch: Packed,
+        actions: Actions,
+        cx: &mut Context,
+    ) -> Result<u64, Error> {
         let id = &handler.start.event.object;
         if actions.was_preempted && self.object_of(handler).is_none_or(|object| object.state != actions.state) {
             return Err(Code::Conflict.because(format!("{id} was replaced while this turn ran")));
@@ -340,7 +364,10 @@ impl Owner {
             self.log_session(origin, cx);
         }
         (handler.is_logged, handler.has_logged_start) = (true, true);
-        self.record(Effect::Suspend(Box::new(TurnRecord { handler: handler.id, start, notes: notes.into(), progress })), cx);
+        self.record(
+            Effect::Suspend(Box::new(TurnRecord { handler: handler.id, start, notes: notes.into(), progress })),
+            cx,
+        );
     }
 
     fn fail(&mut self, handler: &mut Handler, error: Error, place: Option<String>, cx: &mut Context) {

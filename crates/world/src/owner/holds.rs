@@ -26,7 +26,9 @@ impl Owner {
             if have < count + out.sum::<u64>() {
                 // Items on their way in may already have been acknowledged by their sender.
                 if have + held_in(item) < count {
-                    return Err(Code::Insufficient.because(format!("{id} has too few {}", String::from_utf8_lossy(item))));
+                    return Err(
+                        Code::Insufficient.because(format!("{id} has too few {}", String::from_utf8_lossy(item)))
+                    );
                 }
                 is_ready = false;
             }
@@ -36,7 +38,9 @@ impl Owner {
             let have = items.count(item);
             has_new_kind |= have == 0;
             if have + count + held_in(item) + reserved.map_or(0, |it| it.credit.count(item)) >= limits::COUNT_END {
-                return Err(Code::Limit.because(format!("{id}'s count of {} would reach 2^53", String::from_utf8_lossy(item))));
+                return Err(
+                    Code::Limit.because(format!("{id}'s count of {} would reach 2^53", String::from_utf8_lossy(item)))
+                );
             }
         }
         if has_new_kind {
@@ -61,12 +65,17 @@ impl Owner {
         let to = cx.link.routes.shard_of(&coordinator);
         let vote = match if is_crowded { Ok(false) } else { self.can_exchange(&id, &debit, &credit, wanted) } {
             Ok(true) => {
-                self.record(Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit }, cx);
+                self.record(
+                    Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit },
+                    cx,
+                );
                 self.trades.resend_later(to, Resend::Vote(id.clone(), self.ahead.revision), cx.link.now);
                 Vote::Yes { hold: self.ahead.revision }
             }
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
-            Ok(false) => Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.priority <= priority) },
+            Ok(false) => {
+                Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.priority <= priority) }
+            }
             Err(error) => Vote::No(error),
         };
         let needs = if matches!(vote, Vote::Yes { .. }) { self.ahead.revision } else { self.ahead.revision_of(&id) };
@@ -78,7 +87,10 @@ impl Owner {
         let Some(hold) = self.ahead.holds_on(id).iter().find(|hold| hold.number == number) else { return };
         let (trade, coordinator, vote) = (hold.trade, hold.coordinator.clone(), Vote::Yes { hold: number });
         let to = cx.link.routes.shard_of(&coordinator);
-        self.emit_after(number, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }));
+        self.emit_after(
+            number,
+            Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }),
+        );
         self.trades.resend_later(to, Resend::Vote(id.clone(), number), cx.link.now);
     }
 
@@ -97,7 +109,8 @@ impl Owner {
 
     fn release_hold(&mut self, id: &Name, trade: TradeId, number: Option<u64>, committed: bool, cx: &Context) -> bool {
         let mut holds = self.ahead.holds_on(id).iter();
-        let Some(hold) = holds.find(|hold| hold.trade == trade && number.is_none_or(|number| number == hold.number)) else {
+        let Some(hold) = holds.find(|hold| hold.trade == trade && number.is_none_or(|number| number == hold.number))
+        else {
             return false;
         };
         self.record(Effect::Release { id: id.clone(), hold: hold.number, committed }, cx);

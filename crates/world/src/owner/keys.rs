@@ -53,7 +53,11 @@ impl Owner {
         let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, &key)));
         let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op)));
         if let Some(known) = self.ahead.keys.get(&hash) {
-            return if known.fingerprint == fingerprint { Ok(Claim::Known(known.outcome.clone())) } else { Err(reused()) };
+            return if known.fingerprint == fingerprint {
+                Ok(Claim::Known(known.outcome.clone()))
+            } else {
+                Err(reused())
+            };
         }
         match self.keys.running.get_mut(&hash) {
             Some((running, _)) if *running != fingerprint => return Err(reused()),
@@ -97,7 +101,8 @@ impl Owner {
         for _ in 0..PARTS_PER_SWEEP {
             self.keys.sweeps += 1;
             let part = self.ahead.keys.iter_part(self.keys.sweeps);
-            let old: Vec<u128> = part.filter(|(_, key)| key.expires_ms < self.clock_ms).map(|(hash, _)| *hash).collect();
+            let old: Vec<u128> =
+                part.filter(|(_, key)| key.expires_ms < self.clock_ms).map(|(hash, _)| *hash).collect();
             if !old.is_empty() {
                 self.record(Effect::ForgetKeys(old), cx);
             }

@@ -210,7 +210,9 @@ impl Owner {
         let on_node_clock =
             [self.trades.deadline(), self.outbox.deadline(), self.scripts.deadline(), self.watches.deadline()];
         let times = on_shard_clock.into_iter().flatten().map(|due| self.time_of(due));
-        times.chain(on_node_clock.into_iter().flatten()).fold(self.next_housekeeping.min(self.gate.deadline()), u64::min)
+        times
+            .chain(on_node_clock.into_iter().flatten())
+            .fold(self.next_housekeeping.min(self.gate.deadline()), u64::min)
     }
 
     pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {

@@ -212,7 +212,9 @@ impl Owner {
         }
         batch.after = channel.sent.last().copied().unwrap_or(0);
         let mut bytes = 0;
-        while let Some(number) = (channel.sent.len() < WINDOW && bytes < FRAME_BYTES).then(|| channel.unsent.pop_first()).flatten() {
+        while let Some(number) =
+            (channel.sent.len() < WINDOW && bytes < FRAME_BYTES).then(|| channel.unsent.pop_first()).flatten()
+        {
             bytes += size_of(letter_at(number));
             channel.sent.insert(number);
             batch.letters.push((number, letter_at(number).clone()));
@@ -246,7 +248,8 @@ impl Owner {
         }
         // A report passes the gate too: a receipt counts as heard only once its turn is saved.
         for (session, to) in reports {
-            let report = Letters { session, from: self.shard, to, heard: self.ahead.revision, after: 0, letters: Vec::new() };
+            let report =
+                Letters { session, from: self.shard, to, heard: self.ahead.revision, after: 0, letters: Vec::new() };
             self.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
         }
     }

@@ -26,7 +26,10 @@ const PARKED_PER_OBJECT: usize = 10_000;
 pub enum Caller {
     /// With the time that a transfer may take.
     Client(Principal, Option<u32>),
-    Script { sender: Box<Sender>, is_send: bool },
+    Script {
+        sender: Box<Sender>,
+        is_send: bool,
+    },
 }
 
 pub struct Job {
@@ -122,7 +125,8 @@ impl Owner {
         let position = self.queue_of(id);
         if let Some(works) = position.map(|position| &self.queues.all[position].works)
             && let Some((oldest, _)) = works.front()
-            && (now >= oldest + if works.len() >= LONG_QUEUE { PATIENCE } else { SECOND } || works.len() >= QUEUE_LENGTH)
+            && (now >= oldest + if works.len() >= LONG_QUEUE { PATIENCE } else { SECOND }
+                || works.len() >= QUEUE_LENGTH)
         {
             return Err(Code::Overloaded.because("this creator's queue is full"));
         }

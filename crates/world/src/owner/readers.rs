@@ -10,7 +10,7 @@ use crate::context::{Context, Link};
 use crate::replica::age_ms;
 use crate::{ClientId, Fetch, PeerMessage, View};
 use lanternfall_model::protocol::{ObjectView, ToClient};
-use lanternfall_model::{Code, MS, Map, Micros, Name, NodeId, Packed, Principal, limits};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Packed, Principal, limits};
 use lanternfall_script::Ticket;
 
 /// Its sender has asked again by then.
@@ -64,7 +64,8 @@ impl View {
     }
 
     fn send_to(&self, client: ClientId, holder: &Principal, link: &mut Link) {
-        let message = ToClient::View { id: self.id.clone(), version: self.version(), object: self.for_client(holder, 0) };
+        let message =
+            ToClient::View { id: self.id.clone(), version: self.version(), object: self.for_client(holder, 0) };
         link.send_to_client(client, &message);
     }
 }
@@ -116,11 +117,11 @@ impl Owner {
         self.readers.fetches.push((from, fetch, now, self.saved.revision));
     }
 
-    /// Returns false if the client follows too many objects.
-    pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> bool {
+    pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> Result<(), Error> {
         let follows = self.readers.follows.entry(client).or_default();
         if *follows >= limits::FOLLOWS_PER_CONNECTION {
-            return false;
+            let most = limits::FOLLOWS_PER_CONNECTION;
+            return Err(Code::Limit.because(format!("a connection may follow {most} objects of a shard")));
         }
         let followed = self.readers.followed.entry(id.clone());
         let clients = &mut followed.or_insert(Followed { clients: Vec::new(), is_marked: false, version: 0 }).clients;
@@ -129,7 +130,7 @@ impl Owner {
             *follows += 1;
         }
         self.readers.joined.push((client, holder.clone(), id));
-        true
+        Ok(())
     }
 
     pub fn unfollow(&mut self, client: ClientId, id: &Name) {
@@ -153,7 +154,8 @@ impl Owner {
 
     /// Needs the lease.
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
-        let (Readers { fetches, followed, marked, joined, .. }, saved, link) = (&mut self.readers, &self.saved, &mut cx.link);
+        let (Readers { fetches, followed, marked, joined, .. }, saved, link) =
+            (&mut self.readers, &self.saved, &mut cx.link);
         let now = link.now;
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
             !fetch.settle || saved.settled_up_to(&fetch.id, *revision) || now >= *since + FETCH_LIFE
@@ -190,7 +192,9 @@ impl Owner {
 
     pub(super) fn wake_settled(&mut self, cx: &mut Context) {
         for id in std::mem::take(&mut self.readers.released) {
-            while let Some((since, waiter)) = self.pop_settling(&id, |owner, revision, _| owner.ahead.settled_up_to(&id, revision)) {
+            while let Some((since, waiter)) =
+                self.pop_settling(&id, |owner, revision, _| owner.ahead.settled_up_to(&id, revision))
+            {
                 match waiter {
                     Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
                     Settling::Request(job) => self.perform_settled(job, since, cx),
@@ -228,7 +232,9 @@ impl Owner {
         let now = cx.link.now;
         self.readers.fetches.retain(|(_, _, since, _)| now < since + FETCH_LIFE);
         for id in self.readers.settling.keys().cloned().collect::<Vec<_>>() {
-            while let Some((_, waiter)) = self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS) {
+            while let Some((_, waiter)) =
+                self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS)
+            {
                 if let Settling::Request(job @ Job { caller: Caller::Client(..), .. }) = waiter {
                     self.refuse(job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
                 }

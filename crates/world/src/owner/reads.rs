@@ -64,19 +64,37 @@ impl Owner {
 
     #[inline]
     pub(super) fn new_read(&self, cx: &Context) -> ReadAttempt {
-        ReadAttempt { asked: cx.link.now, holds_up_to: self.ahead.revision, holds_as_of: cx.link.now, missing: 0, rounds: 0 }
+        ReadAttempt {
+            asked: cx.link.now,
+            holds_up_to: self.ahead.revision,
+            holds_as_of: cx.link.now,
+            missing: 0,
+            rounds: 0,
+        }
     }
 
     /// What a script of this kind can see of an object now. `None` means that there is no such object.
     #[inline]
-    pub(super) fn look(&self, id: &Name, need: Need, kind: u32, attempt: &ReadAttempt, needs: &mut u64, cx: &mut Context) -> Result<Option<Seen>, Unready> {
+    pub(super) fn look(
+        &self,
+        id: &Name,
+        need: Need,
+        kind: u32,
+        attempt: &ReadAttempt,
+        needs: &mut u64,
+        cx: &mut Context,
+    ) -> Result<Option<Seen>, Unready> {
         let creator = &self.ahead.kinds[kind as usize].creator;
         if !self.has_object_slot(id) {
             // Whatever an earlier owner's scripts saw was saved before this reign began.
             let need = Need { since: need.since.max(self.since), ..need };
             let looked = cx.replicas.look(id, need, &mut cx.link);
             if need.is_new {
-                *(if looked.is_ok() { &mut cx.link.counters.replica_hits } else { &mut cx.link.counters.replica_misses }) += 1;
+                *(if looked.is_ok() {
+                    &mut cx.link.counters.replica_hits
+                } else {
+                    &mut cx.link.counters.replica_misses
+                }) += 1;
             }
             let (view, age_ms) = looked.map_err(Unready::Remote)?;
             cx.link.counters.ages[(age_ms as usize / 10).min(31)] += 1;
@@ -106,13 +124,22 @@ impl Owner {
 
     /// Answers a read, or arranges for the reader to be woken when it is worth another look.
     #[inline]
-    pub(super) fn read(&mut self, query: &Query, max_age_ms: Option<u32>, attempt: &mut ReadAttempt, reader: Reader, needs: &mut u64, cx: &mut Context) -> Option<Answer> {
+    pub(super) fn read(
+        &mut self,
+        query: &Query,
+        max_age_ms: Option<u32>,
+        attempt: &mut ReadAttempt,
+        reader: Reader,
+        needs: &mut u64,
+        cx: &mut Context,
+    ) -> Option<Answer> {
         let since = if max_age_ms.is_some() { 0 } else { attempt.asked };
         let is_new = attempt.rounds == 0;
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
-            let unready = match self.look(id, Need { part, max_age_ms, since, is_new }, reader.kind, attempt, needs, cx) {
+            let unready = match self.look(id, Need { part, max_age_ms, since, is_new }, reader.kind, attempt, needs, cx)
+            {
                 Ok(seen) => return seen.map(Some).ok_or_else(|| no_such_object(id)),
                 Err(_) if !may_wait => {
                     let bound = max_age_ms.unwrap_or_default();
@@ -137,10 +164,15 @@ impl Owner {
         let answer = match query {
             Query::State(id) => one(id, Part::State).map(|seen| seen.map(|seen| Answered::View(seen.into_view(id)))),
             Query::Count(id, item) => one(id, Part::Item(item)).map(|seen| {
-                seen.map(|Seen { part, version, age_ms }| Answered::Count { count: Items(part).count(item.as_bytes()), version, age_ms })
+                seen.map(|Seen { part, version, age_ms }| Answered::Count {
+                    count: Items(part).count(item.as_bytes()),
+                    version,
+                    age_ms,
+                })
             }),
-            Query::Items(id) => one(id, Part::Items)
-                .map(|seen| seen.map(|Seen { part, version, age_ms }| Answered::Items { items: Items(part), version, age_ms })),
+            Query::Items(id) => one(id, Part::Items).map(|seen| {
+                seen.map(|Seen { part, version, age_ms }| Answered::Items { items: Items(part), version, age_ms })
+            }),
             // Every id is looked at, so that all the missing ones are fetched together.
             Query::States(ids) => ids
                 .iter()

@@ -33,13 +33,17 @@ fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
         return Ok(write.set.clone());
     }
     let (base, mut failed) = (object.state.patched(&write.set), None);
-    let patch = write.set.merge(&write.add, |field, _, amount, writer| match (Value::read(base.field(field)), Value::read(amount)) {
-        (Value::Nil, Value::Number(amount)) => writer.number(amount),
-        (Value::Number(old), Value::Number(amount)) if (old + amount).is_finite() => writer.number(old + amount),
-        _ => failed = Some(String::from_utf8_lossy(field).into_owned()),
+    let patch = write.set.merge(&write.add, |field, _, amount, writer| {
+        match (Value::read(base.field(field)), Value::read(amount)) {
+            (Value::Nil, Value::Number(amount)) => writer.number(amount),
+            (Value::Number(old), Value::Number(amount)) if (old + amount).is_finite() => writer.number(old + amount),
+            _ => failed = Some(String::from_utf8_lossy(field).into_owned()),
+        }
     });
     match failed {
-        Some(field) => Err(Code::Invalid.because(format!("cannot add to `{field}`: the result is not a finite number"))),
+        Some(field) => {
+            Err(Code::Invalid.because(format!("cannot add to `{field}`: the result is not a finite number")))
+        }
         None => Ok(patch),
     }
 }
@@ -72,7 +76,9 @@ impl Owner {
         self.keys.mark_running(&job.origin);
         // A scan is charged to whoever asks for it.
         let queue = match (&job.op, &job.caller) {
-            (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => Some(self.queues.of_creator(&holder.name)),
+            (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
+                Some(self.queues.of_creator(&holder.name))
+            }
             _ => queue,
         };
         match queue {
@@ -112,7 +118,9 @@ impl Owner {
         let allowed = match (&job.op, object) {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
             (Op::Create(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => Ok(()),
-            (op, Some(object)) => access::check_object(&job.caller, &job.object, op, &self.ahead.kind_of(object).creator),
+            (op, Some(object)) => {
+                access::check_object(&job.caller, &job.object, op, &self.ahead.kind_of(object).creator)
+            }
             (_, None) => Err(no_such_object(&job.object)),
         };
         match (allowed, &job.op) {
@@ -127,7 +135,9 @@ impl Owner {
                 return (None, SCAN_COST);
             }
             // A transfer that its other side has acknowledged may not have been applied here yet.
-            (Ok(()), Op::Get { items: true } | Op::Supply(_) | Op::Delete) if !self.ahead.holds_on(&job.object).is_empty() => {
+            (Ok(()), Op::Get { items: true } | Op::Supply(_) | Op::Delete)
+                if !self.ahead.holds_on(&job.object).is_empty() =>
+            {
                 self.wait_until_settled(job, cx);
             }
             (Ok(()), _) => self.perform(job, 0, cx),
@@ -185,7 +195,9 @@ impl Owner {
         let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller } = job else { unreachable!() };
         let (from, depth, is_send) = match caller {
             Caller::Client(..) => (None, 0, false),
-            Caller::Script { sender, is_send } => (Some(Box::new((sender.object, sender.creator))), sender.depth, is_send),
+            Caller::Script { sender, is_send } => {
+                (Some(Box::new((sender.object, sender.creator))), sender.depth, is_send)
+            }
         };
         let event = Invocation { object, name, args, avatar, offer, from, view: None };
         // A send is received the moment its handler starts, and no one will send it again.
@@ -261,7 +273,8 @@ impl Owner {
             Op::List { after, limit } => {
                 let region = region_of(&job.object);
                 let ids = self.ahead.objects.iter().map(|(id, _)| id);
-                let mut ids: Vec<_> = ids.filter(|id| id.starts_with(region) && region_of(id) == region && *id > after).collect();
+                let mut ids: Vec<_> =
+                    ids.filter(|id| id.starts_with(region) && region_of(id) == region && *id > after).collect();
                 let limit = (*limit as usize).min(limits::LIST_PAGE);
                 if ids.len() > limit {
                     ids.select_nth_unstable(limit);

@@ -33,7 +33,8 @@ pub struct KindInUse {
 /// A search for a script that the shard does not have.
 struct Lookup {
     since: Micros,
-    objects: Vec<Name>,
+    /// Each with when it began to wait.
+    objects: Vec<(Name, Micros)>,
 }
 
 #[derive(Default)]
@@ -147,7 +148,9 @@ impl Owner {
             let contents = cx.replicas.newest(&id)?.object.as_ref()?;
             Some(((is_own, contents.version), &contents.state))
         });
-        let Some((rank, state)) = best.filter(|(rank, _)| kind.code.is_none_or(|code| *rank > code.rank)) else { return };
+        let Some((rank, state)) = best.filter(|(rank, _)| kind.code.is_none_or(|code| *rank > code.rank)) else {
+            return;
+        };
         let script = Arc::new(stored(state, CURRENT).expect("a script object holds a script"));
         if self.ahead.scripts.get(&script.hash).is_none() {
             self.record(Effect::Script(script.clone()), cx);
@@ -161,14 +164,21 @@ impl Owner {
     pub(super) fn need_script(&mut self, id: &Name, kind: u32, work: Work, cx: &mut Context) {
         match self.ahead.kinds[kind as usize].clone() {
             Kind { creator, script: Some(script), .. } => self.wait_for_script(id, &creator, &script, work, cx),
-            Kind { script: None, .. } => self.fail_work(work, Code::NotFound.because(format!("{id} has no script")), cx),
+            Kind { script: None, .. } => {
+                self.fail_work(work, Code::NotFound.because(format!("{id} has no script")), cx)
+            }
         }
     }
 
     pub(super) fn wait_for_script(&mut self, id: &Name, creator: &Name, script: &Name, work: Work, cx: &mut Context) {
         self.queues.park(id).insert(0, work);
         let lookup = Lookup { since: cx.link.now, objects: Vec::new() };
-        self.scripts.lookups.entry((creator.clone(), script.clone())).or_insert(lookup).objects.push(id.clone());
+        self.scripts
+            .lookups
+            .entry((creator.clone(), script.clone()))
+            .or_insert(lookup)
+            .objects
+            .push((id.clone(), cx.link.now));
         self.scripts.next_check = 0;
     }
 
@@ -216,8 +226,10 @@ impl Owner {
                     continue;
                 }
             };
-            for id in lookup.objects {
-                self.end_lookup(&id, &creator, failure.as_ref(), cx);
+            for (id, since) in lookup.objects {
+                // One that joined later may have followed a deploy that the reads missed, so it looks again.
+                let failure = failure.as_ref().filter(|error| error.code != Code::NotFound || since == lookup.since);
+                self.end_lookup(&id, &creator, failure, cx);
             }
         }
     }
@@ -225,7 +237,8 @@ impl Owner {
     /// Fails the work that asked for a script, if the lookup failed, and lets the object's other work go on.
     fn end_lookup(&mut self, id: &Name, creator: &Name, failure: Option<&Error>, cx: &mut Context) {
         let Some(parked) = self.queues.parked.get_mut(id).filter(|parked| !parked.is_empty()) else { return };
-        let is_request = matches!(&parked[0], Work::Request(job) if !matches!(job.caller, Caller::Script { is_send: true, .. }));
+        let is_request =
+            matches!(&parked[0], Work::Request(job) if !matches!(job.caller, Caller::Script { is_send: true, .. }));
         // What no one is waiting for tries again until the script's home answers.
         if let Some(error) = failure.filter(|error| is_request || error.code == Code::NotFound) {
             let work = parked.remove(0);
@@ -256,7 +269,8 @@ impl Owner {
             return;
         }
         let current: Set<u128> = self.ahead.kinds.iter().filter_map(|kind| Some(kind.code?.hash)).collect();
-        let mut old: Set<u128> = self.ahead.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
+        let mut old: Set<u128> =
+            self.ahead.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
         let old_count = old.len();
         if old_count > 0 {
             self.running_scripts().for_each(|hash| drop(old.remove(&hash)));
@@ -312,7 +326,8 @@ impl Owner {
 
     pub(super) fn roll_back(&mut self, id: &Name, cx: &Context) -> Outcome {
         let old = self.script_state(id)?;
-        let script = stored(&old, PREVIOUS).ok_or_else(|| Code::Conflict.because("this script has no earlier version"))?;
+        let script =
+            stored(&old, PREVIOUS).ok_or_else(|| Code::Conflict.because("this script has no earlier version"))?;
         self.replace_script(id, Packed::from_bytes(old.field(PREVIOUS.as_bytes())), &old, cx);
         Ok(deployed(&script))
     }

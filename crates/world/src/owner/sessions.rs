@@ -70,8 +70,11 @@ impl Session {
     /// Brings the log up to date, so that it can take an outcome of this session.
     fn update(&mut self, id: u64) -> Option<Effect> {
         let Session { heard, expires_ms, .. } = *self;
-        (self.logged.replace((heard, expires_ms)) != Some((heard, expires_ms)))
-            .then_some(Effect::Session { session: id, heard, expires_ms })
+        (self.logged.replace((heard, expires_ms)) != Some((heard, expires_ms))).then_some(Effect::Session {
+            session: id,
+            heard,
+            expires_ms,
+        })
     }
 }
 
@@ -113,11 +116,8 @@ fn too_old() -> Error {
 }
 
 impl Owner {
-    /// Returns false if some object is not in this shard, and then runs nothing.
-    pub fn handle_batch(&mut self, client: ClientId, holder: &Principal, batch: Batch, cx: &mut Context) -> bool {
-        if !batch.requests.iter().all(|request| self.saved.has_slot(slot_of(&request.object))) {
-            return false;
-        }
+    /// Takes a batch for this reign, whose objects are all in this shard.
+    pub fn handle_batch(&mut self, client: ClientId, holder: &Principal, batch: Batch, cx: &mut Context) {
         // The holder is part of the id, so that no one can read or free another's outcomes.
         let id = xxh3_64(&wire::encode(&(holder, batch.session)));
         // Whole minutes, so that the log seldom needs telling.
@@ -125,8 +125,7 @@ impl Owner {
         let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
         let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
         if !self.open_batch(id, Address::Client(client), batch.heard, expires_ms, batch.after) {
-            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
-            return true;
+            return cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
         }
         if batch.requests.is_empty() {
             self.free_heard(id, cx);
@@ -136,12 +135,12 @@ impl Owner {
                 self.skip(id, seq, too_old());
             } else if self.admit(id, seq) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
-                let holder = extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
+                let holder =
+                    extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
                 self.begin(Job { origin: Origin { session: id, seq, key: None }, object, op, caller }, extra.key, cx);
             }
         }
-        true
     }
 
     /// Returns false if some object is not in this shard, and then runs nothing.
@@ -166,7 +165,8 @@ impl Owner {
             if self.admit(id, seq) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
-                let job = Job { origin: Origin { session: id, seq, key: None }, object: letter.to, op: letter.op, caller };
+                let job =
+                    Job { origin: Origin { session: id, seq, key: None }, object: letter.to, op: letter.op, caller };
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
             }
         }
@@ -291,7 +291,9 @@ impl Owner {
                 let answers = std::mem::replace(&mut rest, later);
                 match session.address {
                     Address::Unknown => {}
-                    Address::Client(to) => cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers }),
+                    Address::Client(to) => {
+                        cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers })
+                    }
                     Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
                 }
             }

@@ -25,7 +25,8 @@ impl Timers {
 impl Owner {
     pub(super) fn restore_timers(&mut self) {
         let plans = self.ahead.plans.iter();
-        let timers = plans.flat_map(|(id, plans)| plans.timers.iter().map(|timer| (timer.due_ms, id.clone(), timer.name.clone())));
+        let timers = plans
+            .flat_map(|(id, plans)| plans.timers.iter().map(|timer| (timer.due_ms, id.clone(), timer.name.clone())));
         self.timers.0 = timers.collect();
         for (_, id, _) in self.timers.0.iter().filter(|(_, _, name)| *name == INIT_TIMER) {
             self.queues.park(id);
@@ -107,6 +108,10 @@ impl Owner {
         }
         let name = if is_init { Name::new_static("_init") } else { name };
         let event = Invocation { object: id, name, args: timer.args, ..Invocation::default() };
-        Some(Handler::new(Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init }, script, true))
+        Some(Handler::new(
+            Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init },
+            script,
+            true,
+        ))
     }
 }

@@ -33,7 +33,9 @@ enum Stage {
     Paused,
     Prepared,
     /// It only waits for its handler's turn.
-    Voted { hold: u64 },
+    Voted {
+        hold: u64,
+    },
 }
 
 struct Trade {
@@ -141,13 +143,23 @@ impl Owner {
     }
 
     /// Returns the trade's number. The handler is woken when it has a vote or has failed.
-    pub(super) fn begin_trade(&mut self, handler: &Handler, ticket: Ticket, with: Name, give: Items, take: Items, cx: &mut Context) -> u64 {
+    pub(super) fn begin_trade(
+        &mut self,
+        handler: &Handler,
+        ticket: Ticket,
+        with: Name,
+        give: Items,
+        take: Items,
+        cx: &mut Context,
+    ) -> u64 {
         let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
         self.open_trade(own, with, (give, take), wanted, Asker::Handler(handler.id, ticket), cx)
     }
 
     pub(super) fn begin_transfer(&mut self, job: Job, cx: &mut Context) {
-        let (Op::Transfer(transfer), Caller::Client(holder, timeout_ms)) = (&job.op, &job.caller) else { unreachable!() };
+        let (Op::Transfer(transfer), Caller::Client(holder, timeout_ms)) = (&job.op, &job.caller) else {
+            unreachable!()
+        };
         if transfer.to == job.object {
             return self.refuse(job, Code::Invalid.because("an object cannot transfer to itself"), 0, cx);
         }
@@ -157,7 +169,15 @@ impl Owner {
         self.open_trade(job.object, transfer.to.clone(), sides, wanted, asker, cx);
     }
 
-    fn open_trade(&mut self, own: Name, with: Name, (give, take): (Items, Items), wanted: bool, asker: Asker, cx: &mut Context) -> u64 {
+    fn open_trade(
+        &mut self,
+        own: Name,
+        with: Name,
+        (give, take): (Items, Items),
+        wanted: bool,
+        asker: Asker,
+        cx: &mut Context,
+    ) -> u64 {
         self.trades.last_number += 1;
         let number = self.trades.last_number;
         let prepare = Prepare {
@@ -216,7 +236,8 @@ impl Owner {
     fn withdraw(&mut self, number: u64, cx: &mut Context) -> Option<Trade> {
         let trade = self.trades.remove(number)?;
         if trade.stage != Stage::Paused {
-            let (to, participant) = (cx.link.routes.shard_of(&trade.prepare.participant), trade.prepare.participant.clone());
+            let (to, participant) =
+                (cx.link.routes.shard_of(&trade.prepare.participant), trade.prepare.participant.clone());
             cx.link.send_to_shard(to, PeerMessage::Abort { trade: trade.prepare.trade, participant, hold: None });
         }
         Some(trade)
@@ -232,14 +253,20 @@ impl Owner {
         if self.trades.live.get(&number).is_some_and(|trade| !matches!(trade.stage, Stage::Voted { .. })) {
             let trade = self.withdraw(number, cx).expect("just seen");
             let code = if matches!(trade.asker, Asker::Handler(..)) { Code::Timeout } else { Code::Refused };
-            let message = format!("the trade with {} could not be agreed in time; nothing moved", trade.prepare.participant);
+            let message =
+                format!("the trade with {} could not be agreed in time; nothing moved", trade.prepare.participant);
             self.fail_trade(trade, code.because(message), cx);
         }
     }
 
     pub fn handle_vote(&mut self, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
-        let number = if self.trades.renumbered.is_empty() { id.number } else { *self.trades.renumbered.get(&id.number).unwrap_or(&id.number) };
-        let live = self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
+        let number = if self.trades.renumbered.is_empty() {
+            id.number
+        } else {
+            *self.trades.renumbered.get(&id.number).unwrap_or(&id.number)
+        };
+        let live =
+            self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
         let Some(trade) = live else {
             // A committed trade's `Commit` is already being repeated.
             if let Vote::Yes { hold } = vote
@@ -293,9 +320,13 @@ impl Owner {
         cx.replicas.raise(&prepare.participant, Some(hold), cx.link.now);
         cx.link.counters.trades_committed += 1;
         let Prepare { trade, coordinator, participant, debit, credit, .. } = prepare;
-        let commit = PeerMessage::Commit { trade, coordinator: coordinator.clone(), participant: participant.clone(), hold };
+        let commit =
+            PeerMessage::Commit { trade, coordinator: coordinator.clone(), participant: participant.clone(), hold };
         let to = cx.link.routes.shard_of(&participant);
-        self.record(Effect::Commit { id: coordinator, trade, with: participant, hold, give: credit, take: debit, transfer }, cx);
+        self.record(
+            Effect::Commit { id: coordinator, trade, with: participant, hold, give: credit, take: debit, transfer },
+            cx,
+        );
         self.emit(Gated::ToShard(to, commit));
         self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
         true
@@ -334,7 +365,9 @@ impl Owner {
     fn retry(&mut self, number: u64, cx: &mut Context) {
         let Some(trade) = self.trades.live.get(&number) else { return };
         match trade.stage {
-            _ if matches!(trade.asker, Asker::Transfer { deadline, .. } if cx.link.now >= deadline) => self.give_up_trade(number, cx),
+            _ if matches!(trade.asker, Asker::Transfer { deadline, .. } if cx.link.now >= deadline) => {
+                self.give_up_trade(number, cx)
+            }
             Stage::Voted { .. } => {}
             Stage::Prepared => {
                 let to = cx.link.routes.shard_of(&trade.prepare.participant);
@@ -355,7 +388,8 @@ impl Owner {
         let waiting = self.trades.resends.len();
         match resend {
             Resend::Prepare(number, current) => {
-                let is_unanswered = |trade: &&Trade| trade.stage == Stage::Prepared && trade.prepare.trade.number == current;
+                let is_unanswered =
+                    |trade: &&Trade| trade.stage == Stage::Prepared && trade.prepare.trade.number == current;
                 if let Some(trade) = self.trades.live.get(&number).filter(is_unanswered) {
                     let to = cx.link.routes.shard_of(&trade.prepare.participant);
                     self.trades.resend_later(to, resend, cx.link.now);
@@ -370,7 +404,8 @@ impl Owner {
 
     pub(super) fn hurry_trades(&mut self, shard: ShardId, cx: &mut Context) {
         if self.trades.resends.iter().any(|(_, to, _)| *to == shard) {
-            let (hurried, rest) = std::mem::take(&mut self.trades.resends).into_iter().partition(|(_, to, _)| *to == shard);
+            let (hurried, rest) =
+                std::mem::take(&mut self.trades.resends).into_iter().partition(|(_, to, _)| *to == shard);
             self.trades.resends = rest;
             VecDeque::into_iter(hurried).for_each(|(_, _, resend)| drop(self.resend(resend, cx)));
         }

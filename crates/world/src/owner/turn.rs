@@ -121,8 +121,10 @@ impl<'a> TurnHost<'a> {
         let Some(offer) = event.offer.as_ref().filter(|_| self.start.offerer() == Some(with)) else {
             return Err(Code::Denied.because(format!("taking items needs an offer from {with} on this event")));
         };
-        let waiting = self.progress.waits.iter().any(|wait| matches!(&wait.on, Awaited::Trade { take, .. } if !take.is_empty()));
-        let asked = self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Trade { take, .. } if !take.is_empty()));
+        let waiting =
+            self.progress.waits.iter().any(|wait| matches!(&wait.on, Awaited::Trade { take, .. } if !take.is_empty()));
+        let asked =
+            self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Trade { take, .. } if !take.is_empty()));
         if self.progress.offer_used || waiting || asked {
             return Err(Code::Denied.because("the offer covers only one trade"));
         }
@@ -166,7 +168,9 @@ impl<'a> TurnHost<'a> {
                 self.owner.outbox.check_room(creator, id, &self.cx.link)?;
                 args.bytes().len()
             }
-            Call::Send { id, args, .. } => self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?,
+            Call::Send { id, args, .. } => {
+                self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?
+            }
             Call::Trade { with, give, take, .. } => self.check_trade(with, give, take).map(|()| 0)?,
             Call::Timer { name, ms, repeats, args } => {
                 let (most, least) = (limits::TIMERS_PER_OBJECT, limits::TIMER_PERIOD_MS_MIN);
@@ -250,7 +254,9 @@ impl Host for TurnHost<'_> {
         self.actions.log_lines += 1;
         let text = match self.actions.log_lines.cmp(&(limits::LOG_LINES_PER_TURN + 1)) {
             std::cmp::Ordering::Less => line.to_owned(),
-            std::cmp::Ordering::Equal => format!("limit: a turn may print {} lines; the rest are dropped", limits::LOG_LINES_PER_TURN),
+            std::cmp::Ordering::Equal => {
+                format!("limit: a turn may print {} lines; the rest are dropped", limits::LOG_LINES_PER_TURN)
+            }
             std::cmp::Ordering::Greater => return,
         };
         self.actions.cost += 2_000;
@@ -300,9 +306,12 @@ impl Owner {
         for (ticket, call) in actions.calls {
             let (to, op, key, timeout_ms) = match call {
                 Call::Write { id, write, key, timeout_ms } => (id, Op::Write(write), key, Some(timeout_ms)),
-                Call::Call { id, name, args, offer, key, timeout_ms } => {
-                    (id, Op::Event { name, args, avatar: None, offer: offer.map(|offer| *offer) }, key, Some(timeout_ms))
-                }
+                Call::Call { id, name, args, offer, key, timeout_ms } => (
+                    id,
+                    Op::Event { name, args, avatar: None, offer: offer.map(|offer| *offer) },
+                    key,
+                    Some(timeout_ms),
+                ),
                 Call::Send { id, name, args } => (id, Op::Event { name, args, avatar: None, offer: None }, None, None),
                 Call::Trade { with, give, take, timeout_ms } => {
                     let number = self.begin_trade(handler, ticket, with.clone(), give.clone(), take.clone(), cx);
@@ -335,7 +344,8 @@ impl Owner {
             let waiter = timeout_ms.map(|_| (handler.id, ticket));
             let letter = self.post(Letter { session, sender, to, op, key, waiter }, cx);
             if let Some(timeout_ms) = timeout_ms {
-                let wait: &mut Wait = self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), Awaited::Receipt);
+                let wait: &mut Wait =
+                    self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), Awaited::Receipt);
                 wait.letter = Some(letter);
             }
         }

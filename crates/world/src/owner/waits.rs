@@ -25,7 +25,14 @@ impl Owner {
         self.clock_ms.saturating_add(ms).saturating_add(ms.min(1))
     }
 
-    pub(super) fn add_wait<'a>(&mut self, handler: u64, progress: &'a mut Progress, ticket: Ticket, ms: u64, on: Awaited) -> &'a mut Wait {
+    pub(super) fn add_wait<'a>(
+        &mut self,
+        handler: u64,
+        progress: &'a mut Progress,
+        ticket: Ticket,
+        ms: u64,
+        on: Awaited,
+    ) -> &'a mut Wait {
         let due_ms = self.due_in(ms);
         self.handlers.deadlines.insert((due_ms, handler, ticket));
         if progress.waits.capacity() == 0 {
@@ -59,7 +66,8 @@ impl Owner {
         let answer = match &mut wait.on {
             Awaited::Turn(answer) => Some(std::mem::replace(answer, NOTHING)),
             Awaited::Read { query, max_age_ms, attempt } => {
-                let reader = Reader { handler: id, ticket, kind, timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32 };
+                let reader =
+                    Reader { handler: id, ticket, kind, timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32 };
                 self.read(query, *max_age_ms, attempt, reader, &mut needs, cx)
             }
             Awaited::Trade { number, take, .. } => {
@@ -85,7 +93,9 @@ impl Owner {
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
-        while let Some(&(_, id, ticket)) = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms) {
+        while let Some(&(_, id, ticket)) =
+            self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms)
+        {
             self.handlers.deadlines.pop_first();
             let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
             let message = match &handler.wait(ticket).expect("a deadline goes with its wait").on {
@@ -123,7 +133,8 @@ impl Owner {
     /// Gives a lock to a handler that waits for it, on all its branches that do.
     fn grant_lock(&mut self, id: u64, name: &Name) -> bool {
         let Some(handler) = self.handlers.by_id.get_mut(&id) else { return false };
-        let waits = handler.progress.waits.iter().filter(|wait| matches!(&wait.on, Awaited::Lock(wanted) if wanted == name));
+        let waits =
+            handler.progress.waits.iter().filter(|wait| matches!(&wait.on, Awaited::Lock(wanted) if wanted == name));
         let tickets: Vec<Ticket> = waits.map(|wait| wait.ticket).collect();
         if !tickets.is_empty() {
             handler.progress.locks.push(name.clone());
@@ -174,7 +185,9 @@ impl Owner {
                 Awaited::Trade { with, give, take, number } => {
                     *number = self.begin_trade(&handler, wait.ticket, with.clone(), give.clone(), take.clone(), cx);
                 }
-                Awaited::Lock(name) if self.try_lock(&handler.start.event.object, name, id, wait.ticket) => granted.push(name.clone()),
+                Awaited::Lock(name) if self.try_lock(&handler.start.event.object, name, id, wait.ticket) => {
+                    granted.push(name.clone())
+                }
                 Awaited::Lock(_) | Awaited::Receipt | Awaited::Sleep => {}
             }
         }

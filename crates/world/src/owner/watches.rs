@@ -164,7 +164,12 @@ impl Owner {
         self.watches.next_check = (now + 1).next_multiple_of(CHECK_INTERVAL);
         for (target, groups) in &mut self.watches.by_target {
             for group in groups.iter_mut().filter(|group| now >= group.next_check) {
-                let need = |max_age_ms| Need { part: Part::State, max_age_ms: Some(max_age_ms), since: self.since, is_new: false };
+                let need = |max_age_ms| Need {
+                    part: Part::State,
+                    max_age_ms: Some(max_age_ms),
+                    since: self.since,
+                    is_new: false,
+                };
                 let alarm_ms = group.max_age_ms - group.max_age_ms * 3 / 10;
                 let is_live = match cx.replicas.look(target, need(alarm_ms), &mut cx.link) {
                     Ok((_, age_ms)) => {
@@ -179,7 +184,9 @@ impl Owner {
                 };
                 let is_lost = !is_live && group.lost_at.is_some_and(|lost_at| now >= lost_at);
                 group.has_been_live |= is_live;
-                if is_lost != std::mem::replace(&mut group.is_lost, is_lost) || (is_live && std::mem::take(&mut group.is_behind)) {
+                if is_lost != std::mem::replace(&mut group.is_lost, is_lost)
+                    || (is_live && std::mem::take(&mut group.is_behind))
+                {
                     group.queue_all(target, &mut self.queues, now);
                 }
             }
@@ -225,7 +232,13 @@ impl Owner {
         if std::mem::replace(&mut watcher.is_lost, true) {
             return None;
         }
-        self.log_line(kind, &id, true, format!("{lost_because}: the watch on {target} is lost, and will resume by itself"), cx);
+        self.log_line(
+            kind,
+            &id,
+            true,
+            format!("{lost_because}: the watch on {target} is lost, and will resume by itself"),
+            cx,
+        );
         let args = Packed::map([("id", Packed::text(&target)), ("code", Packed::text(lost_because))]);
         let event = Invocation { object: id, name: Name::new_static("_watch_lost"), args, ..Invocation::default() };
         let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };

@@ -110,7 +110,8 @@ impl Stream {
             }
             let is_last = rest.len() == 0;
             let marks = if is_last { std::mem::take(&mut marks) } else { Vec::new() };
-            let (stream, incarnation, seq, sent) = (self.id, self.incarnation, self.next_seq, self.their_time(link.now));
+            let (stream, incarnation, seq, sent) =
+                (self.id, self.incarnation, self.next_seq, self.their_time(link.now));
             link.send(to, PeerMessage::Feed(Feed { stream, incarnation, seq, sent, period_ms, news, marks }));
             self.next_seq += 1;
             if is_last {
@@ -166,7 +167,9 @@ impl Feeds {
         for (id, pace, may_relay) in subscribe.add {
             match sources.owned_shard_of(&id) {
                 Some(shard) => self.add(from, id, (shard, false), pace, replicas, link),
-                None if may_relay => self.add(from, id.clone(), (link.routes.shard_of(&id), true), pace, replicas, link),
+                None if may_relay => {
+                    self.add(from, id.clone(), (link.routes.shard_of(&id), true), pace, replicas, link)
+                }
                 None => misdirected.push(id),
             }
         }
@@ -264,7 +267,14 @@ impl Feeds {
     }
 
     /// Queues the newest view for one subscriber, or for all.
-    fn publish(&mut self, id: &Name, only: Option<NodeId>, sources: &impl Sources, replicas: &mut Replicas, now: Micros) {
+    fn publish(
+        &mut self,
+        id: &Name,
+        only: Option<NodeId>,
+        sources: &impl Sources,
+        replicas: &mut Replicas,
+        now: Micros,
+    ) {
         let Some(topic) = self.topics.get_mut(id) else { return };
         topic.is_marked &= only.is_some();
         let (shard, is_relayed) = topic.supply;
@@ -281,7 +291,11 @@ impl Feeds {
             }
         } else {
             let (reign, has_lease) = sources.reign(shard).expect("a shard's topics end with its reign");
-            News::View { source: owned(shard, reign), view: sources.saved_view(shard, id), age: has_lease.then_some(now) }
+            News::View {
+                source: owned(shard, reign),
+                view: sources.saved_view(shard, id),
+                age: has_lease.then_some(now),
+            }
         };
         for &(node, pace) in topic.subscribers.iter().filter(|(node, _)| only.is_none_or(|only| only == *node)) {
             let stream = self.streams.get_mut(&node).expect("a subscriber has a stream");
@@ -346,6 +360,10 @@ impl Feeds {
     }
 
     pub fn deadline(&self) -> Micros {
-        if self.joined.is_empty() && self.marked_eager.is_empty() && self.urgent.is_empty() { self.next_marks } else { 0 }
+        if self.joined.is_empty() && self.marked_eager.is_empty() && self.urgent.is_empty() {
+            self.next_marks
+        } else {
+            0
+        }
     }
 }

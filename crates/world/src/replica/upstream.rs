@@ -207,7 +207,10 @@ impl Upstream {
             let rest = outgoing.add.split_off(outgoing.add.len().min(1_000));
             link.send(via, PeerMessage::Subscribe(outgoing));
             for add in rest.chunks(1_000) {
-                link.send(via, PeerMessage::Subscribe(Subscribe { stamp: link.now, add: add.to_vec(), ..empty.clone() }));
+                link.send(
+                    via,
+                    PeerMessage::Subscribe(Subscribe { stamp: link.now, add: add.to_vec(), ..empty.clone() }),
+                );
             }
         }
     }
