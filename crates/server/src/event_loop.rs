@@ -102,6 +102,7 @@ impl EventLoop {
                 Output::Disk(job) => self.lanes.submit(job),
                 Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
                 Output::Log(line) => self.logs.push(line),
+                Output::Note(note) => tracing::warn!("{note}"),
                 Output::Map(map) => self.network.set_map(map),
             }
         }

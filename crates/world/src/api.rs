@@ -6,8 +6,8 @@ use lanternfall_model::{Name, NodeId, ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-pub type DiskJob = lanternfall_log::DiskJob<Ledger>;
-pub type DiskDone = lanternfall_log::DiskDone<Ledger>;
+pub type DiskJob = lanternfall_log::DiskJob<Box<Ledger>>;
+pub type DiskDone = lanternfall_log::DiskDone<Box<Ledger>>;
 
 /// Names a client's connection. The driver never reuses one.
 pub type ClientId = u64;

@@ -11,9 +11,11 @@ use std::{borrow::Borrow, fmt, sync::Arc};
 
 pub const PARTS: usize = 64;
 
+type Part<K, V> = Arc<HashTable<(K, V)>>;
+
 #[derive(Clone)]
 pub struct Table<K, V> {
-    parts: Box<[Arc<HashTable<(K, V)>>; PARTS]>,
+    parts: Box<[Part<K, V>; PARTS]>,
     len: usize,
 }
 

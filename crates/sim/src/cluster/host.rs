@@ -288,7 +288,7 @@ impl Cluster {
                 self.logs.push(line);
             }
             Output::Map(map) if map.version > self.map.version => self.map = map,
-            Output::Map(_) => {}
+            Output::Map(_) | Output::Note(_) => {}
         }
     }
 

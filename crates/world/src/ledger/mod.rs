@@ -114,12 +114,12 @@ fn check_format(bytes: &[u8]) -> io::Result<&[u8]> {
     }
 }
 
-impl lanternfall_log::Machine for Ledger {
+impl lanternfall_log::Machine for Box<Ledger> {
     fn encode(&self) -> Vec<u8> {
         wire::encode(&(FORMAT, self))
     }
 
-    fn decode(bytes: &[u8]) -> io::Result<Ledger> {
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
         wire::decode(check_format(bytes)?).map_err(io::Error::other)
     }
 }

@@ -20,7 +20,7 @@ const STEP_BUDGET: u64 = 4_000_000;
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
 /// `poll_output`. Frames between nodes may be lost, repeated or reordered.
 pub struct Node {
-    log: Log<Ledger>,
+    log: Log<Box<Ledger>>,
     shards: Shards,
     feeds: Feeds,
     clients: clients::Clients,
@@ -37,7 +37,7 @@ impl Node {
         let founding = map.shards.iter().filter(|shard| shard.members.contains(&config.node)).map(|shard| Founding {
             shard: shard.id,
             members: shard.members.clone(),
-            machine: Ledger::new(shard.id, shard.first_slot, map.last_slot(shard.first_slot)),
+            machine: Box::new(Ledger::new(shard.id, shard.first_slot, map.last_slot(shard.first_slot))),
         });
         let settings = lanternfall_log::Config {
             node: config.node,
@@ -140,11 +140,11 @@ impl Node {
                 }
                 Event::Restored { shard, machine } => {
                     self.end_reign(shard);
-                    self.shards.restore(machine, self.cx.link.now);
+                    self.shards.restore(*machine, self.cx.link.now);
                 }
                 Event::Leading { shard, term } => self.begin_reign(shard, term),
                 Event::Deposed { shard } => self.end_reign(shard),
-                Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.shards.saved(shard).clone()),
+                Event::SnapshotWanted { shard } => self.log.snapshot(shard, Box::new(self.shards.saved(shard).clone())),
                 Event::Dropped { shard } => {
                     self.end_reign(shard);
                     self.shards.drop_copy(shard);

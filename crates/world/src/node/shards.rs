@@ -83,7 +83,7 @@ impl Shards {
 /// The owned shards, with their leases as of one moment.
 pub struct Leased<'a> {
     pub shards: &'a Shards,
-    pub log: &'a Log<Ledger>,
+    pub log: &'a Log<Box<Ledger>>,
     pub now: Micros,
 }
 

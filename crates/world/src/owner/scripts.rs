@@ -273,7 +273,7 @@ impl Owner {
             self.ahead.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
         let old_count = old.len();
         if old_count > 0 {
-            self.running_scripts().for_each(|hash| drop(old.remove(&hash)));
+            self.running_scripts().for_each(|hash| _ = old.remove(&hash));
         }
         self.scripts.may_have_unused = old.len() < old_count;
         old.into_iter().for_each(|hash| self.record(Effect::ForgetScript(hash), cx));

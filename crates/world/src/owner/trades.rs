@@ -283,7 +283,7 @@ impl Owner {
                 trade.stage = Stage::Voted { hold };
                 match trade.asker {
                     Asker::Handler(handler, ticket) => self.wake(handler, ticket),
-                    Asker::Transfer { .. } => drop(self.commit_trade(number, cx)),
+                    Asker::Transfer { .. } => _ = self.commit_trade(number, cx),
                 }
             }
             Vote::No(error) => {
@@ -407,7 +407,7 @@ impl Owner {
             let (hurried, rest) =
                 std::mem::take(&mut self.trades.resends).into_iter().partition(|(_, to, _)| *to == shard);
             self.trades.resends = rest;
-            VecDeque::into_iter(hurried).for_each(|(_, _, resend)| drop(self.resend(resend, cx)));
+            VecDeque::into_iter(hurried).for_each(|(_, _, resend)| _ = self.resend(resend, cx));
         }
     }
 }

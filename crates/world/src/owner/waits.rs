@@ -193,7 +193,7 @@ impl Owner {
         }
         handler.progress.waits = waits;
         self.handlers.by_id.insert(id, handler);
-        granted.iter().for_each(|name| drop(self.grant_lock(id, name)));
+        granted.iter().for_each(|name| _ = self.grant_lock(id, name));
         woken.into_iter().for_each(|ticket| self.wake(id, ticket));
     }
 }
