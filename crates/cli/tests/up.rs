@@ -2,8 +2,11 @@
 
 mod cluster;
 
-use cluster::{lanternfall, refusal};
-use std::net::TcpListener;
+use cluster::{Cluster, has_ended, lanternfall, refusal, signal, wait_for};
+use rustix::process::Signal;
+use serde_json::json;
+use std::time::{Duration, Instant};
+use std::{net::TcpListener, os::unix::fs::MetadataExt};
 
 #[test]
 fn too_few_nodes_and_a_busy_port_are_named() {
@@ -14,4 +17,56 @@ fn too_few_nodes_and_a_busy_port_are_named() {
     let port = squatter.local_addr().unwrap().port().to_string();
     assert!(up(&["--port", &port]).contains(&format!("port {port} is not free")));
     assert_eq!(dir.path().read_dir().unwrap().count(), 0, "a refused start leaves nothing behind");
+}
+
+#[test]
+fn the_same_world_comes_back_after_everything_is_killed() {
+    let mut cluster = Cluster::start(5);
+    let before = cluster.file.clone();
+    assert_eq!(cluster.ids(), [1, 2, 3, 4, 5]);
+    for secret in ["cluster.json", "credentials/cluster.secret", "credentials/node.key", "credentials/operator.token"] {
+        assert_eq!(cluster.dir().join(secret).metadata().unwrap().mode() & 0o077, 0, "{secret} is not private");
+    }
+    for number in 0..40 {
+        cluster.ok(1, "PUT", &format!("/v1/objects/a-{number}"), json!({"items": {"coins": 10}}));
+    }
+    cluster.ok(2, "POST", "/v1/transfers", json!({"from": "a-0", "to": "a-1", "give": {"coins": 3}}));
+
+    cluster.kill_all_and_restart();
+    assert_eq!((&cluster.file.token, &cluster.node(3).command), (&before.token, &before.nodes[2].command));
+    for number in 0..40 {
+        let coins = *[7, 13].get(number).unwrap_or(&10);
+        assert_eq!(cluster.ok(4, "GET", &format!("/v1/objects/a-{number}"), "")["items"], json!({"coins": coins}));
+    }
+}
+
+#[test]
+fn a_folder_keeps_its_size_and_has_one_up_at_a_time() {
+    let cluster = Cluster::start(4);
+    let up = |options: &[&str]| refusal(lanternfall().args(["up", "--dir"]).arg(cluster.dir()).args(options));
+    assert!(up(&["--nodes", "6"]).contains("was made with --nodes 4"));
+    assert!(up(&[]).contains("is running already"));
+    assert!(cluster.path().exists(), "the running cluster keeps its file");
+}
+
+#[test]
+fn up_outlives_a_node_and_no_node_outlives_up() {
+    for ending in [Signal::INT, Signal::KILL] {
+        let mut cluster = Cluster::start(4);
+        cluster.kill(2);
+        cluster.ok(1, "PUT", "/v1/objects/a", "{}");
+        assert_eq!(cluster.up.try_wait().unwrap(), None);
+        signal(cluster.up.id(), ending);
+        assert_eq!(cluster.up.wait().unwrap().success(), ending == Signal::INT);
+        wait_for("the nodes to end", || cluster.file.nodes.iter().all(|node| has_ended(node.pid)).then_some(()));
+    }
+}
+
+#[test]
+fn distance_delays_a_commit_by_a_round_trip() {
+    let cluster = Cluster::start_with(&["--nodes", "4", "--rtt-ms", "60"]);
+    cluster.ok(1, "PUT", "/v1/objects/a", "{}");
+    let start = Instant::now();
+    cluster.ok(1, "PATCH", "/v1/objects/a", json!({"add": {"count": 1}}));
+    assert!(start.elapsed() >= Duration::from_millis(60));
 }

@@ -1,0 +1,145 @@
+//! Node processes: what they refuse, what they survive, and how they stop.
+
+mod cluster;
+
+use cluster::{Cluster, PATIENCE, has_ended, lanternfall, refusal, signal};
+use lanternfall_client::ClusterFile;
+use lanternfall_client::transport::{Hello, encode_opening, put_frame};
+use rustix::process::Signal;
+use serde_json::json;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::{Command, Stdio};
+use std::{fs, path::Path};
+
+fn in_dir(dir: &Path, words: &str) -> Command {
+    let mut command = lanternfall();
+    command.current_dir(dir).args(words.split(' '));
+    command
+}
+
+/// Sends the bytes, and returns all that comes back before the node closes the connection.
+fn exchange(address: &str, bytes: &[u8]) -> Vec<u8> {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    // The node may hang up at any point.
+    let _ = (socket.write_all(bytes), socket.shutdown(Shutdown::Write));
+    let mut answer = Vec::new();
+    let ending = socket.read_to_end(&mut answer);
+    assert!(!ending.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock), "the node kept the connection");
+    answer
+}
+
+fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let states =
+        std::iter::successors(Some(seed), |state| Some(state.wrapping_mul(6364136223846793005).wrapping_add(1)));
+    states.skip(1).map(|state| (state >> 56) as u8).take(length).collect()
+}
+
+#[test]
+fn a_node_stays_on_loopback_unless_told_and_then_needs_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("hosts"), "one.invalid nodes=4\n").unwrap();
+    let node = |options: &str| {
+        refusal(&mut in_dir(dir.path(), &format!("node --dir data --hosts hosts --credentials keys {options}")))
+    };
+    assert!(node("--id 1").contains("`lanternfall credentials DIR` makes it"));
+    assert!(in_dir(dir.path(), "credentials keys").output().unwrap().status.success());
+    assert!(refusal(&mut in_dir(dir.path(), "credentials keys")).contains("already"));
+    assert!(node("--id 5").contains("there is no node 5"));
+    assert!(node("--id 1").contains("only with --bind"));
+    assert!(node("--id 1 --bind 0.0.0.0 --plaintext").contains("needs TLS"));
+    fs::remove_file(dir.path().join("keys/node.key")).unwrap();
+    assert!(node("--id 1 --bind 0.0.0.0").contains("node.key"));
+    assert!(!dir.path().join("data").exists());
+}
+
+#[test]
+fn a_folder_serves_only_its_own_node_and_may_be_lost() {
+    let mut cluster = Cluster::start(4);
+    cluster.ok(1, "PUT", "/v1/objects/a", json!({"state": {"kept": true}}));
+    assert!(refusal(&mut cluster.command(1)).contains("a running node is using it"));
+    cluster.kill(1);
+    assert!(in_dir(cluster.dir(), "credentials other").output().unwrap().status.success());
+    for stranger in ["--id 2 --credentials credentials", "--id 1 --credentials other"] {
+        let command = format!("node --dir node-1 --hosts hosts --plaintext {stranger}");
+        assert!(refusal(&mut in_dir(cluster.dir(), &command)).contains("it belongs to node-1-"));
+    }
+    fs::remove_dir_all(&cluster.node(1).dir).unwrap();
+    cluster.restart(1);
+    cluster.kill(2);
+    cluster.ok(1, "PATCH", "/v1/objects/a", json!({"set": {"more": 1}}));
+    assert_eq!(cluster.ok(1, "GET", "/v1/objects/a", "")["state"], json!({"kept": true, "more": 1}));
+}
+
+#[test]
+fn garbage_on_either_port_harms_no_node() {
+    for options in [&["--nodes", "4"][..], &["--nodes", "4", "--tls"]] {
+        let cluster = Cluster::start_with(options);
+        let node = cluster.node(1);
+        for seed in 0..200 {
+            let garbage = noise(seed, 1 << (seed % 17));
+            let mut after_hello = Vec::new();
+            put_frame(&mut after_hello, &encode_opening(&Hello::Client { token: cluster.file.token.clone() }));
+            put_frame(&mut after_hello, &[&[seed as u8 % 8][..], &garbage].concat());
+            exchange(&node.address, &garbage);
+            exchange(&node.address, &after_hello);
+            exchange(node.http.split_once("//").unwrap().1, &garbage);
+        }
+        cluster.ok(1, "PUT", "/v1/objects/a", "{}");
+        assert!(!has_ended(node.pid) && !cluster.log(1).contains("panicked"));
+    }
+}
+
+#[test]
+fn a_stopping_node_hands_its_shards_over_first() {
+    let mut cluster = Cluster::start(5);
+    cluster.ok(1, "PUT", "/v1/objects/a", json!({"state": {"count": 1}}));
+    let owner = cluster.owner(1, "a");
+    cluster.end(owner, Signal::TERM);
+    assert!(cluster.log(owner).contains("stopping shards_left=0"));
+    let other = owner % 5 + 1;
+    assert_ne!(cluster.owner(other, "a"), owner);
+    assert_eq!(cluster.ok(other, "GET", "/v1/objects/a", "")["state"], json!({"count": 1}));
+}
+
+/// The steps of docs/operations.md, with two names for loopback as the two hosts.
+#[test]
+fn a_fleet_starts_from_a_hosts_file_with_tls() {
+    // `up` finds free ports and holds them, and its helper makes the requests.
+    let mut cluster = Cluster::start(4);
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    let port: u16 = cluster.node(1).http.rsplit_once(':').unwrap().1.parse().unwrap();
+    let dir = cluster.dir().join("fleet");
+    fs::create_dir(&dir).unwrap();
+    let hosts = format!("\u{feff}127.0.0.1 nodes=2 http={port}\r\n\r\nlocalhost nodes=2 http={}\r\n", port + 4);
+    fs::write(dir.join("hosts"), hosts).unwrap();
+    for step in ["credentials keys --hosts hosts", "cluster-file --hosts hosts --credentials keys --out cluster.json"] {
+        assert!(in_dir(&dir, step).output().unwrap().status.success());
+    }
+    let start = |host| {
+        let command = format!("host {host} --dir data --hosts hosts --credentials keys");
+        KillOnDrop(in_dir(&dir, &command).stdout(Stdio::piped()).spawn().unwrap())
+    };
+    let mut hosts = ["127.0.0.1", "localhost"].map(start);
+    for host in &mut hosts {
+        assert_eq!(BufReader::new(host.0.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
+    }
+
+    cluster.file = ClusterFile::read(dir.join("cluster.json")).unwrap();
+    assert!(cluster.node(2).http.starts_with("https://localhost:"));
+    cluster.ok(1, "PUT", "/v1/objects/a", json!({"items": {"coins": 5}}));
+    assert_eq!(cluster.ok(2, "GET", "/v1/objects/a", "")["items"], json!({"coins": 5}));
+    assert!(!exchange(&format!("127.0.0.1:{port}"), b"GET /healthz HTTP/1.0\r\n\r\n").starts_with(b"HTTP"));
+    signal(hosts[0].0.id(), Signal::TERM);
+    assert!(hosts[0].0.wait().unwrap().success());
+    assert!(fs::read_to_string(dir.join("data/logs/node-1.log")).unwrap().contains("handing shards over"));
+}
+
+struct KillOnDrop(std::process::Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
