@@ -33,6 +33,9 @@ enum Command {
     Bench(bench::Args),
     /// Run the fault simulator, and exit with 0 if every promise held
     Sim(sim::Args),
+    /// The child process in which a node compiles scripts
+    #[command(hide = true)]
+    CompileScripts,
 }
 
 fn main() -> ExitCode {
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         Command::ClusterFile(args) => operator::fleet::run_cluster_file(args),
         Command::Bench(args) => bench::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::CompileScripts => lanternfall_script::serve_compiles().map_err(Into::into),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

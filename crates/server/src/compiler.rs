@@ -17,9 +17,9 @@ impl Compiler {
         let (jobs, queue) = mpsc::sync_channel::<(u64, Name, String)>(QUEUED_MAX);
         let results = mailer.clone();
         spawn_essential("compiler", move || {
-            let _ = child;
+            let mut compiler = lanternfall_script::Compiler::new(child);
             for (job, name, source) in queue {
-                results.send(Mail::Compiled { job, script: lanternfall_script::compile(&name, &source) });
+                results.send(Mail::Compiled { job, script: compiler.compile(&name, &source) });
             }
         })?;
         Ok(Compiler { jobs, mailer: mailer.clone() })

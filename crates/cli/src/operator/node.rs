@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::{path::PathBuf, process, thread};
 
 const GATHER_MS: f64 = 2.0;
-const SNAPSHOT_KIB: u32 = 16 << 10;
+const SNAPSHOT_KIB: u32 = 8 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {

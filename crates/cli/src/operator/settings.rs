@@ -38,7 +38,7 @@ pub struct Tuning {
     /// The longest that a busy node lets input gather between turns: more costs latency and saves CPU [default: 2]
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     pub gather_ms: Option<f64>,
-    /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 16384]
+    /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
 }
