@@ -10,7 +10,7 @@ from typing import Any, Self
 from urllib.parse import quote
 
 from .transport import Transport
-from .values import Emit, Items, Object, Offer, Reply, Transfer, View
+from .values import Emit, Items, LanternfallError, Object, Offer, Reply, Transfer, View
 
 
 def _present(**values: Any) -> dict[str, Any]:
@@ -154,6 +154,8 @@ class Client:
         for kind, data in self._transport.events(_path("/v1/objects/{}/watch", id), self._timeout_s):
             if kind == "emit":
                 yield Emit.from_json(data)
+            elif kind == "error":
+                raise LanternfallError(data["error"]["code"], data["error"]["message"])
             elif kind == "view" and data["version"] > newest:
                 newest = data["version"]
                 yield View(newest, Object.from_json(data) if "state" in data else None)

@@ -104,6 +104,7 @@ export function watch(ids, signal, on) {
         const data = JSON.parse(line.slice("data:".length));
         if (kind === "view") on.view(data.id, "state" in data ? data : null);
         if (kind === "emit") on.emit(data);
+        if (kind === "error") on.error(new ApiError(data.error));
       }
     }
     return RECONNECT_MS;

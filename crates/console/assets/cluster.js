@@ -25,8 +25,8 @@ const COLUMNS = [
   ["Handlers/s", "handlerRate"],
   ["CPU %", "cpuPercent"],
   ["Memory MB", "memoryMb"],
-  ["p50 ms", "p50_ms"],
-  ["p99 ms", "p99_ms"],
+  ["HTTP p50 ms", "p50_ms"],
+  ["HTTP p99 ms", "p99_ms"],
   ["Takeovers", "takeovers"],
 ];
 
@@ -123,7 +123,7 @@ export function clusterPage(signal) {
       tile("Objects", count(total("objects")), total("objects")),
       tile("Requests a second", count(total("requestRate")), total("requestRate")),
       tile("Handlers a second", count(total("handlerRate")), total("handlerRate")),
-      tile("Worst node's p99", `${count(worst)} ms`, worst),
+      tile("Worst HTTP p99", `${count(worst)} ms`, worst),
       tile("Replica hits", reads > 0 ? `${count((total("replica_hits") / reads) * 100)}%` : "no reads"),
     );
   }
