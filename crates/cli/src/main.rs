@@ -1,8 +1,12 @@
 //! The `lanternfall` program. Each subcommand is a module with its `Args` and a `run`.
 
 mod bench;
+mod creator;
+mod demo;
+mod everyday;
 mod operator;
 mod sim;
+mod terminal;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -19,6 +23,16 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster with a small world in it, and show a door, a stall and a light at work
+    Demo(demo::Args),
+    /// Find mistakes in scripts, without running them
+    Check(creator::check::Args),
+    /// Run scripts' tests in a simulated world
+    Test(creator::test::Args),
+    /// Print the Luau type definitions of the script API, for editors
+    Types,
+    #[command(flatten)]
+    Everyday(everyday::Command),
     /// Start a cluster on this machine, and stay in the foreground
     Up(operator::up::Args),
     /// Run one node of a cluster
@@ -40,6 +54,11 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Demo(args) => demo::run(args),
+        Command::Check(args) => creator::check::run(args),
+        Command::Test(args) => creator::test::run(args),
+        Command::Types => creator::print_types(),
+        Command::Everyday(command) => return everyday::run(command),
         Command::Up(args) => operator::up::run(args),
         Command::Node(args) => operator::node::run(args),
         Command::Host(args) => operator::fleet::run_host(args),

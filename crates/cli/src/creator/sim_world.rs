@@ -1,0 +1,247 @@
+//! The world that a creator's test runs in: the real core on the simulator's virtual time.
+//!
+//! In a small cluster every node keeps a copy of most shards, so cutting one object's servers off would stop them all.
+//! A region that a test slows or cuts is therefore set apart: it gets a shard of its own, on four nodes of its own.
+
+use super::source::Source;
+use crate::everyday::objects::write_op;
+use lanternfall_client::session::Event;
+use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
+use lanternfall_model::*;
+use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_sim::{Cluster, Setup};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::path::{Path, PathBuf};
+
+const SHARED_NODES: NodeId = 5;
+const CLIENT: usize = 0;
+/// Long enough for a new object's `_init`, or new code, to reach a quiet world.
+const SETTLE: Micros = 10 * MS;
+const ADVANCE_MS_MAX: f64 = 7.0 * 24.0 * 3_600_000.0;
+
+/// One call of `sim`, with its arguments named as in `test_prelude.luau`.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Deploy { name: Name, source: Option<String> },
+    Spawn { id: Name, object: Option<Create> },
+    Start { id: Name, name: Name, event: Option<EventFields> },
+    Wait { pending: Pending },
+    Get { id: Name },
+    Write { id: Name, change: Change },
+    Transfer { transfer: TransferFields },
+    Emits { id: Name },
+    Logs {},
+    Print { text: String },
+    Advance { ms: f64 },
+    Now {},
+    Slow { id: Name, ms: f64 },
+    Cut { id: Name },
+    Crash { id: Name },
+    Heal {},
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EventFields {
+    avatar: Option<Name>,
+    args: Packed,
+    offer: Option<Offer>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pending {
+    ticket: usize,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Change {
+    set: Packed,
+    add: Packed,
+    if_version: Option<u64>,
+    mint: Items,
+    burn: Items,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransferFields {
+    from: Name,
+    to: Name,
+    #[serde(default)]
+    give: Items,
+    #[serde(default)]
+    take: Items,
+}
+
+pub struct SimWorld {
+    cluster: Cluster,
+    folder: PathBuf,
+    apart: Vec<Name>,
+    region_to_set_apart: Option<Name>,
+    deployed: Set<Name>,
+    followed: Set<Name>,
+    started: Set<usize>,
+    /// The test's own prints, each with the number of script log lines before it.
+    prints: Vec<(usize, String)>,
+}
+
+fn lay_out(apart: &[Name]) -> ShardMap {
+    let mut map = ShardMap::founding((1..=SHARED_NODES).map(node_info).collect(), 1);
+    for region in apart {
+        let slot = slot_of(region);
+        let (first_node, around) = (map.nodes.len() as NodeId + 1, map.shard_at(slot).members.clone());
+        let members: Vec<_> = (first_node..).take(VOTERS).collect();
+        map.nodes.extend(members.iter().copied().map(node_info));
+        if slot < map.last_slot(slot) {
+            map.shards.push(ShardInfo { id: 0, first_slot: slot + 1, members: around });
+        }
+        map.shards.retain(|shard| shard.first_slot != slot);
+        map.shards.push(ShardInfo { id: 0, first_slot: slot, members });
+        map.shards.sort_by_key(|shard| shard.first_slot);
+    }
+    (0..).zip(&mut map.shards).for_each(|(id, shard)| shard.id = id);
+    map
+}
+
+fn span(ms: f64) -> Result<Micros, Error> {
+    let is_sound = (0.0..=ADVANCE_MS_MAX).contains(&ms);
+    is_sound.then_some((ms * MS as f64) as Micros).ok_or(Code::Invalid.because("ms must be from 0 to a week"))
+}
+
+impl SimWorld {
+    pub fn new(folder: &Path, apart: &[Name], seed: u64) -> SimWorld {
+        SimWorld {
+            cluster: Cluster::ready(Setup { seed, ..Setup::with_map(lay_out(apart)) }),
+            folder: folder.to_owned(),
+            apart: apart.to_vec(),
+            region_to_set_apart: None,
+            deployed: Set::default(),
+            followed: Set::default(),
+            started: Set::default(),
+            prints: Vec::new(),
+        }
+    }
+
+    /// If there is one, this run of the test means nothing, and must be made again with that region apart.
+    pub fn region_to_set_apart(&self) -> Option<&Name> {
+        self.region_to_set_apart.as_ref()
+    }
+
+    pub fn log(&self) -> Vec<String> {
+        let mut lines: Vec<_> =
+            self.cluster.logs.iter().map(|line| format!("{}: {}", line.object, line.text)).collect();
+        self.prints.iter().rev().for_each(|(at, text)| lines.insert(*at, text.clone()));
+        lines
+    }
+
+    pub fn take(&mut self, step: Step) -> Result<Json, Error> {
+        match step {
+            Step::Deploy { name, source } => self.deploy(name, source)?,
+            Step::Spawn { id, object } => self.spawn(id, object.unwrap_or_default())?,
+            Step::Start { id, name, event } => {
+                let EventFields { avatar, args, offer } = event.unwrap_or_default();
+                let ticket = self.cluster.begin(&id, Op::Event { name, args, avatar, offer });
+                self.started.insert(ticket);
+                return Ok(json!(Pending { ticket }));
+            }
+            Step::Wait { pending: Pending { ticket } } if self.started.contains(&ticket) => {
+                return self.cluster.wait_for_result(ticket);
+            }
+            Step::Wait { .. } => return Err(Code::Invalid.because("sim.wait takes what sim.start returned")),
+            Step::Get { id } => return Ok(json!(self.cluster.get(&id)?)),
+            Step::Write { id, change: Change { set, add, if_version, mint, burn } } => {
+                let op = write_op(Supply { write: Write { set, add, if_version }, mint, burn });
+                if let Reply::Version(version) = self.cluster.call(&id, op)? {
+                    return Ok(version.into());
+                }
+            }
+            Step::Transfer { transfer: TransferFields { from, to, give, take } } => {
+                self.cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take })))?;
+            }
+            Step::Emits { id } => return self.emits(id),
+            Step::Logs {} => return Ok(json!(self.cluster.logs)),
+            Step::Print { text } => self.prints.push((self.cluster.logs.len(), text)),
+            Step::Advance { ms } => self.cluster.run_for(span(ms)?),
+            Step::Now {} => return Ok(self.cluster.unix_ms().into()),
+            Step::Slow { id, ms } => {
+                let (its, others) = self.sides(&id)?;
+                self.cluster.network.slow(&its, &others, span(ms)? / 2);
+            }
+            Step::Cut { id } => {
+                let (its, others) = self.sides(&id)?;
+                self.cluster.network.cut(&its, &others);
+            }
+            Step::Crash { id } => {
+                self.cluster.poll_until(10 * SECOND, Cluster::is_ready);
+                let owner =
+                    self.cluster.owner_of(&id).ok_or(Code::Refused.because(format!("{id} has no owner now")))?;
+                self.cluster.crash(owner, Crash::PowerLoss);
+                self.cluster.start(owner);
+            }
+            Step::Heal {} => self.cluster.network.heal(),
+        }
+        Ok(Json::Null)
+    }
+
+    fn deploy(&mut self, name: Name, source: Option<String>) -> Result<(), Error> {
+        check_name("script", &name)?;
+        let source = match source {
+            Some(source) => source,
+            None => {
+                let file = Source::read(&self.folder.join(format!("{name}.luau")));
+                file.map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?.text
+            }
+        };
+        self.cluster.deploy(&name, &source)?;
+        self.deployed.insert(name);
+        self.cluster.run_for(SETTLE);
+        Ok(())
+    }
+
+    fn spawn(&mut self, id: Name, object: Create) -> Result<(), Error> {
+        if let Some(script) = object.script.clone().filter(|script| !self.deployed.contains(script)) {
+            self.deploy(script, None)?;
+        }
+        if object.script.is_some() {
+            self.follow(&id)?;
+        }
+        self.cluster.call(&id, Op::Create(Box::new(object)))?;
+        self.cluster.run_for(SETTLE);
+        Ok(())
+    }
+
+    fn follow(&mut self, id: &Name) -> Result<(), Error> {
+        check_id(id)?;
+        if self.followed.insert(id.clone()) {
+            self.cluster.follow(CLIENT, id);
+            self.cluster.run_for(SETTLE);
+        }
+        Ok(())
+    }
+
+    fn emits(&mut self, wanted: Name) -> Result<Json, Error> {
+        self.follow(&wanted)?;
+        // An emit may be just behind the answer of the handler that made it.
+        self.cluster.run_for(MS);
+        let emits = self.cluster.followed(CLIENT).iter().filter_map(|(_, event)| match event {
+            Event::Emit { id, name, data } if *id == wanted => Some(json!({ "name": name, "data": data })),
+            _ => None,
+        });
+        Ok(emits.collect())
+    }
+
+    /// The nodes of an object's region, and all the others.
+    fn sides(&mut self, id: &str) -> Result<(Vec<NodeId>, Vec<NodeId>), Error> {
+        check_id(id)?;
+        let region = Name::from(region_of(id));
+        if !self.apart.contains(&region) {
+            self.region_to_set_apart.get_or_insert(region);
+            return Err(Code::Refused.because("the test is starting again"));
+        }
+        let members = &self.cluster.map().shard_of(id).members;
+        Ok(self.cluster.nodes().into_iter().partition(|node| members.contains(node)))
+    }
+}

@@ -1,0 +1,156 @@
+//! The commands that use a running cluster.
+//!
+//! Whatever concerns an object goes through the client library, which already finds owners and resends safely. Only
+//! what a node's gateway gathers (logs, status and tokens) is asked over HTTP.
+
+mod deploy;
+pub mod http;
+pub mod load;
+mod logs;
+pub mod objects;
+mod status;
+
+use crate::terminal::{escaped, say, say_json};
+use anyhow::Context;
+use lanternfall_client::{Client, ClusterFile};
+use lanternfall_model::{Code, Error};
+use serde_json::json;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+pub const DEFAULT_CLUSTER_FILE: &str = ".lanternfall/cluster.json";
+/// The exit code after a timeout, when a change may yet apply.
+const OUTCOME_UNKNOWN: u8 = 3;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Upload scripts; their objects keep their state and run the new code
+    Deploy(With<deploy::Args>),
+    /// Make an object
+    Spawn(With<objects::Spawn>),
+    /// Send an event to an object, and print its handler's result
+    Send(With<objects::Send>),
+    /// Print an object
+    Get(With<objects::Get>),
+    /// Print objects' changes and emits as they happen
+    Watch(With<objects::Watch>),
+    /// Change an object's fields, or mint and burn its items
+    Write(With<objects::Write>),
+    /// Move items between two objects, all or nothing
+    Transfer(With<objects::Transfer>),
+    /// Remove an object
+    Delete(With<objects::Delete>),
+    /// Print the ids of a region's objects
+    List(With<objects::List>),
+    /// Print an object's recent transfers, newest first
+    Transfers(With<objects::Transfers>),
+    /// Make many objects from a JSON Lines file
+    Load(With<load::Args>),
+    /// Print scripts' prints and errors, from all nodes
+    Logs(With<logs::Args>),
+    /// Print the nodes' health, and each script's CPU, suspensions and errors
+    Status(With<status::Args>),
+    /// Make a token for a creator, a game server or an operator
+    Token(With<status::Token>),
+}
+
+#[derive(clap::Args)]
+pub struct With<T: clap::Args> {
+    #[command(flatten)]
+    args: T,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
+pub struct Common {
+    /// The cluster's file [default: .lanternfall/cluster.json, in this folder or the nearest above]
+    #[arg(long, value_name = "FILE", env = "LANTERNFALL_CLUSTER")]
+    cluster: Option<PathBuf>,
+    /// Use this token instead of the one in the cluster's file
+    #[arg(long, env = "LANTERNFALL_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// How long to wait for each answer
+    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    timeout_ms: u64,
+    /// Print answers and errors as JSON, one to a line
+    #[arg(long)]
+    json: bool,
+}
+
+impl Common {
+    fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
+        let path = match &self.cluster {
+            Some(path) => path.clone(),
+            None => std::env::current_dir()?
+                .ancestors()
+                .map(|folder| folder.join(DEFAULT_CLUSTER_FILE))
+                .find(|path| path.exists())
+                .context(
+                    "no cluster is running here: start `lanternfall demo` or `lanternfall up`, or pass --cluster",
+                )?,
+        };
+        let file = ClusterFile::read(path)?;
+        Ok(self.token.as_ref().map_or_else(|| file.clone(), |token| file.with_token(token)))
+    }
+
+    async fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(&self.cluster_file()?).await?.with_timeout(Duration::from_millis(self.timeout_ms)))
+    }
+
+    fn http(&self) -> anyhow::Result<http::Http> {
+        http::Http::new(self.cluster_file()?, Duration::from_millis(self.timeout_ms))
+    }
+
+    /// Prints an answer in the form that was asked for. `text` must be safe to show.
+    fn answer(&self, json: impl serde::Serialize, text: impl std::fmt::Display) {
+        if self.json { say_json(&json) } else { say(text) }
+    }
+
+    fn report(&self, failure: &anyhow::Error) -> ExitCode {
+        let error = failure.downcast_ref::<Error>();
+        let code = error.map_or(Code::Invalid, |error| error.code);
+        let mut message = format!("{failure:#}");
+        if self.json {
+            message = message.replacen(&format!("{}: ", code.as_str()), "", 1);
+            say_json(&json!({ "error": { "code": code, "message": message } }));
+        } else {
+            eprintln!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message));
+        }
+        if code == Code::Timeout { ExitCode::from(OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }
+    }
+}
+
+impl<T: clap::Args> With<T> {
+    fn run(self, command: impl AsyncFnOnce(T, &Common) -> anyhow::Result<()>) -> ExitCode {
+        match runtime().block_on(command(self.args, &self.common)) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(failure) => self.common.report(&failure),
+        }
+    }
+}
+
+pub fn runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().expect("the system can poll sockets")
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Deploy(with) => with.run(deploy::run),
+        Command::Spawn(with) => with.run(objects::spawn),
+        Command::Send(with) => with.run(objects::send),
+        Command::Get(with) => with.run(objects::get),
+        Command::Watch(with) => with.run(objects::watch),
+        Command::Write(with) => with.run(objects::write),
+        Command::Transfer(with) => with.run(objects::transfer),
+        Command::Delete(with) => with.run(objects::delete),
+        Command::List(with) => with.run(objects::list),
+        Command::Transfers(with) => with.run(objects::transfers),
+        Command::Load(with) => with.run(load::run),
+        Command::Logs(with) => with.run(logs::run),
+        Command::Status(with) => with.run(status::run),
+        Command::Token(with) => with.run(status::token),
+    }
+}

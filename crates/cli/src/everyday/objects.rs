@@ -1,0 +1,313 @@
+//! The commands on single objects. Their JSON answers have the shapes of the HTTP API's.
+
+use super::Common;
+use crate::terminal::{self, say, say_json, say_table};
+use console::style;
+use lanternfall_client::{Call, Peek, Update};
+use lanternfall_model::protocol::{self, Create, Key, ObjectView, Op, Reply, Supply};
+use lanternfall_model::{Items, Name, Offer, Packed, limits};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+
+type Count = (String, u64);
+
+fn parse_json(text: &str) -> Result<Packed, String> {
+    let hint = r#"quote it for the shell, like '{"price": 10}' or '"text"'"#;
+    serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))
+}
+
+fn parse_count(text: &str) -> Result<Count, &'static str> {
+    let count = text.split_once('=').and_then(|(item, count)| Some((item.to_owned(), count.parse().ok()?)));
+    count.ok_or("expected an item and a whole count, like coins=10")
+}
+
+/// Counts of the same item add up.
+fn items(counts: &[Count]) -> Items {
+    let mut totals = BTreeMap::<&str, u64>::new();
+    for (item, count) in counts {
+        totals.entry(item).and_modify(|total| *total = total.saturating_add(*count)).or_insert(*count);
+    }
+    Items::of(totals)
+}
+
+pub fn show_items(items: &Items) -> String {
+    let counts = items.iter().map(|(item, count)| format!("{count} {}", String::from_utf8_lossy(item)));
+    if items.is_empty() { "nothing".into() } else { counts.collect::<Vec<_>>().join(", ") }
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The object: `region:name`, or a bare `name`
+    id: String,
+    /// Apply only once, however often the command is run with this key in 24 hours
+    #[arg(long)]
+    key: Option<String>,
+}
+
+impl Target {
+    async fn change(self, op: Op, common: &Common) -> anyhow::Result<()> {
+        let mut call = Call::new(&self.id, op).timeout_ms(common.timeout_ms as u32);
+        if let Some(key) = self.key {
+            call = call.key(Key::Caller(key));
+        }
+        let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
+        match common.client().await?.request(call).await? {
+            Reply::Result { result, version } => {
+                common.answer(json!({ "result": result, "version": version }), terminal::json(&result));
+            }
+            Reply::Version(version) => {
+                common.answer(json!({ "id": id, "version": version }), format!("{id} {verb} at version {version}"));
+            }
+            Reply::Transferred { from_version, to_version } => {
+                common.answer(json!({ "from_version": from_version, "to_version": to_version }), "transferred");
+            }
+            other => anyhow::bail!("unexpected answer {other:?}"),
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  lanternfall spawn hall:door --script door
+  lanternfall spawn fair:stall --script stall --state '{"price": 10, "sold": 0}' --item apple=50
+  lanternfall spawn cy --item coins=100 --item brass-key=1"#)]
+pub struct Spawn {
+    #[command(flatten)]
+    target: Target,
+    /// The name of a deployed script
+    #[arg(long)]
+    script: Option<Name>,
+    /// The object's first fields
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    state: Option<Packed>,
+    /// Items to mint for it (operators only); may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
+    item: Vec<Count>,
+    /// The creator to make it for (operators only)
+    #[arg(long)]
+    creator: Option<Name>,
+}
+
+pub async fn spawn(args: Spawn, common: &Common) -> anyhow::Result<()> {
+    let Spawn { target, script, state, item, creator } = args;
+    let create = Create { script, state: state.unwrap_or_default(), items: items(&item), creator };
+    target.change(Op::Create(Box::new(create)), common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  lanternfall send gate:door touch --avatar ada
+  lanternfall send market:stall buy --avatar ada --give coins=10 --want apple=1
+  lanternfall send hall:auction bid '{"coins": 30}' --avatar bo --give coins=30"#)]
+pub struct Send {
+    #[command(flatten)]
+    target: Target,
+    /// The handler to run
+    event: Name,
+    /// The event's `args`, as JSON
+    #[arg(value_parser = parse_json, allow_negative_numbers = true)]
+    args: Option<Packed>,
+    /// The avatar who acts (game servers and operators only)
+    #[arg(long, value_name = "ID")]
+    avatar: Option<Name>,
+    /// Offer the handler at most this much of the avatar's; may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "avatar")]
+    give: Vec<Count>,
+    /// What the offer needs in return; may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count, requires = "give")]
+    want: Vec<Count>,
+}
+
+pub async fn send(args: Send, common: &Common) -> anyhow::Result<()> {
+    let Send { target, event, args, avatar, give, want } = args;
+    let offer = (!give.is_empty()).then(|| Offer { give: items(&give), want: items(&want) });
+    target.change(Op::Event { name: event, args: args.unwrap_or_default(), avatar, offer }, common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  lanternfall write market:stall --set '{"price": 12}'
+  lanternfall write ada --add '{"score": 5}' --if-version 7
+  lanternfall write ada --mint coins=100"#)]
+#[command(group = clap::ArgGroup::new("change").args(["set", "add", "mint", "burn"]).multiple(true).required(true))]
+pub struct Write {
+    #[command(flatten)]
+    target: Target,
+    /// Fields to set; null removes one
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    set: Option<Packed>,
+    /// Numbers to add to fields
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    add: Option<Packed>,
+    /// Fail with `conflict` unless the object is at this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// Items to make (operators only); may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
+    mint: Vec<Count>,
+    /// Items to destroy (operators only); may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
+    burn: Vec<Count>,
+}
+
+/// A supply is for operators, so a write that needs none is sent as a plain one.
+pub fn write_op(supply: Supply) -> Op {
+    let is_plain = !supply.mint.0.has_fields() && !supply.burn.0.has_fields();
+    if is_plain { Op::Write(supply.write) } else { Op::Supply(Box::new(supply)) }
+}
+
+pub async fn write(args: Write, common: &Common) -> anyhow::Result<()> {
+    let Write { target, set, add, if_version, mint, burn } = args;
+    let write = protocol::Write { set: set.unwrap_or_default(), add: add.unwrap_or_default(), if_version };
+    target.change(write_op(Supply { write, mint: items(&mint), burn: items(&burn) }), common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall transfer ada bo --give brass-key=1 --take coins=5")]
+pub struct Transfer {
+    #[command(flatten)]
+    target: Target,
+    /// The object on the other side
+    to: Name,
+    /// Items that go from ID to TO; may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count, required = true)]
+    give: Vec<Count>,
+    /// Items that come back; may be repeated
+    #[arg(long, value_name = "ITEM=N", value_parser = parse_count)]
+    take: Vec<Count>,
+}
+
+pub async fn transfer(args: Transfer, common: &Common) -> anyhow::Result<()> {
+    let transfer = protocol::Transfer { to: args.to, give: items(&args.give), take: items(&args.take) };
+    args.target.change(Op::Transfer(Box::new(transfer)), common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall delete hall:door")]
+pub struct Delete {
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn delete(args: Delete, common: &Common) -> anyhow::Result<()> {
+    args.target.change(Op::Delete, common).await
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  lanternfall get ada\n  lanternfall get market:stall --max-age-ms 250 --json")]
+pub struct Get {
+    /// The object
+    id: String,
+    /// Accept a replica up to this old, instead of asking the owner
+    #[arg(long, value_name = "MS")]
+    max_age_ms: Option<u32>,
+}
+
+pub async fn get(args: Get, common: &Common) -> anyhow::Result<()> {
+    let client = common.client().await?;
+    let object = match args.max_age_ms {
+        Some(max_age_ms) => {
+            client.peek(Peek { timeout_ms: common.timeout_ms as u32, ..Peek::new(args.id, max_age_ms) }).await?
+        }
+        None => client.get(&args.id).await?,
+    };
+    common.answer(&object, describe(&object));
+    Ok(())
+}
+
+fn describe(object: &ObjectView) -> String {
+    let ObjectView { id, script, creator, state, items, version, age_ms } = object;
+    let state = serde_json::to_string_pretty(state).expect("state has a JSON form");
+    let state = state.lines().map(terminal::escaped).collect::<Vec<_>>().join("\n         ");
+    let facts = [
+        ("id", id.to_string()),
+        ("script", script.as_deref().unwrap_or("none").into()),
+        ("creator", creator.to_string()),
+        ("version", format!("{version}, {age_ms} ms old")),
+        ("items", show_items(items)),
+        ("state", state),
+    ];
+    facts.map(|(name, value)| format!("{:8} {value}", style(name).dim())).join("\n")
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  lanternfall watch left-rig:light\n  lanternfall watch ada market:stall --json")]
+pub struct Watch {
+    /// The objects
+    #[arg(required = true)]
+    ids: Vec<String>,
+    /// Stop after this many lines
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+}
+
+pub async fn watch(args: Watch, common: &Common) -> anyhow::Result<()> {
+    let mut following = common.client().await?.follow(&args.ids[0]);
+    args.ids[1..].iter().for_each(|id| following.add(id));
+    for _ in 0..args.count.unwrap_or(u64::MAX) {
+        let (event, id, data, text) = match following.next().await? {
+            Update::View { id, version, object: Some(object) } => {
+                let text =
+                    format!("v{version} {} holding {}", terminal::json(&object.state), show_items(&object.items));
+                ("view", id, json!(object), text)
+            }
+            Update::View { id, version, object: None } => {
+                ("view", id, json!({ "version": version, "deleted": true }), "there is no such object".into())
+            }
+            Update::Emit { id, name, data } => {
+                let text = format!("{name} {}", terminal::json(&data));
+                ("emit", id, json!({ "name": name, "data": data }), text)
+            }
+            Update::Missed { id } => ("missed", id, json!({}), "some emits may have been missed".into()),
+        };
+        let mut line: Json = data;
+        (line["event"], line["id"]) = (event.into(), id.as_str().into());
+        common.answer(line, format!("{} {id} {text}", style(event).dim()));
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall list market")]
+pub struct List {
+    /// The part of the ids before the colon
+    region: String,
+}
+
+pub async fn list(args: List, common: &Common) -> anyhow::Result<()> {
+    let client = common.client().await?;
+    let mut after = Name::default();
+    loop {
+        let ids = client.list(&args.region, &after, limits::LIST_PAGE as u32).await?;
+        ids.iter().for_each(|id| common.answer(json!({ "id": id }), id));
+        let Some(last) = ids.last() else { return Ok(()) };
+        after = last.clone();
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall transfers ada")]
+pub struct Transfers {
+    /// The object
+    id: String,
+    /// The most to print
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    limit: u32,
+}
+
+pub async fn transfers(args: Transfers, common: &Common) -> anyhow::Result<()> {
+    let records = common.client().await?.transfers(&args.id, args.limit).await?;
+    if common.json {
+        say_json(&json!({ "transfers": records }));
+    } else if records.is_empty() {
+        say(format_args!("{} has no recent transfers", args.id));
+    } else {
+        let rows = records.iter().map(|one| {
+            let (gave, got) = (show_items(&one.gave), show_items(&one.got));
+            [terminal::time(one.unix_ms), one.version.to_string(), one.with.to_string(), gave, got]
+        });
+        say_table(["TIME", "VERSION", "WITH", "GAVE", "GOT"], rows);
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! `lanternfall status` and `lanternfall token`.
+
+use super::Common;
+use crate::terminal::{say, say_json, say_table};
+use lanternfall_model::Code;
+use lanternfall_world::ScriptUse;
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+
+const TABLE_ROWS: usize = 20;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if a node is down. Figures count from each node's start.")]
+pub struct Args {
+    /// Print every node and script, not only the first 20 of each
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Node {
+    id: u32,
+    up: bool,
+    ready: bool,
+    http: String,
+    owned: u64,
+    objects: u64,
+    requests: u64,
+    handlers_run: u64,
+    takeovers: u64,
+    cpu_s: f64,
+    memory_bytes: Option<u64>,
+}
+
+pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
+    let http = common.http()?;
+    let mut status: Json = http.get("/v1/cluster", &[])?;
+    status["scripts"] = http.get::<Json>("/v1/usage", &[])?["scripts"].take();
+    let nodes = Vec::<Node>::deserialize(&status["nodes"])?;
+    let down: Vec<_> = nodes.iter().filter(|node| !node.up).map(|node| node.id.to_string()).collect();
+    if common.json {
+        say_json(&status);
+        return Ok(());
+    }
+    let rows = if args.all { usize::MAX } else { TABLE_ROWS };
+    show_nodes(nodes, rows);
+    say("");
+    show_scripts(Vec::deserialize(&status["scripts"])?, rows);
+    if down.is_empty() {
+        Ok(())
+    } else {
+        Err(Code::Refused.because(format!("no answer from node {}", down.join(", "))).into())
+    }
+}
+
+fn show_nodes(mut nodes: Vec<Node>, rows: usize) {
+    let up = nodes.iter().filter(|node| node.up).count();
+    let objects: u64 = nodes.iter().map(|node| node.objects).sum();
+    say(format_args!("{up} of {} nodes up, with {objects} objects\n", nodes.len()));
+    nodes.sort_by_key(|node| (node.up, node.ready, node.id));
+    let heading =
+        ["NODE", "STATE", "ADDRESS", "SHARDS", "OBJECTS", "REQUESTS", "HANDLERS", "TAKEOVERS", "CPU", "MEMORY"];
+    let row = |node: &Node| {
+        let state = if !node.up {
+            "down"
+        } else if node.ready {
+            "up"
+        } else {
+            "starting"
+        };
+        let figure = |text: String| if node.up { text } else { "-".into() };
+        let [owned, objects, requests, handlers, takeovers] =
+            [node.owned, node.objects, node.requests, node.handlers_run, node.takeovers].map(|n| figure(n.to_string()));
+        let (cpu, memory) = (
+            figure(format!("{:.1} s", node.cpu_s)),
+            figure(format!("{} MB", node.memory_bytes.unwrap_or(0) / 1_000_000)),
+        );
+        [
+            node.id.to_string(),
+            state.into(),
+            node.http.clone(),
+            owned,
+            objects,
+            requests,
+            handlers,
+            takeovers,
+            cpu,
+            memory,
+        ]
+    };
+    say_table(heading, nodes.iter().take(rows).map(row));
+    mention_the_rest(nodes.len(), rows);
+}
+
+fn show_scripts(mut scripts: Vec<ScriptUse>, rows: usize) {
+    if scripts.is_empty() {
+        return say("no script has run yet");
+    }
+    scripts.sort_by_key(|script| std::cmp::Reverse(script.cpu_ns));
+    let row = |used: &ScriptUse| {
+        let [handlers, suspensions, errors] = [used.handlers, used.suspensions, used.errors].map(|n| n.to_string());
+        let cpu = format!("{:.2} ms", used.cpu_ns as f64 / 1e6);
+        [used.script.to_string(), used.creator.to_string(), handlers, suspensions, errors, cpu]
+    };
+    say_table(["SCRIPT", "CREATOR", "HANDLERS", "SUSPENSIONS", "ERRORS", "CPU"], scripts.iter().take(rows).map(row));
+    mention_the_rest(scripts.len(), rows);
+}
+
+fn mention_the_rest(total: usize, rows: usize) {
+    if total > rows {
+        say(format_args!("and {} more; --all prints them", total - rows));
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  export LANTERNFALL_TOKEN=$(lanternfall token creator mia)")]
+pub struct Token {
+    /// A creator has their own scripts, objects and logs; a game server speaks for avatars; an operator may do anything
+    #[arg(value_parser = ["creator", "game", "operator"])]
+    role: String,
+    /// Who will hold it
+    name: String,
+}
+
+pub async fn token(args: Token, common: &Common) -> anyhow::Result<()> {
+    let answer: Json = common.http()?.post("/v1/tokens", &json!({ "role": args.role, "name": args.name }))?;
+    common.answer(&answer, answer["token"].as_str().unwrap_or_default());
+    Ok(())
+}

@@ -1,0 +1,5 @@
+test("counts its rings", function()
+    sim.spawn("tower:bell", { script = "bell" })
+    expect(sim.send("tower:bell", "ring"), "ding 1")
+    expect(sim.send("tower:bell", "ring"), "ding 2")
+end)

@@ -1,0 +1,22 @@
+local function setup()
+    sim.deploy("flower")
+    sim.spawn("yard:garden", { script = "garden", state = { flowers = {} } })
+    return sim.send("yard:garden", "plant", { args = "rose" })
+end
+
+test("a flower grows, blooms once and stops", function()
+    expect(setup(), "yard:rose")
+    sim.advance(15000)
+    expect(sim.get("yard:rose").state.height, 10)
+    expect(sim.emits("yard:garden"), { { name = "bloom", data = "yard:rose" } })
+end)
+
+test("the harvest picks every flower, and no one else can", function()
+    setup()
+    sim.advance(4500)
+    sim.send("yard:garden", "prune", { args = "yard:rose" })
+    sim.send("yard:garden", "plant", { args = "iris" })
+    expect_error("denied", sim.send, "yard:rose", "pick")
+    expect(sim.send("yard:garden", "harvest"), { 2, 0 })
+    expect_error("not_found", sim.get, "yard:rose")
+end)
