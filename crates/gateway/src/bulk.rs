@@ -22,6 +22,8 @@ const LINES_IN_FLIGHT: usize = 8_192;
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 /// The gateway's one thread serves others between batches.
 const LINES_PER_BATCH: u64 = 512;
+/// Two loads at once fit in a creator's room, so they cannot fill the queues that all callers share.
+const STREAM_WEIGHT: usize = 2_000;
 const FAILURES_LISTED: usize = 1_000;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 
@@ -55,6 +57,7 @@ struct Load {
 
 pub async fn load(caller: Caller, body: Body) -> Answer {
     caller.require(Role::Creator, "create objects")?;
+    let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let mut load = Load {
         pipeline: caller.gateway.client.pipeline(),
         caller,

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Error, Name, Role, check_name, limits, script_object_id};
+use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -16,12 +16,16 @@ pub struct Whose {
     creator: Option<Name>,
 }
 
-fn script_id(caller: &Caller, name: &str, whose: Whose) -> Result<Name, Error> {
+/// Also makes an operator act as the creator that the request names.
+fn script_id(caller: &mut Caller, name: &str, whose: Whose) -> Result<Name, Error> {
     caller.require(Role::Creator, "work on scripts")?;
     check_name("script", name)?;
-    let creator = whose.creator.as_deref().or(caller.holder.creator()).unwrap_or_default();
-    check_name("creator", creator)?;
-    Ok(script_object_id(creator, name))
+    if let Some(other) = whose.creator.filter(|named| Some(named.as_str()) != caller.holder.creator()) {
+        caller.require(Role::Operator, "work on another creator's scripts")?;
+        check_name("creator", &other)?;
+        caller.holder = Principal { role: Role::Creator, name: other };
+    }
+    Ok(script_object_id(caller.holder.creator().unwrap_or_default(), name))
 }
 
 fn show(name: &str, reply: Reply) -> Option<Value> {
@@ -29,8 +33,8 @@ fn show(name: &str, reply: Reply) -> Option<Value> {
     Some(json!({ "name": name, "hash": hash }))
 }
 
-pub async fn deploy(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>, body: Body) -> Answer {
-    let id = script_id(&caller, &name, whose)?;
+pub async fn deploy(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>, body: Body) -> Answer {
+    let id = script_id(&mut caller, &name, whose)?;
     let body = read_body(body).await?;
     let source = str::from_utf8(without_bom(&body))
         .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?
@@ -41,12 +45,14 @@ pub async fn deploy(caller: Caller, Path(name): Path<String>, Query(whose): Quer
     caller.change(&id, Op::Deploy { source }, |reply| show(&name, reply)).await
 }
 
-pub async fn rollback(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
-    caller.change(&script_id(&caller, &name, whose)?, Op::Rollback, |reply| show(&name, reply)).await
+pub async fn rollback(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
+    let id = script_id(&mut caller, &name, whose)?;
+    caller.change(&id, Op::Rollback, |reply| show(&name, reply)).await
 }
 
-pub async fn source(caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
-    match caller.read(&script_id(&caller, &name, whose)?, Op::Source).await? {
+pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
+    let id = script_id(&mut caller, &name, whose)?;
+    match caller.read(&id, Op::Source).await? {
         Reply::Result { result, .. } => Ok(Json(json!({ "name": name, "source": result }))),
         _ => Err(unexpected().into()),
     }

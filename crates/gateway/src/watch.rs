@@ -34,7 +34,7 @@ impl Streams {
         let own = counts.get(holder).unwrap_or(&0) + objects;
         let is_creator = holder.role == lanternfall_model::Role::Creator;
         if (is_creator && own > OBJECTS_PER_CREATOR) || counts.values().sum::<usize>() + objects > OBJECTS {
-            return Err(Code::Overloaded.because("too many watches are open on this node"));
+            return Err(Code::Overloaded.because("too many watches, log streams and bulk loads are open on this node"));
         }
         counts.insert(holder.clone(), own);
         Ok(Place { streams: Streams(self.0.clone()), holder: holder.clone(), objects })

@@ -231,7 +231,10 @@ impl Client {
 
     /// Hints that `region`'s scripts will soon read these objects, as when avatars enter it.
     pub fn announce(&self, region: &str, ids: Vec<Name>) {
-        self.shared.mailbox.post(Command::Announce(region.into(), ids));
+        // A node would close a creator's connection for it.
+        if self.holder().role != Role::Creator {
+            self.shared.mailbox.post(Command::Announce(region.into(), ids));
+        }
     }
 
     /// The object's views and emits. More objects can be added to the same stream.

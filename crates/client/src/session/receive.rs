@@ -74,13 +74,12 @@ impl Session {
     }
 
     fn handle_answers(&mut self, now: Micros, shard: ShardId, clock_ms: u64, answers: Vec<(u64, Outcome)>) {
-        let lane = self.touch(shard);
-        lane.hear(now);
-        lane.report_soon(now);
+        self.touch(shard).hear(now);
         for (seq, outcome) in answers {
             let lane = &mut self.lanes[shard as usize];
             if let Some(pending) = lane.queue.remove(seq) {
                 lane.set_clock(clock_ms, pending.first_sent.unwrap_or(0));
+                lane.report_soon(now);
                 self.finish(now, pending, outcome);
             }
         }

@@ -1,0 +1,103 @@
+use crate::stage::{Stage, event};
+use lanternfall_client::session::{Event, Options};
+use lanternfall_client::{Call, Peek};
+use lanternfall_model::protocol::*;
+use lanternfall_model::*;
+
+fn stage() -> Stage {
+    Stage::new(1, Options { lossy: false, ..Options::default() })
+}
+
+fn view(version: u64) -> Box<ObjectView> {
+    let (state, items) = (Packed::EMPTY_MAP, Items::NONE);
+    Box::new(ObjectView { id: "a".into(), script: None, creator: OPERATOR.into(), state, items, version, age_ms: 0 })
+}
+
+fn stream(stage: &mut Stage, version: u64) {
+    let owner = stage.shard("a").owner;
+    stage.tell(owner, ToClient::View { id: "a".into(), version, object: Some(view(version)) });
+}
+
+/// The versions shown to the follower, with `None` for an interruption.
+fn shown(stage: &Stage) -> Vec<Option<u64>> {
+    let version = |event: &Event| if let Event::View { version, .. } = event { Some(*version) } else { None };
+    stage.events.iter().map(version).collect()
+}
+
+fn peek(stage: &mut Stage) -> u64 {
+    let tag = stage.tag();
+    stage.session.peek(stage.now, tag, Peek::new("a", 250));
+    stage.run(5 * MS);
+    tag
+}
+
+#[test]
+fn following_resumes_with_a_new_owner_and_never_goes_back() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    stream(&mut stage, 5);
+    stream(&mut stage, 4);
+    let old_owner = stage.shard("a").owner;
+    stage.paused.insert(old_owner);
+    stage.fail_over("a");
+    stage.run(400 * MS);
+    let new_owner = stage.shard("a").owner;
+    assert!(stage.sent.iter().any(|sent| matches!(sent, (to, ToNode::Follow { reign: 2, .. }) if *to == new_owner)));
+    stream(&mut stage, 5);
+    stream(&mut stage, 6);
+    assert_eq!(shown(&stage), [Some(5), None, Some(6)]);
+}
+
+#[test]
+fn an_overtaken_get_shows_the_newer_view() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    let tag = stage.submit(Call::new("a", Op::Get { items: true }));
+    stage.run(10 * MS);
+    stream(&mut stage, 8);
+    let (shard, owner) = (stage.map.shard_of("a").id, stage.shard("a").owner);
+    stage.tell(
+        owner,
+        ToClient::Answers { shard, reign: 1, clock_ms: 0, answers: vec![(1, Ok(Reply::Object(view(7))))] },
+    );
+    assert_eq!(stage.outcomes[&tag], Ok(Reply::Object(view(8))));
+}
+
+#[test]
+fn a_follower_is_not_shown_less_than_a_peek_showed() {
+    let mut stage = stage();
+    stage.session.follow(0, "a".into()).unwrap();
+    peek(&mut stage);
+    stage.tell(1, ToClient::Peeked { number: 1, outcome: Ok(Reply::Object(view(9))) });
+    stream(&mut stage, 8);
+    assert_eq!(shown(&stage), [Some(9)]);
+}
+
+#[test]
+fn a_peek_demands_what_the_session_has_seen_or_else_asks_the_owner() {
+    let mut stage = stage();
+    stage.submit(event("a", "touch"));
+    stage.run(10 * MS);
+    peek(&mut stage);
+    assert!(matches!(stage.sent.last(), Some((_, ToNode::Peek { min_version: 1, .. }))));
+
+    // So many other objects that the mark of `a` is overwritten.
+    for round in 0..8 {
+        (0..40_000).for_each(|n| _ = stage.submit(event(&format!("o{round}-{n}"), "touch")));
+        stage.run(5 * MS);
+    }
+    peek(&mut stage);
+    assert!(
+        matches!(&stage.sent.last().unwrap().1, ToNode::Batch(batch) if matches!(batch.requests[0].op, Op::Get { .. }))
+    );
+}
+
+#[test]
+fn an_unanswered_peek_tries_other_nodes_and_then_times_out() {
+    let mut stage = stage();
+    let tag = peek(&mut stage);
+    stage.run(2 * SECOND);
+    assert_eq!(stage.sent.iter().map(|(to, _)| *to).collect::<Set<_>>().len(), 5);
+    assert_eq!(stage.code(tag), Some(Code::Timeout));
+}

@@ -1,0 +1,139 @@
+use crate::stage::{ENDLESS, Stage, event};
+use lanternfall_client::Call;
+use lanternfall_client::session::{Event, Options, unstamped_key};
+use lanternfall_model::protocol::*;
+use lanternfall_model::*;
+
+fn reliable() -> Stage {
+    Stage::new(1, Options { lossy: false, ..Options::default() })
+}
+
+/// A stage whose session has already found the owner of `a`.
+fn warm() -> Stage {
+    let mut stage = reliable();
+    stage.submit(event("a", "touch"));
+    stage.run(10 * MS);
+    stage.sent.clear();
+    stage
+}
+
+#[test]
+fn requests_apply_once_and_in_order_through_loss_failovers_and_splits() {
+    for seed in 0..60 {
+        let mut stage = Stage::new(seed, Options::default());
+        stage.chaos = seed % 25;
+        let mut count = 0;
+        for _ in 0..1_000 {
+            let object = format!("o{}", stage.random(30));
+            match stage.random(300) {
+                0 => stage.split(&object),
+                1..=4 => stage.fail_over(&object),
+                5..=8 => {
+                    let owner = stage.shard(&object).owner;
+                    stage.session.handle_disconnected(stage.now, owner);
+                }
+                _ => count = stage.submit(event(&object, "touch").timeout_ms(60_000)),
+            }
+            stage.run(2 * MS);
+        }
+        stage.chaos = 0;
+        stage.run(20 * SECOND);
+        assert!((1..=count).all(|tag| stage.outcomes[&tag] == Ok(Reply::Version(tag))), "seed {seed}");
+        assert_eq!(stage.applied.len() as u64, count, "seed {seed}");
+        let mut last = Map::default();
+        assert!(stage.applied.iter().all(|(id, seq)| last.insert(id, seq) < Some(seq)), "seed {seed}");
+        assert_eq!(stage.session.deadline(), Micros::MAX, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_idle_session_frees_its_outcomes_and_rests() {
+    let mut stage = warm();
+    assert_eq!(stage.shard("a").outcomes.len(), 1);
+    stage.run(SECOND);
+    assert_eq!((stage.shard("a").outcomes.len(), stage.sent.len()), (0, 1));
+    assert_eq!(stage.session.deadline(), Micros::MAX);
+}
+
+#[test]
+fn a_new_owner_is_found_within_100_ms_while_the_old_one_is_paused() {
+    for outage_ms in (200..900).step_by(13) {
+        let mut stage = warm();
+        let owner = stage.shard("a").owner;
+        stage.paused.insert(owner);
+        let tag = stage.submit(event("a", "touch"));
+        stage.run(outage_ms * MS);
+        stage.fail_over("a");
+        stage.run(100 * MS);
+        assert_eq!(stage.code(tag), None);
+    }
+}
+
+#[test]
+fn an_answer_from_an_older_reign_is_ignored() {
+    let mut stage = warm();
+    let (shard, old_owner) = (stage.map.shard_of("a").id, stage.shard("a").owner);
+    let tag = stage.submit(event("a", ENDLESS));
+    stage.fail_over("a");
+    stage.run(200 * MS);
+    stage
+        .tell(old_owner, ToClient::Answers { shard, reign: 1, clock_ms: 0, answers: vec![(2, Ok(Reply::Version(9)))] });
+    assert!(!stage.outcomes.contains_key(&tag));
+}
+
+#[test]
+fn only_a_request_that_was_never_sent_is_refused() {
+    let mut stage = warm();
+    let owner = stage.shard("a").owner;
+    stage.paused.insert(owner);
+    let sent = stage.submit(event("a", "touch").timeout_ms(500));
+    stage.run(10 * MS);
+    stage.session.handle_disconnected(stage.now, owner);
+    let held = stage.submit(event("a", "touch").timeout_ms(500));
+    stage.run(505 * MS);
+    assert_eq!((stage.code(sent), stage.code(held)), (Some(Code::Timeout), Some(Code::Refused)));
+    assert_eq!(stage.requests_sent(), 1);
+}
+
+#[test]
+fn a_dead_shard_fills_only_its_own_queue() {
+    let mut stage = Stage::new(1, Options { in_flight_per_shard: 10, ..Options::default() });
+    let owner = stage.shard("a").owner;
+    stage.paused.insert(owner);
+    let other = (0..).map(|n| format!("o{n}")).find(|id| stage.shard(id).owner != owner).unwrap();
+    let tags: Vec<u64> = (0..11).map(|_| stage.submit(event("a", "touch"))).collect();
+    let elsewhere = stage.submit(event(&other, "touch"));
+    stage.run(10 * MS);
+    assert_eq!((stage.code(tags[10]), stage.code(elsewhere), stage.outcomes.len()), (Some(Code::Overloaded), None, 2));
+}
+
+#[test]
+fn long_running_handlers_cause_no_storm() {
+    let mut stage = warm();
+    for _ in 0..10_000 {
+        stage.submit(event("a", ENDLESS).timeout_ms(10_000));
+    }
+    stage.run(3 * SECOND);
+    assert!(stage.requests_sent() < 16_000 && stage.sent.len() < 300, "{} messages", stage.sent.len());
+}
+
+#[test]
+fn a_request_after_long_idleness_does_not_expire() {
+    let mut stage = warm();
+    stage.now += 3_600 * SECOND;
+    let tag = stage.submit(event("a", "touch").key(unstamped_key(7)));
+    stage.run(10 * MS);
+    assert_eq!(stage.code(tag), None);
+    assert!(matches!(stage.events[..], [Event::KeyMade { key: Key::Made { born_ms: 3_600_000.., nonce: 7 }, .. }]));
+}
+
+#[test]
+fn large_requests_are_split_over_frames_or_refused() {
+    let mut stage = warm();
+    let mut deploy = |bytes| stage.submit(Call::new("a", Op::Deploy { source: "-".repeat(bytes) }));
+    let tags: Vec<u64> = (1..50).map(|n| deploy(n * 10_000)).collect();
+    let huge = deploy(limits::CLIENT_FRAME_BYTES);
+    stage.run(10 * MS);
+    assert!(tags.iter().all(|tag| stage.code(*tag).is_none()));
+    assert_eq!(stage.code(huge), Some(Code::Limit));
+}
