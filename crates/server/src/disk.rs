@@ -137,7 +137,10 @@ impl Disk for Folder {
 
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.close(file);
-        report("remove", file, fs::remove_file(self.path.join(file)))
+        match fs::remove_file(self.path.join(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => report("remove", file, outcome),
+        }
     }
 
     fn sync_folder(&mut self) -> io::Result<()> {

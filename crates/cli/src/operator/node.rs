@@ -106,5 +106,7 @@ fn loopback(host: &str) -> Option<IpAddr> {
 fn compiler() -> process::Command {
     let mut command = process::Command::new("/proc/self/exe");
     command.arg0("lanternfall").arg("compile-scripts");
+    // The allocator's usual reserve of 1 GiB would alone exceed the child's limit on memory.
+    command.env("MIMALLOC_ARENA_RESERVE", "32MiB");
     command
 }
