@@ -33,6 +33,7 @@ const LIGHT_AGE_MS_MAX: u64 = 200;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Args {
     /// Stop the cluster after the show
     #[arg(long)]

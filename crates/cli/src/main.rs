@@ -76,3 +76,8 @@ fn main() -> ExitCode {
         }
     }
 }
+
+#[test]
+fn the_command_line_is_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

@@ -56,6 +56,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct With<T: clap::Args> {
     #[command(flatten)]
     args: T,
