@@ -62,7 +62,18 @@ impl Cluster {
 
     /// `options` go to `lanternfall up`.
     pub fn start_with(options: &[&str]) -> Cluster {
+        Cluster::start_in(tempfile::tempdir().unwrap(), options)
+    }
+
+    /// The world that `lanternfall demo` leaves.
+    pub fn start_demo() -> Cluster {
         let folder = tempfile::tempdir().unwrap();
+        let demo = lanternfall().args(["demo", "--exit", "--port", "0", "--dir"]).arg(folder.path()).output().unwrap();
+        assert!(demo.status.success(), "{}", String::from_utf8_lossy(&demo.stderr));
+        Cluster::start_in(folder, &[])
+    }
+
+    fn start_in(folder: tempfile::TempDir, options: &[&str]) -> Cluster {
         let up = spawn_up(folder.path(), options);
         let mut cluster = Cluster { file: ClusterFile::default(), up, restarted: BTreeMap::new(), folder };
         cluster.wait_until_up();

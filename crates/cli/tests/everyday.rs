@@ -1,0 +1,211 @@
+//! The demo and the everyday commands, as a user runs them.
+
+mod cluster;
+
+use cluster::{Cluster, PATIENCE, lanternfall, refusal, wait_for};
+use serde_json::{Value, json};
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+
+/// `line` is split at spaces. It runs in the cluster's folder.
+fn command(cluster: &Cluster, line: &str) -> Command {
+    let mut command = in_folder(cluster.dir(), line);
+    command.env("LANTERNFALL_CLUSTER", cluster.path());
+    command
+}
+
+fn in_folder(folder: &Path, line: &str) -> Command {
+    let mut command = lanternfall();
+    command.args(line.split(' ')).current_dir(folder);
+    command
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+fn answer(cluster: &Cluster, line: &str) -> Value {
+    serde_json::from_slice(&command(cluster, line).arg("--json").output().unwrap().stdout).unwrap()
+}
+
+/// A command that keeps running, and its lines of JSON.
+struct Streaming(Child, Receiver<String>);
+
+impl Streaming {
+    fn start(cluster: &Cluster, line: &str) -> Streaming {
+        let mut child = command(cluster, line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+        let (lines, (sender, receiver)) = (BufReader::new(child.stdout.take().unwrap()).lines(), channel());
+        std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| sender.send(line)));
+        Streaming(child, receiver)
+    }
+
+    #[track_caller]
+    fn next(&self) -> Value {
+        serde_json::from_str(&self.1.recv_timeout(PATIENCE).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Streaming {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn the_demo_carries_on_where_it_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    for holdings in ["now 1 apple, 1 brass-key, 490 coins", "now 2 apple, 1 brass-key, 480 coins"] {
+        let show = succeed(&mut in_folder(folder.path(), "demo --exit --port 0"));
+        assert!(show.contains(holdings) && show.contains("it aims at"), "{show}");
+        let owner = |id| show.lines().find(|line| line.starts_with(id)).unwrap().split_whitespace().nth(2).unwrap();
+        for (reader, read) in [("gate:", "ada"), ("gate:", "bo"), ("market:", "ada"), ("left-rig:", "stage:")] {
+            assert_ne!(owner(reader), owner(read), "{reader} should read from another node:\n{show}");
+        }
+    }
+}
+
+#[test]
+fn check_shows_the_line_of_each_mistake() {
+    let folder = tempfile::tempdir().unwrap();
+    for (mistake, named) in [("return = 1", "'='"), ("world.raed('ada')", "raed"), ("visits += 1", "self.state")] {
+        let source =
+            format!("\u{feff}local s, visits = {{}}, 0\r\n\r\nfunction s.go()\r\n\t{mistake}\r\nend\r\nreturn s");
+        fs::write(folder.path().join("s.luau"), source).unwrap();
+        let report = refusal(&mut in_folder(folder.path(), "check s.luau"));
+        assert!(report.contains(named) && report.contains(&format!(">    4 |     {mistake}\n")), "{report}");
+    }
+}
+
+#[test]
+fn a_failed_test_shows_its_line_and_the_log() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("s.luau"), "return { go = function() print('went') return { 1, 2 } end }").unwrap();
+    let tests = "test('wrong', function()
+        sim.spawn('a', { script = 's' })
+        expect(sim.send('a', 'go'), { 1, 3 })
+    end)
+    test('has a new world', function() expect_error('not_found', sim.get, 'a') end)
+    test('no error', function() expect_error('stale', sim.now) end)
+    test('misspelt', function() sim.spawn('a', { itmes = {} }) end)";
+    fs::write(folder.path().join("s.test.luau"), tests).unwrap();
+    let output = in_folder(folder.path(), "test --json").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let reports: Vec<Value> = output.stdout.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    assert_eq!(
+        reports.iter().map(|one| json!([one["passed"], one["line"]])).collect::<Value>(),
+        json!([[false, 3], [true, null], [false, 6], [false, 7]])
+    );
+    assert_eq!(reports[0]["error"], "expected { 1, 3 }, got { 1, 2 }");
+    assert_eq!(reports[0]["log"], json!(["a: went"]));
+    assert!(reports[3]["error"].as_str().unwrap().contains("itmes"));
+}
+
+#[test]
+fn saves_are_deployed_logged_and_rolled_back() {
+    let cluster = Cluster::start(4);
+    let save = |result: &str| {
+        let source =
+            format!("return {{ go = function(self)\nself.state.n += 1 print(self.state.n) return {result} end }}");
+        fs::write(cluster.dir().join("s.luau"), source).unwrap();
+    };
+    save("'old'");
+    let deploys = Streaming::start(&cluster, "deploy s.luau --watch");
+    assert_eq!(deploys.next()["name"], "s");
+    answer(&cluster, r#"spawn r:a --script s --state {"n":0}"#);
+    let (logs, mut runs) = (Streaming::start(&cluster, "logs s --follow"), 0);
+    let mut until_it_says = |expected: &str| {
+        wait_for("the code to change", || {
+            runs += 1;
+            let result = answer(&cluster, "send r:a go")["result"].take();
+            assert_eq!(logs.next()["text"], runs.to_string());
+            (result == expected).then_some(())
+        })
+    };
+    until_it_says("old");
+
+    save("= 1");
+    assert!(deploys.next()["error"]["message"].as_str().unwrap().contains("s:2:"));
+    until_it_says("old");
+    save("'new'");
+    assert_eq!(deploys.next()["name"], "s");
+    until_it_says("new");
+    succeed(&mut command(&cluster, "deploy s --rollback"));
+    until_it_says("old");
+
+    let status = answer(&cluster, "status");
+    assert_eq!((&status["scripts"][0]["script"], &status["scripts"][0]["handlers"]), (&json!("s"), &json!(runs)));
+}
+
+#[test]
+fn a_load_names_its_bad_line_and_can_be_resumed() {
+    let cluster = Cluster::start(4);
+    let load = |text: String, options: &str| {
+        fs::write(cluster.dir().join("o.jsonl"), text).unwrap();
+        answer(&cluster, &format!("load o.jsonl{options}"))
+    };
+    let lines = |count| {
+        (1..=count).map(|n| format!("{{\"id\": \"r:o{n}\", \"items\": {{\"gem\": {n}}}}}\r\n")).collect::<String>()
+    };
+    let message = |answer: Value| answer["error"]["message"].as_str().unwrap().to_owned();
+
+    let refused = message(load(lines(2) + "\r\n{\"id\": \"r:x\", \"itms\": {}}", ""));
+    assert!(
+        refused.starts_with("line 4: unknown field `itms`") && refused.ends_with("nothing was created"),
+        "{refused}"
+    );
+    assert_eq!(load(format!("\u{feff}{}\r\n", lines(2)), ""), json!({ "created": 2, "skipped": 0 }));
+    let refused = message(load(lines(5), ""));
+    assert!(refused.starts_with("line 1: ") && refused.contains("3 of 5 objects were created"), "{refused}");
+    assert_eq!(load(lines(2500), " --skip-existing"), json!({ "created": 2495, "skipped": 5 }));
+    assert_eq!(succeed(&mut command(&cluster, "list r")).lines().count(), 2500);
+    assert_eq!(answer(&cluster, "get r:o2500")["items"], json!({ "gem": 2500 }));
+}
+
+#[test]
+fn a_strangers_text_cannot_drive_the_terminal() {
+    let cluster = Cluster::start(4);
+    let source = r#"local text = "\27[2J\u{9b}"
+        return { go = function(self) self.state[text] = text print(text) return text end, fail = function() error(text) end }"#;
+    fs::write(cluster.dir().join("s.luau"), source).unwrap();
+    succeed(&mut command(&cluster, "deploy s.luau"));
+    succeed(&mut command(&cluster, "spawn a --script s"));
+    let mut shown = ["send a go", "get a", "get a --json", "watch a --count 1", "logs"]
+        .map(|line| succeed(&mut command(&cluster, line)))
+        .to_vec();
+    shown.push(refusal(&mut command(&cluster, "send a fail")));
+    for text in shown {
+        assert!(text.contains(r"\u001b[2J\u009b") && !text.contains(['\u{1b}', '\u{9b}']), "{text:?}");
+    }
+}
+
+#[test]
+fn exit_codes_tell_a_refusal_from_an_unknown_outcome() {
+    let mut cluster = Cluster::start(4);
+    let code = |cluster: &Cluster, line: &str| command(cluster, line).output().unwrap().status.code().unwrap();
+    let token = succeed(&mut command(&cluster, "token creator mia"));
+    assert_eq!(
+        answer(&cluster, &format!("spawn r:a --item gem=1 --token {}", token.trim()))["error"]["code"],
+        "denied"
+    );
+    fs::write(cluster.dir().join("s.luau"), "return { go = function() world.sleep(20000) end }").unwrap();
+    for (line, expected) in [
+        ("deploy s.luau", 0),
+        ("spawn a --script s", 0),
+        ("get nobody", 1),
+        ("send a go {oops", 2),
+        ("send a go --timeout-ms 200", 3),
+        ("status", 0),
+    ] {
+        assert_eq!(code(&cluster, line), expected, "{line}");
+    }
+    cluster.kill(1);
+    assert!(refusal(&mut command(&cluster, "status")).contains("no answer from node 1"));
+    assert_eq!(answer(&cluster, "get a")["script"], "s");
+}
