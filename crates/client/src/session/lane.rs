@@ -20,7 +20,7 @@ const PROBE_CHECK: Micros = 20 * MS;
 const FOLLOW_SILENCE: Micros = 250 * MS;
 /// The oldest reading of the shard's clock that a new request may carry. It is never extrapolated: a clock that
 /// stood still through an outage would be overtaken, and a request from the future could outlive its outcome.
-const CLOCK_LIFE: Micros = 120 * SECOND;
+const CLOCK_LIFE: Micros = 30 * SECOND;
 /// One loss draws a `Gap` for every batch behind it. This keeps them from each causing a resend.
 const RESTART_INTERVAL: Micros = 100 * MS;
 const SWEEP_INTERVAL: Micros = 100 * MS;

@@ -1,0 +1,36 @@
+use crate::world::{self, Visitor};
+use serde_json::{Value, json};
+
+#[test]
+fn a_bulk_load_names_its_bad_lines_and_can_be_resent() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let saved_on_windows = "\u{feff}{\"id\": \"r:a\"}\r\n\r\n  \r\n{\"id\": \"r:b\", \"script\": \"door\"}";
+    assert_eq!(operator.send("POST /v1/objects", saved_on_windows).ok(), json!({ "created": 2 }));
+    assert_eq!(operator.send("POST /v1/objects", "").ok(), json!({ "created": 0 }));
+
+    let long = "x".repeat(3 << 20);
+    let mixed = [r#"{"id": "r:c"}"#, "", r#"{"id": "r:d""#, r#"{"id": "r:a"}"#, "{}", &long, r#"{"id": "r:e"}"#];
+    let answer = operator.send("POST /v1/objects", mixed.join("\n"));
+    assert_eq!((answer.failure(), &answer.body["created"]), ((400, "invalid"), &json!(2)));
+    assert!(answer.message().starts_with("line 3: "), "{answer:?}");
+    let failures = answer.body["failures"].as_array().unwrap().iter().map(|bad| json!([bad["line"], bad["code"]]));
+    assert_eq!(failures.collect::<Value>(), json!([[3, "invalid"], [4, "exists"], [5, "invalid"], [6, "limit"]]));
+    assert_eq!(operator.get("/v1/regions/r/objects?limit=3"), json!({ "ids": ["r:a", "r:b", "r:c"], "next": "r:c" }));
+    assert_eq!(operator.get("/v1/regions/r/objects?after=r:c"), json!({ "ids": ["r:e"], "next": null }));
+
+    let many: String =
+        (0..20_000).map(|n| format!("{}\n", json!({ "id": format!("p{n}"), "items": { "coins": n } }))).collect();
+    assert_eq!(operator.keyed("load").send("POST /v1/objects", &many).ok(), json!({ "created": 20_000 }));
+    operator.send("DELETE /v1/objects/p0", "").ok();
+    let resent = Visitor::operator(&cluster, 2).keyed("load").send("POST /v1/objects", &many);
+    assert_eq!(resent.ok(), json!({ "created": 20_000 }));
+    assert_eq!(operator.send("GET /v1/objects/p0", "").failure(), (404, "not_found"));
+    assert_eq!(operator.get("/v1/objects/p19999")["items"], json!({ "coins": 19_999 }));
+
+    let unkeyed = operator.send("POST /v1/objects", &many);
+    assert_eq!(
+        (unkeyed.failure(), &unkeyed.body["created"], &unkeyed.body["failed"]),
+        ((409, "exists"), &json!(1), &json!(19_999))
+    );
+}

@@ -1,0 +1,13 @@
+//! The HTTP API and the client library, used as their users do, on real node processes.
+
+#[path = "../cluster/mod.rs"]
+mod cluster;
+
+mod bulk;
+mod crashes;
+mod input;
+mod library;
+mod objects;
+mod openapi;
+mod roles;
+mod world;

@@ -1,0 +1,75 @@
+use crate::world::{self, DOOR, PURCHASE, Visitor};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+
+/// Checks `value` against the JSON schema of the request or response at `pointer`, if it has one.
+#[track_caller]
+fn check(document: &Value, pointer: &str, value: &Value) {
+    let part = document.pointer(pointer).unwrap_or_else(|| panic!("the document lacks {pointer}"));
+    let pointer = part["$ref"].as_str().map_or(pointer, |reference| &reference[1..]);
+    let Some(schema) = document.pointer(&format!("{pointer}/content/application~1json/schema")) else { return };
+    let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+    compiler.add_resource("urn:api", json!({ "allOf": [schema], "components": document["components"] })).unwrap();
+    let schema = compiler.compile("urn:api", &mut schemas).unwrap();
+    schemas.validate(value, schema).unwrap_or_else(|error| panic!("{pointer}: {value}: {error:#}"));
+}
+
+#[test]
+fn every_documented_operation_answers_as_documented() {
+    let cluster = world::start();
+    let (operator, stranger) = (Visitor::operator(&cluster, 1), Visitor::stranger(&cluster, 1));
+    let document: Value = serde_norway::from_str(stranger.get("/openapi.yaml").as_str().unwrap()).unwrap();
+    let changed_door = format!("{DOOR} -- changed");
+    let examples = [
+        ("put", "/v1/scripts/{name}", "/v1/scripts/door", changed_door.as_str()),
+        ("get", "/v1/scripts/{name}", "/v1/scripts/door", ""),
+        ("post", "/v1/scripts/{name}/rollback", "/v1/scripts/door/rollback", ""),
+        ("post", "/v1/objects", "", r#"{"id": "r:a"}"#),
+        ("put", "/v1/objects/{id}", "/v1/objects/r:b", r#"{"script": "door", "state": {"a": 1}, "items": {"gem": 2}}"#),
+        ("get", "/v1/objects/{id}", "/v1/objects/r:b", ""),
+        (
+            "patch",
+            "/v1/objects/{id}",
+            "/v1/objects/r:b",
+            r#"{"set": {"a": null}, "add": {"b": 1}, "burn": {"gem": 1}}"#,
+        ),
+        ("delete", "/v1/objects/{id}", "/v1/objects/r:a", ""),
+        ("post", "/v1/objects/{id}/events/{name}", "/v1/objects/market:stall/events/buy", PURCHASE),
+        ("post", "/v1/objects/{id}/events/{name}", "/v1/objects/r:b/events/say", r#"{"args": "hello"}"#),
+        ("post", "/v1/transfers", "", r#"{"from": "r:b", "to": "ann", "give": {"gem": 1}, "take": {"coins": 1}}"#),
+        ("get", "/v1/objects/{id}/owner", "/v1/objects/ann/owner", ""),
+        ("get", "/v1/objects/{id}/transfers", "/v1/objects/ann/transfers", ""),
+        ("get", "/v1/objects/{id}/watch", "/v1/objects/ann/watch", ""),
+        ("get", "/v1/watch", "/v1/watch?ids=ann,r:b", ""),
+        ("get", "/v1/regions/{region}/objects", "/v1/regions/r/objects", ""),
+        ("post", "/v1/regions/{region}/announce", "/v1/regions/r/announce", r#"{"ids": ["ann"]}"#),
+        ("get", "/v1/logs", "", ""),
+        ("get", "/v1/logs/watch", "", ""),
+        ("get", "/v1/usage", "", ""),
+        ("post", "/v1/tokens", "", r#"{"role": "game", "name": "north"}"#),
+        ("get", "/v1/whoami", "", ""),
+        ("get", "/v1/cluster", "", ""),
+        ("get", "/metrics", "", ""),
+        ("get", "/healthz", "", ""),
+        ("get", "/readyz", "", ""),
+    ];
+    for (method, template, path, body) in examples {
+        let operation = format!("/paths/{}/{method}", template.replace('/', "~1"));
+        let line = format!("{} {}", method.to_uppercase(), if path.is_empty() { template } else { path });
+        if let Ok(body) = serde_json::from_str(body) {
+            check(&document, &format!("{operation}/requestBody"), &body);
+        }
+        check(&document, &format!("{operation}/responses/200"), &operator.send(&line, body).ok());
+        let unsigned = stranger.send(&line, body);
+        let is_open = document.pointer(&format!("{operation}/security")) == Some(&json!([]));
+        assert_eq!(unsigned.status, if is_open { 200 } else { 401 }, "{line}");
+        check(&document, &format!("{operation}/responses/{}", if is_open { "200" } else { "default" }), &unsigned.body);
+    }
+    check(&document, "/paths/~1v1~1objects/post/responses/default", &operator.send("POST /v1/objects", "{").body);
+
+    let paths = document["paths"].as_object().unwrap().iter();
+    let documented =
+        paths.flat_map(|(path, item)| item.as_object().unwrap().keys().map(|key| (key.as_str(), path.as_str())));
+    let documented: BTreeSet<_> = documented.filter(|(key, _)| *key != "parameters").collect();
+    assert_eq!(documented, examples.iter().map(|(method, template, ..)| (*method, *template)).collect());
+}
