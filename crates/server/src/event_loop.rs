@@ -5,7 +5,7 @@ use crate::net::{Network, Receiver};
 use crate::{clock, compiler::Compiler, disk::Lanes, distance::Distance, pace::Pace};
 use lanternfall_gateway::LogRing;
 use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND};
-use lanternfall_world::{ClientId, Node, Output};
+use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
 use std::{io, io::Write, sync::Arc, thread, time::Duration};
 
@@ -123,7 +123,9 @@ impl EventLoop {
                 Some(Phase::Serving)
             }
             Phase::Retiring { until } => {
-                let shards_left = self.core.status().owned.len();
+                // A shard that this node has let go of may still need its vote to elect the next owner.
+                let Status { node, groups, .. } = self.core.status();
+                let shards_left = groups.iter().filter(|group| group.leader.is_none_or(|owner| owner == node)).count();
                 if shards_left > 0 && now < until {
                     return Some(phase);
                 }

@@ -15,7 +15,7 @@ use std::{thread, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
-const LOG_LINES_SHOWN: usize = 8;
+const LOG_LINES_SHOWN: usize = 40;
 
 enum News {
     Ready(NodeId),
@@ -68,13 +68,16 @@ impl Children {
         self.logs.join(format!("node-{node}.log"))
     }
 
-    /// Says how the node ended, with the last of its log.
+    /// Says how the node ended, with the last of its log if it failed by itself.
     fn reap(&mut self, node: NodeId) -> String {
-        let status = self.running.remove(&node).and_then(|mut child| child.wait().ok());
-        let status = status.map_or_else(|| "cause unknown".into(), |status| status.to_string());
-        let log = String::from_utf8_lossy(&fs::read(self.log(node)).unwrap_or_default()).into_owned();
-        let tail: Vec<_> = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN)).collect();
-        format!("node {node} ended ({status}). {} ends:\n  {}", self.log(node).display(), tail.join("\n  "))
+        let status = self.running.remove(&node).and_then(|mut child| child.wait().ok()).unwrap_or_default();
+        let mut report = format!("node {node} ended ({status}), and its log is {}", self.log(node).display());
+        if status.code().is_some_and(|code| code != 0) {
+            let log = String::from_utf8_lossy(&fs::read(self.log(node)).unwrap_or_default()).into_owned();
+            let tail = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN));
+            report.extend(tail.flat_map(|line| ["\n  ", line]));
+        }
+        report
     }
 
     /// Returns false if interrupted first.
