@@ -18,7 +18,7 @@ pub struct Context<'a> {
     pub host: Option<&'a mut dyn Host>,
 }
 
-fn outside_handler() -> Error {
+pub fn outside_handler() -> Error {
     Code::Invalid.because("world calls and math.random work only inside a handler, not at the top of a script")
 }
 

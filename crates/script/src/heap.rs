@@ -49,6 +49,13 @@ impl Heap {
         self.held_bytes -= bytes;
     }
 
+    /// Brings the next cycle forward, because the last one found these bytes alive.
+    pub fn expect_garbage(&mut self, bytes: usize) {
+        let size = self.vm.heap_bytes();
+        self.next_step_at_bytes =
+            self.next_step_at_bytes.saturating_sub(2 * bytes).max(size.min(self.next_step_at_bytes));
+    }
+
     pub fn take_thread(&mut self) -> Thread {
         self.spare_threads.pop().unwrap_or_else(|| self.vm.new_thread())
     }

@@ -55,6 +55,11 @@ fn scan_text(stack: Stack, _: &mut Context) -> Guarded {
     afford(stack, text_length(stack, 1))
 }
 
+/// For builtins that take any number of numbers, each of which may be long text.
+fn scan_arguments(stack: Stack, _: &mut Context) -> Guarded {
+    afford(stack, (1..=stack.top()).map(|slot| 5 + text_length(stack, slot)).sum())
+}
+
 fn search_plainly(stack: Stack) -> Guarded {
     let text = text_length(stack, 1);
     within(text * text_length(stack, 2), SEARCH_WORK, "text length times needle length")?;
@@ -342,6 +347,14 @@ pub fn install(stack: Stack) {
     in_library(stack, "utf8", || {
         [c"codepoint", c"len", c"offset"].into_iter().for_each(|name| guard(stack, name, scan_text));
     });
+    for (library, names) in [
+        ("bit32", &[c"band", c"bor", c"btest", c"bxor"][..]),
+        ("math", &[c"max", c"min"]),
+        ("string", &[c"char"]),
+        ("utf8", &[c"char"]),
+    ] {
+        in_library(stack, library, || names.iter().for_each(|name| guard(stack, name, scan_arguments)));
+    }
     in_library(stack, "math", || {
         define(stack, c"random", random);
         define(stack, c"randomseed", randomseed);

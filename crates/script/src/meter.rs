@@ -60,6 +60,7 @@ pub struct Usage {
     pub turn_cost: u64,
     pub cost: u64,
     pub bytes: usize,
+    pub longest_string: usize,
 }
 
 #[derive(Default)]
@@ -67,10 +68,9 @@ pub struct Meter {
     clock: Option<fn() -> u64>,
     before: Cell<Usage>,
     enforced: Cell<bool>,
-    /// The size of the script's constants, which it can use without allocating.
-    constant_bytes: Cell<usize>,
     spent: Cell<u64>,
     bytes: Cell<usize>,
+    longest_string: Cell<usize>,
     /// Nothing needs checking until `spent` reaches this.
     checkpoint: Cell<u64>,
     next_reading: Cell<u64>,
@@ -84,12 +84,13 @@ impl Meter {
         Meter { clock, ..Meter::default() }
     }
 
+    /// A script's constants can be used without allocating, and may be one long string.
     pub fn begin_slice(&self, before: Usage, constant_bytes: usize, enforced: bool) {
         self.before.set(before);
         self.enforced.set(enforced);
-        self.constant_bytes.set(constant_bytes);
         self.spent.set(0);
         self.bytes.set(before.bytes);
+        self.longest_string.set(before.longest_string.max(constant_bytes));
         self.last_reading_us.set(None);
         self.stop.set(None);
         self.next_reading.set(self.reading_gap());
@@ -102,7 +103,8 @@ impl Meter {
 
     pub fn usage(&self) -> Usage {
         let (before, spent) = (self.before.get(), self.spent.get());
-        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes: self.bytes.get() }
+        let (bytes, longest_string) = (self.bytes.get(), self.longest_string.get());
+        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes, longest_string }
     }
 
     pub fn stopped(&self) -> Option<Stop> {
@@ -151,6 +153,9 @@ impl Meter {
     pub fn allocated(&self, block_bytes: usize, is_string: bool) {
         self.allocated_outside(block_bytes);
         self.charge(15);
+        if is_string && block_bytes > self.longest_string.get() {
+            self.longest_string.set(block_bytes);
+        }
         if block_bytes > STRING_BYTES + HEADER_BYTES {
             if is_string {
                 self.stop(Stop::String);
@@ -169,8 +174,9 @@ impl Meter {
     }
 
     fn reading_gap(&self) -> u64 {
-        let reach = (self.bytes.get() + self.constant_bytes.get()).max(1);
-        STEP_COST * (1 << (19 - reach.ilog2().clamp(11, 18)))
+        // From every 256th safepoint down to every 8th for large tables, and every one for 64 KiB of text.
+        let reach = (self.bytes.get() / 32).min(8 << 10).max(self.longest_string.get()).max(1);
+        STEP_COST << (16 - reach.ilog2().clamp(8, 16))
     }
 
     fn read_clock(&self, clock: fn() -> u64) {

@@ -56,11 +56,11 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, is_deploy: bool) -> Result<Lo
         if usage.cost > LOAD_COST * allowance || usage.bytes > LOAD_BYTES * allowance as usize {
             let (ms, mib) = (LOAD_COST / 1_000_000, LOAD_BYTES >> 20);
             let problem = format!("a script's top-level code may use {ms} ms of CPU and {mib} MiB of memory");
-            return Err(at(stack.line(), Code::Limit.because(problem)));
+            return Err(at(resumed.line(stack), Code::Limit.because(problem)));
         }
         match (meter.stopped(), resumed) {
-            (Some(stop), _) => return Err(at(stack.line(), stop.into())),
-            (_, Resumed::Interrupted) => meter.begin_slice(usage, 0, is_deploy),
+            (Some(stop), _) => return Err(at(resumed.line(stack), stop.into())),
+            (_, Resumed::Interrupted { .. }) => meter.begin_slice(usage, 0, is_deploy),
             (_, Resumed::Returned) => break,
             _ => {
                 let line = stack.line();

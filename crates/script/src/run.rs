@@ -287,11 +287,11 @@ impl Context<'_> {
             stack.meter().charge(TURN_COST);
             let resumed = heap.vm.resume(stack, wake, self);
             if let Some(stop) = stack.meter().stopped() {
-                self.run.line = stack.line();
+                self.run.line = resumed.line(stack);
                 return Err(stop.into());
             }
             match (resumed, self.run.branches[branch].parent) {
-                (Resumed::Interrupted, _) => {
+                (Resumed::Interrupted { .. }, _) => {
                     self.run.ready.push((branch, Wake::With(0)));
                     return Ok(Some(SliceEnd::Preempted));
                 }

@@ -166,6 +166,7 @@ impl Store {
             let module = self.modules.remove(id);
             self.heaps[module.heap].vm.main().release(module.handlers);
             self.heaps[module.heap].let_go(module.bytes);
+            self.heaps[module.heap].expect_garbage(module.bytes);
         }
     }
 

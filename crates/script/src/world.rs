@@ -1,7 +1,7 @@
 //! The `world` library: each function turns its arguments into a [`Call`], and the answer into results.
 
 use crate::arguments::{Arguments, Options};
-use crate::context::Context;
+use crate::context::{self, Context};
 use crate::library::{define, names_in};
 use crate::luau::{Flow, Kind, Known, Slot, Stack};
 use crate::meter::Stop;
@@ -136,6 +136,9 @@ fn read_all(stack: Stack, context: &mut Context) -> Called {
 
 fn all(stack: Stack, context: &mut Context) -> Called {
     let arguments = waiting_arguments(stack, "all", 1)?;
+    if context.host.is_none() && !context.run.notes.replaying() {
+        return Err(context::outside_handler());
+    }
     let count = arguments.list(1, "functions", budget::BRANCHES)?;
     value::push_list(stack, count);
     for index in 1..=count {

@@ -41,7 +41,9 @@ pub enum Resumed {
     Failed,
     Waiting,
     /// The slice is over, or the meter has stopped the script.
-    Interrupted,
+    Interrupted {
+        line: Option<u32>,
+    },
     /// Never leaves `resume`: a native function wants its error raised.
     Raising,
 }
@@ -59,6 +61,13 @@ pub enum Flow {
 /// A function that scripts call. It must capture nothing, and cannot call Luau code.
 pub trait Native: Fn(Stack, &mut Context) -> Result<Flow, Error> + Copy {}
 impl<F: Fn(Stack, &mut Context) -> Result<Flow, Error> + Copy> Native for F {}
+
+impl Resumed {
+    /// Where the thread stands. Luau is one instruction out once an interrupted thread has yielded.
+    pub fn line(self, stack: Stack) -> Option<u32> {
+        if let Resumed::Interrupted { line } = self { line } else { stack.line() }
+    }
+}
 
 unsafe fn stack_of<'a>(raw: *mut lua_State) -> Stack<'a> {
     Stack { raw, shared: unsafe { &*(*ffi::lua_callbacks(raw)).userdata.cast() } }
@@ -120,7 +129,7 @@ unsafe fn at_checkpoint(stack: Stack) {
     let can_yield = stack.can_yield();
     let stopped = stack.meter().check(can_yield).is_err();
     if can_yield && (stopped || stack.meter().slice_is_over()) {
-        unsafe { yield_as(stack, Resumed::Interrupted, 0) };
+        unsafe { yield_as(stack, Resumed::Interrupted { line: stack.line() }, 0) };
     } else if stopped {
         // A `pcall` may catch this, but the next safepoint raises it again, until the thread can yield.
         stack.reserve(1);

@@ -1,5 +1,8 @@
 //! Real scripts against a mock host.
 
+mod budgets;
 mod calls;
+mod compiling;
+mod determinism;
 mod rig;
 mod state;

@@ -1,0 +1,132 @@
+//! Hostile scripts. These tests count cost; `examples/hostile.rs` times the same scripts.
+
+use crate::rig::*;
+use lanternfall_model::Code;
+use lanternfall_script::{Engine, TurnEnd, budget, compile};
+use serde_json::json;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+include!("../hostile.in");
+
+#[test]
+fn every_runaway_gets_limit_and_leaves_the_engine_sound() {
+    let mut rig = Rig::new("return 1", json!({}));
+    let good = rig.script.clone();
+    for (body, part) in RUNAWAYS {
+        rig.script = compile("s", &handler(body)).unwrap();
+        let error = rig.run().expect_err(body);
+        assert!(error.code == Code::Limit && error.message.contains(part), "{body}: {error}");
+        rig.script = good.clone();
+        assert_eq!(rig.run().unwrap(), 1);
+        assert!(rig.engine.heap_bytes() < 3 * budget::HANDLER_BYTES, "{body}");
+    }
+}
+
+#[test]
+fn a_long_turn_is_preempted_and_gives_the_right_answer() {
+    let body = "self.state.t = {}; local sum = 0
+        for i = 1, 50000 do sum += math.max(i, select('#', table.unpack({ i, i }))) end
+        self.state.t.sum = sum";
+    let mut rig = Rig::new(body, json!({}));
+    rig.run().unwrap();
+    assert_eq!(rig.patches, [json!({"t": {"sum": 1_250_025_001_u64}})]);
+    assert!(rig.slice_costs.len() > 10);
+    assert!(rig.slice_costs.iter().all(|cost| *cost < budget::SLICE_COST + 20_000), "{:?}", rig.slice_costs);
+}
+
+#[test]
+fn ordinary_heavy_work_fits() {
+    let body = "local list, words = {}, {}
+        for i = 1, 5000 do list[i] = { score = (i * 7919) % 5003, name = 'p' .. i } end
+        table.sort(list, function(a, b) return a.score > b.score end)
+        for _, row in list do words[row.name] = string.format('%d', row.score) end
+        local text = ''
+        for _, word in words do text ..= word .. ' ' if #text > 4000 then break end end
+        local count = 0
+        for _ in string.gmatch(text, '%d+') do count += 1 end
+        return { list[1].score, count == #string.split(text, ' ') - 1 }";
+    assert_eq!(result_of(body), json!([5002, true]));
+}
+
+#[test]
+fn the_watchdog_stops_work_that_the_count_misses() {
+    static NOW_US: AtomicU64 = AtomicU64::new(0);
+    let body = format!("local s = string.rep('1', 200000); local n\n{}", "n = s + 0\n".repeat(3_000));
+    let mut rig = Rig::new(&body, json!({}));
+    rig.engine = Engine::new(Some(|| NOW_US.fetch_add(1_000, Ordering::Relaxed)));
+    assert_error(rig.run(), Code::Limit, "a turn may use");
+}
+
+#[test]
+fn a_pause_of_the_process_fails_no_script() {
+    static READINGS: AtomicU64 = AtomicU64::new(0);
+    let body =
+        "local t = {}; for i = 1, 500 do t[i] = -i end; table.sort(t, function(a, b) return a < b end); return t[1]";
+    let mut rig = Rig::new(body, json!({}));
+    rig.engine = Engine::new(Some(|| if READINGS.fetch_add(1, Ordering::Relaxed) < 30 { 0 } else { 60_000_000 }));
+    assert_eq!(rig.run().unwrap(), -500);
+    assert!(READINGS.load(Ordering::Relaxed) > 31);
+}
+
+#[test]
+fn one_creators_waiting_handlers_cannot_take_the_nodes_memory() {
+    let mut rig = Rig::new("local big = table.create(60000, 0); world.sleep(1); return #big", json!({}));
+    rig.host.creator = "hog";
+    let mut held = Vec::new();
+    let refusal = loop {
+        match rig.start() {
+            Step::Waits(handler) => held.push(handler),
+            other => break other.outcome(),
+        }
+    };
+    assert_error(refusal, Code::Limit, "a creator's waiting handlers");
+    assert!(held[0].heap_bytes() > 960_000);
+    assert!(rig.engine.heap_bytes() < budget::CREATOR_HELD_BYTES * 5 / 4);
+    rig.host.creator = "neighbour";
+    assert_eq!(rig.run().unwrap(), 60_000);
+
+    let peak = rig.engine.heap_bytes();
+    held.into_iter().for_each(|handler| rig.engine.discard(handler));
+    while rig.engine.collect() {}
+    assert!(rig.engine.heap_bytes() < peak / 20, "{} of {peak}", rig.engine.heap_bytes());
+    rig.host.creator = "hog";
+    assert_eq!(rig.run().unwrap(), 60_000);
+}
+
+#[test]
+fn the_cache_is_bounded_and_an_evicted_script_still_works() {
+    let source = |n| {
+        format!("local big = table.create(60000, {n}); return {{ go = function() world.sleep(1); return big[1] end }}")
+    };
+    let mut rig = Rig::module(&source(0), json!({}));
+    let (first, waiting) = (rig.script.clone(), rig.start().waits());
+    let ticket = rig.host.waiting.remove(0);
+    for n in 1..400 {
+        rig.script = compile("s", &source(n)).unwrap();
+        assert_eq!(rig.run().unwrap(), n);
+        assert!(rig.engine.heap_bytes() < budget::CACHE_BYTES * 5 / 2);
+    }
+    rig.host.waiting.push(ticket);
+    assert_eq!(rig.resume(waiting, 0).outcome().unwrap(), 0);
+    rig.script = first;
+    assert_eq!(rig.run().unwrap(), 0);
+}
+
+#[test]
+fn ended_handlers_leave_nothing_behind() {
+    let body = "local t = self.state.t
+        world.all({ function() error(t) end, function() world.sleep(1) end, function() for _ = 1, event.args do end end })";
+    let mut rig = Rig::new(body, json!({"t": {"x": [1, 2, 3]}}));
+    for round in 0..10_000 {
+        rig.event.args = packed(json!(if round % 100 == 0 { 60_000 } else { 0 }));
+        rig.host.calls.clear();
+        match round % 2 {
+            0 => match rig.engine.start(&rig.script, &rig.event, &mut rig.host).end {
+                TurnEnd::Suspended { handler, .. } | TurnEnd::Preempted { handler } => rig.engine.discard(handler),
+                _ => panic!("it should wait"),
+            },
+            _ => assert_error(rig.run(), Code::ScriptError, "[1,2,3]"),
+        }
+    }
+    assert!(rig.engine.heap_bytes() < 1 << 20, "{}", rig.engine.heap_bytes());
+}
