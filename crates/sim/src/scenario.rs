@@ -20,6 +20,7 @@ pub struct Scenario {
     pub seed: u64,
     pub trouble: Trouble,
     pub nodes: u32,
+    pub cell_size: u32,
     pub shards_per_node: usize,
     pub snapshot_after_bytes: u64,
     /// One way, between nodes.
@@ -40,11 +41,12 @@ impl Scenario {
             1..75 => Trouble::OneVictim,
             _ => Trouble::Storm,
         };
-        let drawn_nodes = [4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)];
+        let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
         Scenario {
             seed,
             trouble,
-            nodes: nodes.unwrap_or(drawn_nodes),
+            nodes,
+            cell_size: [nodes, nodes, 2, nodes.isqrt() + 1][rng.usize(..4)],
             shards_per_node: [1, 1, 1, 2][rng.usize(..4)],
             snapshot_after_bytes: spread(rng, 2 << 10, 256 << 10),
             delay: spread(rng, 100, 20 * MS),
@@ -60,7 +62,7 @@ impl Scenario {
     /// The cluster at time 0.
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, .. } = *self;
-        let founding = Setup::new(self.nodes, self.shards_per_node);
+        let founding = Setup::new(self.nodes, self.shards_per_node).in_cells(self.cell_size);
         let mut cluster = Cluster::new(Setup { seed, snapshot_after_bytes, disk_delay, step_delay, trace, ..founding });
         cluster.network.delay = self.delay;
         cluster.network.jitter = self.delay / 10;

@@ -47,6 +47,12 @@ impl Setup {
         Setup::with_map(ShardMap::founding((1..=nodes).map(node_info).collect(), shards_per_node))
     }
 
+    /// The same nodes in cells of `size` neighbours.
+    pub fn in_cells(mut self, size: u32) -> Setup {
+        Arc::make_mut(&mut self.map).nodes.iter_mut().for_each(|node| node.cell = (node.id - 1) / size);
+        self
+    }
+
     pub fn with_map(map: ShardMap) -> Setup {
         Setup {
             seed: 0,
@@ -211,7 +217,8 @@ impl Cluster {
         true
     }
 
-    /// Shows `hook` every frame from now on, in place of any earlier hook.
+    /// Shows `hook` every frame from now on, in place of any earlier hook. Frames between nodes are first split, so that
+    /// each holds one message.
     pub fn intercept(&mut self, hook: impl FnMut(&Packet) -> Fate + 'static) {
         self.hook = Some(Box::new(hook));
     }
@@ -277,12 +284,20 @@ impl Cluster {
 
     fn send(&mut self, packet: Packet) {
         self.digest = xxh3_64_with_seed(&packet.frame, self.digest ^ self.now);
-        match self.hook.as_mut().map_or(Fate::Pass, |hook| hook(&packet)) {
-            Fate::Pass => {}
-            Fate::Drop => return,
-            Fate::Hold => return self.held.push(packet),
-            Fate::PassAndHold => self.held.push(packet.clone()),
+        let Some(mut hook) = self.hook.take() else { return self.transmit(packet) };
+        for packet in packet.into_single_messages() {
+            let fate = hook(&packet);
+            if matches!(fate, Fate::Hold | Fate::PassAndHold) {
+                self.held.push(packet.clone());
+            }
+            if matches!(fate, Fate::Pass | Fate::PassAndHold) {
+                self.transmit(packet);
+            }
         }
+        self.hook = Some(hook);
+    }
+
+    fn transmit(&mut self, packet: Packet) {
         let stream = self.is_stream(&packet);
         match self.network.arrivals(&packet, stream, self.now, &mut self.rng) {
             [Some(time), duplicate] => {

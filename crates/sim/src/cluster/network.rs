@@ -3,6 +3,7 @@
 use fastrand::Rng;
 use lanternfall_model::protocol::{ToClient, ToNode};
 use lanternfall_model::{Map, Micros, NodeId, wire};
+use lanternfall_world::PeerMessage;
 use serde::de::DeserializeOwned;
 use std::fmt;
 
@@ -48,11 +49,27 @@ impl Packet {
         std::iter::from_fn(|| if rest.is_empty() { None } else { wire::take(&mut rest).ok() }).collect()
     }
 
+    pub fn is_between_nodes(&self) -> bool {
+        matches!((self.from, self.to), (Address::Node(_), Address::Node(_)))
+    }
+
+    /// The first message of a frame between nodes.
+    pub fn peer_message(&self) -> Option<PeerMessage> {
+        self.is_between_nodes().then(|| wire::decode(&self.frame).ok()).flatten()
+    }
+
+    pub(crate) fn into_single_messages(self) -> Vec<Packet> {
+        if !self.is_between_nodes() {
+            return vec![self];
+        }
+        self.messages::<PeerMessage>().iter().map(|message| Packet { frame: wire::encode(message), ..self }).collect()
+    }
+
     pub(crate) fn describe(&self) -> String {
         let mut text = match (self.from, self.to) {
             (Address::Client(_), _) => format!("{:?}", self.messages::<ToNode>()),
             (_, Address::Client(_)) => format!("{:?}", self.messages::<ToClient>()),
-            _ => format!("{} bytes", self.frame.len()),
+            _ => format!("{:?}", self.messages::<PeerMessage>()),
         };
         text.truncate(text.floor_char_boundary(DESCRIPTION_BYTES));
         text
@@ -137,8 +154,7 @@ impl Network {
         now: Micros,
         rng: &mut Rng,
     ) -> [Option<Micros>; 2] {
-        let between_nodes = matches!((packet.from, packet.to), (Address::Node(_), Address::Node(_)));
-        let delay = if between_nodes { self.delay } else { self.client_delay } + rng.u64(..=self.jitter);
+        let delay = if packet.is_between_nodes() { self.delay } else { self.client_delay } + rng.u64(..=self.jitter);
         let weather =
             if stream { Weather { loss: self.weather.loss / 8.0, ..Weather::default() } } else { self.weather };
         let link = self.link(packet.from, packet.to);

@@ -1,0 +1,29 @@
+//! The simulator's fixed seeds, run through the program.
+
+use std::process::Command;
+
+fn sim(args: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternfall")).arg("sim").args(args).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
+    text
+}
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_promise() {
+    sim(&["--seed", "1", "--seeds", "200"]);
+}
+
+#[test]
+fn a_larger_cluster_keeps_every_promise() {
+    sim(&["--seed", "1", "--seeds", "6", "--nodes", "25"]);
+}
+
+#[test]
+fn seeds_replay_exactly_in_another_process_and_in_another_order() {
+    let digest = |jobs| {
+        let text = sim(&["--seed", "1000", "--seeds", "12", "--jobs", jobs]);
+        text.split_once("digest").unwrap().1.to_owned()
+    };
+    assert_eq!(digest("1"), digest("3"));
+}

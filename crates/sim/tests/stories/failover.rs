@@ -1,0 +1,75 @@
+//! Handlers that are suspended when their owner dies.
+
+use crate::world::{World, world};
+use lanternfall_model::{Code, MS};
+use lanternfall_sim::cluster::Crash;
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+#[test]
+fn history_14_a_new_event_neither_takes_a_suspended_handlers_lock_nor_hides_its_conflict() {
+    let mut cluster = world();
+    let (till, counter) = (cluster.object_on(1, "till", &[]), cluster.object_on(1, "counter", &[]));
+    let holder = cluster.begin_event(&till, "hold_lock", json!({ "name": "old", "ms": 2000 }));
+    let slow = cluster.begin_event(&counter, "add_slowly", json!(null));
+    cluster.run_for(50 * MS);
+    cluster.crash(1, Crash::PowerLoss);
+
+    let newcomer = cluster.begin_event(&till, "hold_lock", json!({ "name": "new", "ms": 1 }));
+    assert_eq!(cluster.event(&counter, "add", json!(null)), Ok(json!(1)));
+    assert_eq!(cluster.wait(slow).unwrap_err().code, Code::Conflict);
+    cluster.wait(holder).unwrap();
+    cluster.wait(newcomer).unwrap();
+    assert_eq!(cluster.field(&till, "trail"), "old in, old out, new in, new out, ");
+}
+
+#[test]
+fn a_handler_suspended_in_each_kind_of_call_finishes_once_after_its_owner_crashes() {
+    let kinds = ["read", "count", "items", "read_all", "write", "call", "trade", "all", "lock", "sleep"];
+    for (kind, request_arrives) in kinds.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut cluster = world();
+        let (waiter, other) = (cluster.object_on(1, "waiter", &[("coins", 5)]), cluster.object_on(5, "other", &[]));
+        cluster.begin_event(&waiter, "hold_lock", json!({ "name": "holder", "ms": 1500 }));
+        cluster.hold(if request_arrives {
+            |message| {
+                matches!(
+                    message,
+                    PeerMessage::Fetched { .. }
+                        | PeerMessage::Feed(_)
+                        | PeerMessage::Receipts { .. }
+                        | PeerMessage::Vote { .. }
+                )
+            }
+        } else {
+            |message| {
+                matches!(
+                    message,
+                    PeerMessage::Fetch(_)
+                        | PeerMessage::Subscribe(_)
+                        | PeerMessage::Letters(_)
+                        | PeerMessage::Prepare(_)
+                )
+            }
+        });
+        let event = cluster.begin_event(&waiter, "wait_in", json!({ "kind": kind, "other": other }));
+        cluster.run_for(50 * MS);
+        assert_eq!(
+            (cluster.field(&waiter, "before"), cluster.field(&waiter, "after")),
+            (json!(1), json!(null)),
+            "{kind}"
+        );
+
+        cluster.crash(1, Crash::PowerLoss);
+        cluster.let_go();
+        assert_eq!(cluster.wait_for_result(event), Ok(json!("finished")), "{kind}");
+        assert_eq!((cluster.field(&waiter, "before"), cluster.field(&waiter, "after")), (json!(1), json!(1)), "{kind}");
+        let (adds, coins) = match kind {
+            "write" | "call" => (1, 0),
+            "all" => (2, 0),
+            "trade" => (0, 1),
+            _ => (0, 0),
+        };
+        assert_eq!((cluster.field(&other, "n"), cluster.count(&other, "coins")), (json!(adds), coins), "{kind}");
+        assert_eq!(cluster.count(&waiter, "coins"), 5 - coins, "{kind}");
+    }
+}

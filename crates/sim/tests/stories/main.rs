@@ -1,0 +1,7 @@
+//! Scripted histories that break a careless build, each with the one unlucky order of messages forced.
+
+mod failover;
+mod replicas;
+mod resends;
+mod trades;
+mod world;

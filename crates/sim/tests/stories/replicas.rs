@@ -1,0 +1,133 @@
+//! Ways in which an old replica could pass for a young one.
+
+use crate::world::{World, world, world_of};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{MS, Principal, SECOND, ShardInfo, ShardMap};
+use lanternfall_sim::Setup;
+use lanternfall_sim::cluster::{Address, Fate, node_info};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+/// With the reader fed by the owner, and by a relay.
+fn direct_and_relayed() -> [Setup; 2] {
+    [Setup::new(9, 1), Setup::new(9, 1).in_cells(3)]
+}
+
+#[test]
+fn history_08_a_change_between_a_fetch_and_its_subscription_arrives() {
+    for setup in direct_and_relayed() {
+        let mut cluster = world_of(setup);
+        let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
+        cluster.hold(|message| matches!(message, PeerMessage::Subscribe(subscribe) if !subscribe.add.is_empty()));
+        while cluster.held().is_empty() {
+            assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(0)));
+        }
+        cluster.set_n(&target, 1);
+        cluster.let_go();
+        assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(1)));
+    }
+}
+
+#[test]
+fn history_09_watermarks_for_one_shard_do_not_vouch_for_another_that_was_handed_over() {
+    let groups = [[1, 2, 3, 4], [1, 5, 6, 7], [8, 5, 6, 7]].into_iter().zip(0..);
+    let shards = groups.map(|(members, id)| ShardInfo { id, first_slot: id * (u32::MAX / 3), members: members.into() });
+    let map = ShardMap { version: 1, nodes: (1..=8).map(node_info).collect(), shards: shards.collect() };
+    let in_shard = |shard| (0..).map(|n| format!("in{shard}-{n}")).find(|id| map.shard_of(id).id == shard).unwrap();
+    let (lost, kept) = (in_shard(0), in_shard(1));
+    let mut cluster = world_of(Setup::with_map(map));
+    let reader = cluster.object_on(8, "reader", &[]);
+    for id in [&lost, &kept] {
+        cluster.create(id, None, json!({ "n": 0 }), &[]).unwrap();
+        cluster.warm(&reader, id);
+    }
+    // The reader hears only node 1, and is never told that the first shard has left it.
+    cluster.network.cut(&[1, 8], &[2, 3, 4]);
+    cluster.run_for(SECOND);
+    assert!(cluster.owner_of(&lost) != Some(1) && cluster.owner_of(&kept) == Some(1));
+    cluster.set_n(&lost, 1);
+    cluster.run_for(300 * MS);
+    assert_eq!(cluster.read_n(&reader, &kept, json!({})), Ok(json!(0)));
+    cluster.read_n(&reader, &lost, json!({})).unwrap_err();
+    cluster.network.heal();
+    assert_eq!(cluster.read_n(&reader, &lost, json!({})), Ok(json!(1)));
+}
+
+#[test]
+fn history_10_a_fresh_read_does_not_join_a_fetch_that_has_left() {
+    let mut cluster = world();
+    let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(2, "reader", &[]));
+    let fresh = json!({ "id": target, "opts": { "fresh": true } });
+    cluster.hold(|message| matches!(message, PeerMessage::Fetched { .. }));
+    let first = cluster.begin_event(&reader, "read", fresh.clone());
+    cluster.await_held();
+    let old_answer = cluster.take_held().remove(0);
+    cluster.set_n(&target, 1);
+    let second = cluster.begin_event(&reader, "read", fresh);
+    cluster.run_for(10 * MS);
+    cluster.deliver(old_answer);
+    cluster.run_for(10 * MS);
+    cluster.let_go();
+    assert_eq!(cluster.wait_for_result(first), Ok(json!(0)));
+    assert_eq!(cluster.wait_for_result(second), Ok(json!(1)));
+}
+
+#[test]
+fn history_11_a_stream_that_lags_a_fetch_does_not_take_the_version_back() {
+    for setup in direct_and_relayed() {
+        let mut cluster = world_of(setup);
+        let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
+        cluster.warm(&reader, &target);
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::Feed(_)) if packet.to == Address::Node(9) => Fate::Hold,
+            _ => Fate::Pass,
+        });
+        cluster.set_n(&target, 9);
+        let carries_news = |feed| matches!(feed, Some(PeerMessage::Feed(feed)) if !feed.news.is_empty());
+        assert!(cluster.run_until(SECOND, |cluster| cluster.held().iter().any(|it| carries_news(it.peer_message()))));
+        let version_9 = cluster.take_held();
+        cluster.set_n(&target, 10);
+        assert_eq!(cluster.read_n(&reader, &target, json!({ "fresh": true })), Ok(json!(10)));
+        version_9.into_iter().for_each(|feed| cluster.deliver(feed));
+        cluster.run_for(MS);
+        assert_eq!(cluster.read_n(&reader, &target, json!({ "max_age_ms": 5000 })), Ok(json!(10)));
+    }
+}
+
+#[test]
+fn history_12_an_owner_that_pauses_past_its_lease_answers_and_vouches_for_nothing_new() {
+    for in_step in [false, true] {
+        let mut cluster = world_of(Setup::new(6, 1));
+        let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(5, "reader", &[]));
+        let client = cluster.add_client(Principal::operator(), true);
+        let get = Call::new(target.clone(), Op::Get { items: true }).timeout_ms(1000);
+        let learns_the_owner = cluster.submit(client, get.clone());
+        cluster.wait(learns_the_owner).unwrap();
+        cluster.warm(&reader, &target);
+
+        // Neither reader can reach the next owner, and node 1 will wake to no news of it.
+        cluster.intercept(move |packet| {
+            let (to_reader, from_successor) = (
+                [5.into(), Address::Client(client)].contains(&packet.to),
+                [2, 3, 4].map(Address::Node).contains(&packet.from),
+            );
+            let is_log = matches!(packet.peer_message(), Some(PeerMessage::Log(_)));
+            if from_successor && (packet.to == 1.into() || (to_reader && !is_log)) { Fate::Drop } else { Fate::Pass }
+        });
+        if in_step {
+            cluster.pause_in_step(1, 2 * SECOND)
+        } else {
+            cluster.pause(1, 2 * SECOND)
+        }
+        cluster.run_for(SECOND);
+        cluster.set_n(&target, 1);
+        cluster.run_for(300 * MS);
+        let (get, read) = (cluster.submit(client, get), cluster.begin_event(&reader, "read", json!({ "id": target })));
+        cluster.run_for(10 * MS);
+        cluster.resume(1);
+        let answer = cluster.wait(get);
+        assert!(!matches!(answer, Ok(Reply::Object(_))), "{answer:?}");
+        cluster.wait(read).unwrap_err();
+    }
+}

@@ -1,0 +1,79 @@
+//! Copies of requests that come when everyone has moved on.
+
+use crate::world::{World, buy, world};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Key, Op, Supply, Transfer};
+use lanternfall_model::{Code, Items, MS, Principal, SECOND};
+use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+#[test]
+fn history_01_a_late_copy_of_a_sold_out_event_buys_nothing_after_a_failover() {
+    let mut cluster = world();
+    let (stall, buyer) = (cluster.object_on(1, "stall", &[]), cluster.object_on(2, "buyer", &[("coins", 10)]));
+    let client = cluster.add_client(Principal::operator(), true);
+    cluster
+        .intercept(move |packet| if packet.from == Address::Client(client) { Fate::PassAndHold } else { Fate::Pass });
+    let purchase = cluster.submit(client, Call::new(stall.clone(), buy(&buyer, json!(null))));
+    assert_eq!(cluster.wait_for_result(purchase), Ok(json!("sold out")));
+    let copies = cluster.take_held();
+    // The owner never learns that the answer was heard.
+    cluster.intercept(move |packet| if packet.from == Address::Client(client) { Fate::Drop } else { Fate::Pass });
+
+    let restock = Supply { mint: Items::of([("apple", 1)]), ..Supply::default() };
+    cluster.call(&stall, Op::Supply(Box::new(restock))).unwrap();
+    for fails_over in [false, true] {
+        if fails_over {
+            cluster.pause(1, 2 * SECOND);
+            assert!(cluster.poll_until(2 * SECOND, |cluster| cluster.owner_of(&stall) != Some(1)));
+            assert!(
+                cluster.poll_until(20 * SECOND, |cluster| cluster.is_ready() && cluster.owner_of(&stall) == Some(1))
+            );
+        }
+        copies.iter().for_each(|copy| cluster.deliver(copy.clone()));
+        cluster.run_for(SECOND);
+        assert_eq!((cluster.count(&stall, "apple"), cluster.count(&buyer, "coins")), (1, 10));
+    }
+}
+
+#[test]
+fn history_07_a_resent_key_does_not_mint_again_once_its_object_is_deleted() {
+    let mut cluster = world();
+    let (purse, bank) = (cluster.id_on(1, "purse"), cluster.object_on(2, "bank", &[]));
+    let creation =
+        Call::new(purse.clone(), create_op(None, json!({}), &[("coins", 100)])).key(Key::Caller("once".into()));
+    let first = cluster.submit(0, creation.clone());
+    let outcome = cluster.wait(first).unwrap();
+    let emptying = Transfer { to: bank.clone(), give: Items::of([("coins", 100)]), take: Items::NONE };
+    cluster.call(&purse, Op::Transfer(Box::new(emptying))).unwrap();
+    cluster.call(&purse, Op::Delete).unwrap();
+    cluster.crash(1, Crash::PowerLoss);
+
+    let other_session = cluster.add_client(Principal::operator(), true);
+    let again = cluster.submit(other_session, creation);
+    assert_eq!(cluster.wait(again), Ok(outcome));
+    assert_eq!(cluster.get(&purse).unwrap_err().code, Code::NotFound);
+    assert_eq!(cluster.count(&bank, "coins"), 100);
+}
+
+#[test]
+fn history_13_a_caller_that_crashes_before_logging_a_reply_gets_it_again() {
+    let mut cluster = world();
+    let (caller, callee) = (cluster.object_on(1, "caller", &[]), cluster.object_on(2, "callee", &[]));
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    let call = cluster.begin_event(&caller, "call_add", json!(callee));
+    cluster.await_held();
+
+    // The caller hears the reply and can save nothing more, while all else that it says gets through.
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::Log(_)) if packet.from == Address::Node(1) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    cluster.release_held();
+    cluster.run_for(200 * MS);
+    assert!(cluster.outcome(call).is_none());
+    cluster.crash(1, Crash::PowerLoss);
+    assert_eq!(cluster.wait_for_result(call), Ok(json!(1)));
+    assert_eq!(cluster.field(&callee, "n"), 1);
+}

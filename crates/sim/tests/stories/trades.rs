@@ -1,0 +1,165 @@
+//! Trades whose messages come late, twice or not at all.
+
+use crate::world::{World, buy, world};
+use lanternfall_model::protocol::{Op, Supply, Transfer};
+use lanternfall_model::{Code, Items, MS, Name, SECOND, limits};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::Fate;
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+fn market() -> (Cluster, Name, Name) {
+    let mut cluster = world();
+    let (stall, buyer) =
+        (cluster.object_on(1, "stall", &[("apple", 5)]), cluster.object_on(2, "buyer", &[("coins", 50)]));
+    (cluster, stall, buyer)
+}
+
+fn assert_sales(cluster: &mut Cluster, stall: &str, buyer: &str, sales: u64) {
+    assert_eq!((cluster.count(stall, "apple"), cluster.count(stall, "coins")), (5 - sales, 10 * sales));
+    assert_eq!((cluster.count(buyer, "apple"), cluster.count(buyer, "coins")), (sales, 50 - 10 * sales));
+}
+
+fn is_commit(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Commit { .. })
+}
+
+#[test]
+fn history_02_a_question_that_overtakes_the_vote_gets_the_true_verdict() {
+    for question_arrives_in_time in [true, false] {
+        let (mut cluster, stall, buyer) = market();
+        cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+        let purchase = cluster.begin(&stall, buy(&buyer, json!(null)));
+        assert!(cluster.run_until(1900 * MS, |cluster| cluster.held().len() >= 2), "the buyer never asked");
+        if !question_arrives_in_time {
+            assert_eq!(cluster.wait(purchase).unwrap_err().code, Code::Timeout);
+        }
+        cluster.stop_intercepting();
+        for message in cluster.take_held().into_iter().rev() {
+            cluster.deliver(message);
+            cluster.run_for(20 * MS);
+        }
+        assert_eq!(cluster.wait(purchase).is_ok(), question_arrives_in_time);
+        assert_sales(&mut cluster, &stall, &buyer, question_arrives_in_time.into());
+    }
+}
+
+#[test]
+fn history_03_a_late_prepare_and_a_resent_commit_do_not_trade_twice() {
+    let (mut cluster, stall, buyer) = market();
+    cluster.steer(|message| match message {
+        PeerMessage::Prepare(_) | PeerMessage::Commit { .. } => Fate::PassAndHold,
+        _ => Fate::Pass,
+    });
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.run_for(SECOND);
+    let copies = cluster.take_held();
+    assert!(copies.len() >= 2);
+
+    // The stall must get no chance to call the second reservation off before the commit finds it.
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    for copy in copies {
+        cluster.deliver(copy);
+        cluster.run_for(20 * MS);
+    }
+    cluster.let_go();
+    assert_sales(&mut cluster, &stall, &buyer, 1);
+}
+
+#[test]
+fn history_04_replicas_do_not_show_old_coins_as_young_while_the_verdict_is_cut_off() {
+    let (mut cluster, stall, buyer) = market();
+    let reader = cluster.object_on(3, "reader", &[]);
+    cluster.warm(&reader, &buyer);
+    cluster.hold(is_commit);
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.run_for(300 * MS);
+
+    let coins = json!({ "id": buyer, "item": "coins" });
+    let answer = cluster.event(&reader, "count", coins.clone()).map_err(|error| error.code);
+    assert!(matches!(answer, Err(Code::Stale | Code::Timeout)), "{answer:?}");
+    assert_eq!(cluster.read_n(&reader, &buyer, json!({})), Ok(json!(0)), "fields are not held up");
+    assert_eq!(
+        cluster.event(&reader, "count", json!({ "id": buyer, "item": "keys" })),
+        Ok(json!(0)),
+        "nor other items"
+    );
+    cluster.let_go();
+    assert_eq!(cluster.event(&reader, "count", coins), Ok(json!(40)));
+}
+
+#[test]
+fn history_05_a_count_straight_after_a_trade_holds_the_trade() {
+    let (mut cluster, stall, buyer) = market();
+    cluster.warm(&stall, &buyer);
+    cluster.hold(|message| is_commit(message) || matches!(message, PeerMessage::Feed(_)));
+    let purchase = cluster.begin(&stall, buy(&buyer, json!("and count")));
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    assert_eq!(cluster.wait_for_result(purchase), Ok(json!(40)));
+}
+
+#[test]
+fn history_06_deletes_burns_and_mints_count_reservations() {
+    let supply = |mint: u64, burn: u64| {
+        let (mint, burn) = (Items::of([("coins", mint)]), Items::of([("coins", burn)]));
+        Op::Supply(Box::new(Supply { mint, burn, ..Supply::default() }))
+    };
+    let (mut cluster, stall, buyer) = market();
+    let (empty, rich) =
+        (cluster.object_on(3, "empty", &[]), cluster.object_on(4, "rich", &[("coins", limits::COUNT_END - 6)]));
+    let giver = cluster.object_on(5, "giver", &[("coins", 10)]);
+    cluster.hold(is_commit);
+    cluster.event(&giver, "give", json!({ "to": empty, "items": { "coins": 5 } })).unwrap();
+    cluster.event(&giver, "give", json!({ "to": rich, "items": { "coins": 5 } })).unwrap();
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+
+    let attempts = [
+        cluster.begin_event(&empty, "destroy", json!(null)),
+        cluster.begin(&empty, Op::Delete),
+        cluster.begin(&rich, supply(5, 0)),
+        cluster.begin(&buyer, supply(0, 50)),
+    ];
+    cluster.run_for(200 * MS);
+    cluster.let_go();
+    for attempt in attempts {
+        cluster.wait(attempt).unwrap_err();
+    }
+    assert_eq!((cluster.count(&empty, "coins"), cluster.count(&rich, "coins")), (5, limits::COUNT_END - 1));
+    assert_sales(&mut cluster, &stall, &buyer, 1);
+}
+
+#[test]
+fn history_15_opposite_swaps_do_not_wait_for_each_other() {
+    let mut cluster = world();
+    cluster.network.delay = 10 * MS;
+    let (left, right) = (cluster.object_on(1, "left", &[("apple", 1)]), cluster.object_on(2, "right", &[("pear", 1)]));
+    let swap = |to: &Name, give, take| {
+        Op::Transfer(Box::new(Transfer { to: to.clone(), give: Items::of([(give, 1)]), take: Items::of([(take, 1)]) }))
+    };
+    let began = cluster.now();
+    let swaps =
+        [cluster.begin(&left, swap(&right, "apple", "pear")), cluster.begin(&right, swap(&left, "pear", "apple"))];
+    let mut codes = swaps.map(|swap| cluster.wait(swap).err().map(|error| error.code));
+    codes.sort();
+    assert_eq!(codes, [None, Some(Code::Insufficient)]);
+    assert!(cluster.now() - began < SECOND, "they waited for a timeout");
+    assert_eq!((cluster.count(&left, "pear"), cluster.count(&right, "apple")), (1, 1));
+}
+
+#[test]
+fn a_trade_that_is_short_only_by_a_reservation_waits_for_its_verdict() {
+    let mut cluster = world();
+    let stall = cluster.object_on(1, "stall", &[("apple", 1)]);
+    let (near, far) = (cluster.object_on(2, "near", &[]), cluster.object_on(3, "far", &[]));
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::Prepare(_)) if packet.to == 3.into() => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let doomed = cluster.begin_event(&stall, "give", json!({ "to": far, "items": { "apple": 1 } }));
+    cluster.run_for(SECOND);
+    let waiting = cluster.begin_event(&stall, "give", json!({ "to": near, "items": { "apple": 1 } }));
+    assert_eq!(cluster.wait(doomed).unwrap_err().code, Code::Timeout);
+    cluster.wait(waiting).unwrap();
+    assert_eq!((cluster.count(&near, "apple"), cluster.count(&far, "apple")), (1, 0));
+}

@@ -1,0 +1,96 @@
+//! What the stories share: a cluster that runs `kit.luau`, and short ways to act on it.
+
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, SECOND};
+use lanternfall_sim::cluster::{Fate, RequestId, event_op};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use serde_json::{Value as Json, json};
+
+pub fn world() -> Cluster {
+    world_of(Setup::new(5, 1))
+}
+
+pub fn world_of(setup: Setup) -> Cluster {
+    let mut cluster = Cluster::ready(setup);
+    cluster.deploy("kit", include_str!("kit.luau")).unwrap();
+    cluster
+}
+
+pub fn buy(buyer: &str, args: Json) -> Op {
+    let offer = Offer { give: Items::of([("coins", 10)]), want: Items::of([("apple", 1)]) };
+    event_op("buy", args, Some(buyer), Some(offer))
+}
+
+pub trait World {
+    /// Makes an object that `node` owns, with `n` at 0.
+    fn object_on(&mut self, node: NodeId, name: &str, items: &[(&str, u64)]) -> Name;
+    fn begin_event(&mut self, id: &str, name: &str, args: Json) -> RequestId;
+    fn set_n(&mut self, id: &str, n: u64);
+    fn field(&mut self, id: &str, field: &str) -> Json;
+    fn count(&mut self, id: &str, item: &str) -> u64;
+    /// Has `reader` read the field `n` of `id`.
+    fn read_n(&mut self, reader: &str, id: &str, opts: Json) -> Result<Json, Error>;
+    /// Has `reader` read `id` until its node subscribes.
+    fn warm(&mut self, reader: &str, id: &str);
+    /// Decides the fate of each message between nodes from now on.
+    fn steer(&mut self, fate: impl FnMut(&PeerMessage) -> Fate + 'static);
+    fn hold(&mut self, wanted: fn(&PeerMessage) -> bool);
+    fn await_held(&mut self);
+    /// Stops steering, delivers what was held, and lets the world settle.
+    fn let_go(&mut self);
+}
+
+impl World for Cluster {
+    fn object_on(&mut self, node: NodeId, name: &str, items: &[(&str, u64)]) -> Name {
+        let id = self.id_on(node, name);
+        self.create(&id, Some("kit"), json!({ "n": 0, "trail": "" }), items).unwrap();
+        assert!(self.poll_until(5 * SECOND, |cluster| cluster.owner_of(&id) == Some(node)));
+        id
+    }
+
+    fn begin_event(&mut self, id: &str, name: &str, args: Json) -> RequestId {
+        self.begin(id, event_op(name, args, None, None))
+    }
+
+    fn set_n(&mut self, id: &str, n: u64) {
+        self.call(id, Op::Write(Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() })).unwrap();
+    }
+
+    fn field(&mut self, id: &str, field: &str) -> Json {
+        self.get(id).unwrap().state.to_json()[field].clone()
+    }
+
+    fn count(&mut self, id: &str, item: &str) -> u64 {
+        self.get(id).unwrap().items.count(item.as_bytes())
+    }
+
+    fn read_n(&mut self, reader: &str, id: &str, opts: Json) -> Result<Json, Error> {
+        self.event(reader, "read", json!({ "id": id, "opts": opts }))
+    }
+
+    fn warm(&mut self, reader: &str, id: &str) {
+        for _ in 0..6 {
+            self.read_n(reader, id, json!({})).unwrap();
+            self.run_for(100 * MS);
+        }
+    }
+
+    fn steer(&mut self, mut fate: impl FnMut(&PeerMessage) -> Fate + 'static) {
+        self.intercept(move |packet| packet.peer_message().map_or(Fate::Pass, |message| fate(&message)));
+    }
+
+    fn hold(&mut self, wanted: fn(&PeerMessage) -> bool) {
+        self.steer(move |message| if wanted(message) { Fate::Hold } else { Fate::Pass });
+    }
+
+    fn await_held(&mut self) {
+        assert!(self.run_until(SECOND, |cluster| !cluster.held().is_empty()), "the message was never sent");
+    }
+
+    fn let_go(&mut self) {
+        self.stop_intercepting();
+        self.release_held();
+        self.run_for(SECOND);
+    }
+}
