@@ -288,7 +288,8 @@ impl Cluster {
                 self.logs.push(line);
             }
             Output::Map(map) if map.version > self.map.version => self.map = map,
-            Output::Map(_) | Output::Note(_) => {}
+            Output::Map(_) => {}
+            Output::Note(note) => self.tell(format!("node {node} notes: {note}")),
         }
     }
 
