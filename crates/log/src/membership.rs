@@ -140,10 +140,10 @@ impl Membership {
         }
     }
 
-    /// The step from this membership to `next` in raft-rs's terms, unless it concerns only the target.
-    pub fn change_to(&self, next: &Membership) -> Option<ConfChangeV2> {
+    /// The way from this membership to `next` in raft-rs's terms.
+    pub fn changes_to(&self, next: &Membership) -> Vec<ConfChangeV2> {
         if self.is_joint() {
-            return Some(ConfChangeV2::default());
+            return vec![ConfChangeV2::default()];
         }
         let single = |change_type, member: &Member| ConfChangeSingle {
             change_type,
@@ -157,8 +157,12 @@ impl Membership {
             .chain(added.map(|member| single(ConfChangeType::AddLearnerNode, member)))
             .chain(removed.map(|member| single(ConfChangeType::RemoveNode, member)))
             .collect();
-        let transition = if next.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-        (!changes.is_empty()).then(|| ConfChangeV2 { transition, changes: changes.into(), ..ConfChangeV2::default() })
+        if next.is_joint() {
+            let transition = ConfChangeTransition::Explicit;
+            return vec![ConfChangeV2 { transition, changes: changes.into(), ..ConfChangeV2::default() }];
+        }
+        // Given several changes of learners at once, raft-rs would start a joint change of its own.
+        changes.into_iter().map(|change| ConfChangeV2 { changes: vec![change].into(), ..Default::default() }).collect()
     }
 }
 

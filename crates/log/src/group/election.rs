@@ -6,7 +6,7 @@
 use super::Group;
 use crate::{
     context::Context,
-    membership::Replica,
+    membership::{Membership, Replica},
     message::{Ballot, Body, COUNTER_MAX, Canvass, Health, Round},
     timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PROMISE, STAGGER},
 };
@@ -41,6 +41,8 @@ pub struct Election {
     pub succession: Option<(u64, u64)>,
     /// The term of an owner that has offered this member the shard, and the members that have answered since.
     pub offer: Option<(u64, Vec<Replica>)>,
+    /// Where the group has gone, according to members that have left it. Its voters know if this one has left too.
+    pub later_membership: Option<Membership>,
 }
 
 impl Election {
@@ -79,6 +81,7 @@ impl Group {
         self.election.last_owner = Some((owner, cx.now));
         self.election.eager_until = 0;
         self.election.reports.clear();
+        self.election.later_membership = None;
         self.await_owner(cx);
     }
 
@@ -99,7 +102,9 @@ impl Group {
     }
 
     pub fn inquire(&self, cx: &mut Context) {
-        for voter in self.membership.all_voters() {
+        let later = self.election.later_membership.iter().flat_map(Membership::all_voters);
+        for voter in self.membership.all_voters().chain(later.filter(|voter| !self.membership.contains(voter.replica)))
+        {
             self.send(cx, voter.replica, Body::Inquire { term: self.raft.term, has_owner: self.has_owner(cx) });
         }
     }
@@ -125,6 +130,8 @@ impl Group {
             drop(self.raft.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() }));
         } else {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        if !self.can_campaign(cx) || self.election.later_membership.is_some() {
             // The answers also tell a member that it has been removed.
             self.inquire(cx);
         }

@@ -50,6 +50,8 @@ pub struct Group {
     /// The term and vote last given to the disk, and the frame that holds this group's last record.
     logged: (u64, u64),
     last_frame: u64,
+    /// The frame that records the last change of members as committed.
+    membership_frame: u64,
     pins: Pins,
     /// The end of the log as of each frame that is not yet durable.
     unsynced: VecDeque<(u64, Position)>,
@@ -101,6 +103,7 @@ impl Group {
             is_caught_up: false,
             logged: (0, 0),
             last_frame: 0,
+            membership_frame: 0,
             pins: log.pins,
             unsynced: VecDeque::new(),
             held: VecDeque::new(),
@@ -154,7 +157,10 @@ impl Group {
             shard: self.shard,
             term: self.raft.term,
             leader: self.leader(),
-            caught_up: self.is_caught_up && voters.contains(&self.me) && !self.membership.is_joint(),
+            caught_up: self.is_caught_up
+                && voters.contains(&self.me)
+                && !self.membership.is_joint()
+                && self.membership_frame <= cx.wal.durable(),
             voters: voters.iter().map(|voter| voter.node).collect(),
             learners: self.membership.learners.iter().map(|member| member.replica.node).collect(),
             silent: self.silent_members(cx),
@@ -308,6 +314,13 @@ impl Group {
         } else if self.logged != (self.raft.term, self.raft.vote) {
             self.log(cx, self.record());
         }
+    }
+
+    /// Gives the frame that will hold the commit index.
+    fn log_commit(&mut self, cx: &mut Context) -> u64 {
+        self.log_changes(cx);
+        self.log(cx, self.record());
+        self.last_frame
     }
 
     /// A record of the hard state alone. Every entry up to the commit index must have been logged.

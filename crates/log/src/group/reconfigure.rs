@@ -64,6 +64,11 @@ impl Group {
         } else if self.owner.is_none() && self.raft.raft_log.maybe_commit(committed.since.index, committed.since.term) {
             // A campaign must not go on under a membership that is about to change.
             self.raft.become_follower(self.raft.term, self.raft.leader_id);
+        } else if committed.since.index
+            > self.election.later_membership.as_ref().unwrap_or(&self.membership).since.index
+        {
+            self.election.later_membership = Some(committed);
+            self.inquire(cx);
         }
     }
 
@@ -94,7 +99,12 @@ impl Group {
         if let Some(target) = owner.next_target.as_ref().filter(|&target| *target != current.target) {
             return Some(Step::Change(Membership { target: target.clone(), ..current.clone() }));
         }
-        let is_wanted = |member: &Member| current.target.contains(&member.replica.node) && !owner.has_lost(member);
+        // A learner on the owner's own node was meant for a disk that has since been swapped back.
+        let is_wanted = |member: &Member| {
+            current.target.contains(&member.replica.node)
+                && member.replica.node != self.me.node
+                && !owner.has_lost(member)
+        };
         if !current.learners.iter().all(is_wanted) {
             let learners = current.learners.iter().copied().filter(is_wanted).collect();
             return Some(Step::Change(Membership { learners, ..current.clone() }));
@@ -146,12 +156,13 @@ impl Group {
     /// Applies a committed change.
     pub(super) fn adopt(&mut self, cx: &mut Context, next: Option<Membership>) {
         let Some(next) = next else { return };
-        if let Some(change) = self.membership.change_to(&next)
-            && let Err(error) = self.raft.apply_conf_change(&change)
-        {
+        let changes = self.membership.changes_to(&next);
+        if let Err(error) = changes.iter().try_for_each(|change| self.raft.apply_conf_change(change).map(drop)) {
             return cx.note(format!("shard {} skipped an impossible change of members: {error}", self.shard));
         }
         let previous = std::mem::replace(&mut self.membership, next);
+        // After a power cut the group must not fall back to counting on a member that is gone.
+        self.membership_frame = self.log_commit(cx);
         self.list_peers(cx);
         self.greet_members(cx);
         self.beat(cx, true);

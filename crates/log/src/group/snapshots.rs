@@ -16,7 +16,7 @@ use lanternfall_model::{MS, Micros, NodeId, ShardId};
 
 /// Every member keeps this much of the delivered log, so that a new owner can serve those a little behind.
 const TAIL_BYTES_MAX: u64 = 256 << 10;
-/// An owner keeps this much for a member that is away.
+/// An owner keeps this much for a member that is behind, or less if it is away and snapshots are small.
 const BACKLOG_BYTES_MAX: u64 = 8 << 20;
 /// An owner keeps this much for a member that is being sent a snapshot, which would otherwise need another.
 const REBUILD_BYTES_MAX: u64 = 64 << 20;
@@ -156,6 +156,8 @@ impl Group {
         for peer in self.owner.iter().flat_map(|owner| &owner.peers) {
             if peer.is_rebuilding {
                 limit = REBUILD_BYTES_MAX.max(self.snapshot_bytes());
+            } else if peer.is_live(cx) && peer.holds >= base && peer.holds < applied {
+                limit = limit.max(BACKLOG_BYTES_MAX);
             }
             if peer.is_rebuilding || peer.holds >= base {
                 needed_after = needed_after.min(peer.holds);
@@ -274,8 +276,7 @@ impl Group {
     /// The child's members are this group's voters as of the entry just delivered. Until it has a snapshot, a restart
     /// rebuilds it by replaying that entry, so the commit index is logged ahead of anything that the child logs.
     pub fn fork(&mut self, cx: &mut Context, shard: ShardId, earlier: Option<RecoveredLog>) -> Group {
-        self.log_changes(cx);
-        self.log(cx, self.record());
+        self.log_commit(cx);
         self.beat(cx, true);
         let (outgoing, learners) = (Vec::new(), Vec::new());
         let membership = Membership { outgoing, learners, since: Position::ORIGIN, ..self.membership.clone() };
