@@ -114,7 +114,6 @@ impl Owner {
             return false;
         };
         self.record(Effect::Release { id: id.clone(), hold: hold.number, committed }, cx);
-        self.readers.hold_released(id);
         true
     }
 }

@@ -40,7 +40,7 @@ pub struct Readers {
     /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
     settling: Map<Name, std::collections::VecDeque<(u64, Micros, Settling)>>,
     settling_count: usize,
-    /// Objects with waiters, of which a hold has gone.
+    /// Objects with waiters, of which a change has been saved.
     released: Vec<Name>,
 }
 
@@ -86,17 +86,14 @@ impl Readers {
 
     #[inline]
     pub fn mark(&mut self, id: &Name) {
+        if self.settling_count > 0 && self.settling.contains_key(id) {
+            self.released.push(id.clone());
+        }
         if !self.followed.is_empty()
             && let Some(followed) = self.followed.get_mut(id).filter(|followed| !followed.is_marked)
         {
             followed.is_marked = true;
             self.marked.push(id.clone());
-        }
-    }
-
-    pub fn hold_released(&mut self, id: &Name) {
-        if self.settling_count > 0 && self.settling.contains_key(id) {
-            self.released.push(id.clone());
         }
     }
 
@@ -183,17 +180,22 @@ impl Owner {
         if self.readers.settling_count >= SETTLING {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
-        self.readers.add_settling(&job.object.clone(), self.ahead.revision, cx.link.now, Settling::Request(job));
+        self.readers.add_settling(
+            &job.object.clone(),
+            self.ahead.revision_of(&job.object),
+            cx.link.now,
+            Settling::Request(job),
+        );
     }
 
     pub(super) fn wake_when_settled(&mut self, id: &Name, handler: u64, ticket: Ticket, cx: &Context) {
-        self.readers.add_settling(id, self.ahead.revision, cx.link.now, Settling::Read(handler, ticket));
+        self.readers.add_settling(id, self.ahead.revision_of(id), cx.link.now, Settling::Read(handler, ticket));
     }
 
     pub(super) fn wake_settled(&mut self, cx: &mut Context) {
         for id in std::mem::take(&mut self.readers.released) {
             while let Some((since, waiter)) =
-                self.pop_settling(&id, |owner, revision, _| owner.ahead.settled_up_to(&id, revision))
+                self.pop_settling(&id, |owner, revision, _| owner.has_settled(&id, revision))
             {
                 match waiter {
                     Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
@@ -201,6 +203,11 @@ impl Owner {
                 }
             }
         }
+    }
+
+    /// Whether the object's changes up to `revision` are saved, and so are the verdicts of the transfers among them.
+    fn has_settled(&self, id: &Name, revision: u64) -> bool {
+        self.saved.revision >= revision && self.saved.settled_up_to(id, revision)
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {

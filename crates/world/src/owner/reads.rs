@@ -3,7 +3,7 @@
 use super::Owner;
 use super::requests::no_such_object;
 use crate::context::Context;
-use crate::replica::{Miss, Need, Part, Waiter, age_ms};
+use crate::replica::{Miss, Need, Part, Waiter};
 use lanternfall_model::{Code, Error, Items, MS, Micros, Name, Packed, slot_of};
 use lanternfall_script::{Answer, Answered, Query, Ticket, View};
 
@@ -23,7 +23,8 @@ pub struct ReadAttempt {
 }
 
 #[derive(Clone, Copy)]
-pub struct Reader {
+pub struct Reader<'a> {
+    pub object: &'a Name,
     pub handler: u64,
     pub ticket: Ticket,
     pub kind: u32,
@@ -39,7 +40,7 @@ pub struct Seen {
 
 pub enum Unready {
     Remote(Miss),
-    /// The items are under a transfer in this shard.
+    /// It is in this shard, and its items are under a transfer or its creation is not saved yet.
     Held,
 }
 
@@ -73,13 +74,13 @@ impl Owner {
         }
     }
 
-    /// What a script of this kind can see of an object now. `None` means that there is no such object.
+    /// What the script of object `own`, of this kind, can see of an object now. `None` means that there is no such object.
     #[inline]
     pub(super) fn look(
         &self,
         id: &Name,
         need: Need,
-        kind: u32,
+        (own, kind): (&Name, u32),
         attempt: &ReadAttempt,
         needs: &mut u64,
         cx: &mut Context,
@@ -104,21 +105,31 @@ impl Owner {
                 age_ms,
             }));
         }
-        let Some(object) = self.ahead.objects.get(id) else {
-            *needs = self.ahead.revision;
-            return Ok(None);
-        };
-        let mut holds = self.ahead.holds_on(id).iter();
-        let age_ms = match holds.find(|hold| need.part.is_in(&hold.debit) || need.part.is_in(&hold.credit)) {
-            None => 0,
-            Some(oldest) if oldest.number > attempt.holds_up_to => age_ms(cx.link.now, attempt.holds_as_of),
-            Some(_) => return Err(Unready::Held),
-        };
-        if need.max_age_ms.is_some_and(|bound| age_ms > bound) {
+        // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
+        // older than what a neighbour has already seen.
+        let ledger = if id == own { &self.ahead } else { &self.saved };
+        let object = ledger.objects.get(id);
+        // It may be the reader's own spawn.
+        if self.ahead.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
             return Err(Unready::Held);
         }
+        let Some(object) = object else {
+            *needs = ledger.revision.max(*needs);
+            return Ok(None);
+        };
+        let mut age_ms = 0;
+        for hold in ledger.holds_on(id).iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
+            let is_readers_finished_trade = hold.coordinator == *own && self.ahead.verdicts.get(&hold.trade).is_some();
+            age_ms = crate::replica::age_ms(cx.link.now, attempt.holds_as_of);
+            if hold.number <= attempt.holds_up_to
+                || is_readers_finished_trade
+                || need.max_age_ms.is_some_and(|bound| age_ms > bound)
+            {
+                return Err(Unready::Held);
+            }
+        }
         *needs = object.revision.max(*needs);
-        let part = select(need.part, &object.state, &object.items, self.ahead.kind_of(object).creator == *creator);
+        let part = select(need.part, &object.state, &object.items, ledger.kind_of(object).creator == *creator);
         Ok(Some(Seen { part, version: object.version, age_ms }))
     }
 
@@ -138,8 +149,14 @@ impl Owner {
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
-            let unready = match self.look(id, Need { part, max_age_ms, since, is_new }, reader.kind, attempt, needs, cx)
-            {
+            let unready = match self.look(
+                id,
+                Need { part, max_age_ms, since, is_new },
+                (reader.object, reader.kind),
+                attempt,
+                needs,
+                cx,
+            ) {
                 Ok(seen) => return seen.map(Some).ok_or_else(|| no_such_object(id)),
                 Err(_) if !may_wait => {
                     let bound = max_age_ms.unwrap_or_default();

@@ -91,7 +91,13 @@ impl<'a> TurnHost<'a> {
             self.actions.cost += 300 * ids.len() as u64;
         }
         let mut attempt = self.owner.new_read(self.cx);
-        let reader = super::reads::Reader { handler: self.handler, ticket, kind: self.start.kind, timeout_ms };
+        let reader = super::reads::Reader {
+            object: &self.start.event.object,
+            handler: self.handler,
+            ticket,
+            kind: self.start.kind,
+            timeout_ms,
+        };
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);
         answer.or_else(|| self.wait(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt }))
     }

@@ -66,8 +66,14 @@ impl Owner {
         let answer = match &mut wait.on {
             Awaited::Turn(answer) => Some(std::mem::replace(answer, NOTHING)),
             Awaited::Read { query, max_age_ms, attempt } => {
-                let reader =
-                    Reader { handler: id, ticket, kind, timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32 };
+                let object = &handler.start.event.object.clone();
+                let reader = Reader {
+                    object,
+                    handler: id,
+                    ticket,
+                    kind,
+                    timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32,
+                };
                 self.read(query, *max_age_ms, attempt, reader, &mut needs, cx)
             }
             Awaited::Trade { number, take, .. } => {

@@ -207,7 +207,7 @@ impl Owner {
         }
         let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
         let need = Need { part: Part::State, max_age_ms: Some(groups[at].max_age_ms), since: 0, is_new: false };
-        let seen = self.look(&target, need, kind, &self.new_read(cx), &mut 0, cx);
+        let seen = self.look(&target, need, (&id, kind), &self.new_read(cx), &mut 0, cx);
 
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");
