@@ -56,6 +56,11 @@ impl Routes {
         self.map.shard_of(id).id
     }
 
+    /// Whether the shard is in the map. Another node's map may be newer.
+    pub fn knows(&self, shard: ShardId) -> bool {
+        self.by_shard.get(shard as usize).is_some_and(|route| !route.members.is_empty())
+    }
+
     /// The route to a shard of the map.
     pub fn route(&self, shard: ShardId) -> &Route {
         &self.by_shard[shard as usize]

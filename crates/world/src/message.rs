@@ -41,7 +41,7 @@ pub enum PeerMessage {
         shard: ShardId,
         outcomes: Vec<(u64, Outcome)>,
     },
-    /// Shard `to` has missed a letter from `shard`, and took none after it.
+    /// Shard `to` has missed a letter from `shard` and took none after it, or has missed its report of what it heard.
     LetterGap {
         shard: ShardId,
         to: ShardId,

@@ -46,7 +46,7 @@ pub enum Effect {
     Commit { id: Name, trade: TradeId, with: Name, hold: u64, give: Items, take: Items, transfer: Option<Box<Origin>> },
     Confirmed(TradeId),
 
-    Session { session: u64, heard: u64, expires_ms: u64 },
+    Session { session: u64, heard: u64, expires_ms: u64, sender: Option<ShardId> },
     Outcome { session: u64, seq: u64, outcome: Outcome },
     ForgetSession(u64),
     Key { hash: u128, key: SavedKey },
@@ -178,9 +178,9 @@ impl Ledger {
             Effect::Confirmed(trade) => drop(self.verdicts.remove(&trade)),
 
             Effect::Session { .. } | Effect::Outcome { .. } | Effect::ForgetSession(_) if self.is_ahead => {}
-            Effect::Session { session, heard, expires_ms } => {
+            Effect::Session { session, heard, expires_ms, sender } => {
                 let session = self.sessions.get_or_insert_with(&session, SavedSession::default);
-                (session.heard, session.expires_ms) = (heard, expires_ms);
+                (session.heard, session.expires_ms, session.sender) = (heard, expires_ms, sender);
                 while session.outcomes.pop_front_if(|(seq, _)| *seq < heard).is_some() {}
                 if session.outcomes.is_empty() {
                     session.outcomes.shrink_to(16);

@@ -69,7 +69,7 @@ impl Node {
                 }
             }
             PeerMessage::LetterGap { shard, to, session } => {
-                self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letter_gap(session, to, now));
+                self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letter_gap(session, to, &self.cx));
             }
 
             PeerMessage::Prepare(prepare) => {

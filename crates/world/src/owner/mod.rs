@@ -182,6 +182,7 @@ impl Owner {
         if cx.link.now >= self.next_housekeeping {
             self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
             self.expire_sessions(cx);
+            self.remind_senders(cx);
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);

@@ -144,8 +144,14 @@ impl Owner {
         }
     }
 
-    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, now: Micros) {
-        self.outbox.rewind(session, to, now);
+    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, cx: &Context) {
+        self.outbox.rewind(session, to, cx.link.now);
+        // With nothing to send again, the receiver is owed a report. Not so for a session from before a split.
+        if cx.link.routes.knows(to)
+            && self.ahead.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session)
+        {
+            self.outbox.channels.entry((session, to)).or_default().reports_left = 1;
+        }
     }
 
     pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {

@@ -40,6 +40,9 @@ struct Session {
     outcomes: VecDeque<(u64, Option<Outcome>)>,
     outcome_bytes: usize,
     answers: Vec<(u64, Outcome)>,
+    /// For a session of letters: their shard, and whether any have come since the last housekeeping.
+    sender: Option<ShardId>,
+    is_active: bool,
 }
 
 #[derive(Default)]
@@ -69,11 +72,12 @@ impl Session {
 
     /// Brings the log up to date, so that it can take an outcome of this session.
     fn update(&mut self, id: u64) -> Option<Effect> {
-        let Session { heard, expires_ms, .. } = *self;
+        let Session { heard, expires_ms, sender, .. } = *self;
         (self.logged.replace((heard, expires_ms)) != Some((heard, expires_ms))).then_some(Effect::Session {
             session: id,
             heard,
             expires_ms,
+            sender,
         })
     }
 }
@@ -87,6 +91,7 @@ impl Sessions {
             let session = Session {
                 heard: saved.heard,
                 expires_ms: saved.expires_ms,
+                sender: saved.sender,
                 logged: Some((saved.heard, saved.expires_ms)),
                 has_logged_outcomes_up_to: outcomes.last().map_or(0, |(seq, _)| *seq),
                 outcome_bytes: outcomes.iter().flat_map(|(_, outcome)| outcome).map(outcome_bytes).sum(),
@@ -176,7 +181,10 @@ impl Owner {
     /// Says whether the batch follows on from what this reign has taken.
     fn open_batch(&mut self, id: u64, address: Address, heard: u64, expires_ms: u64, after: u64) -> bool {
         let session = self.sessions.by_id.entry(id).or_default();
-        session.address = address;
+        (session.address, session.is_active) = (address, true);
+        if let Address::Shard(_, shard) = address {
+            session.sender = Some(shard);
+        }
         session.expires_ms = session.expires_ms.max(expires_ms);
         session.hear(heard);
         after <= session.admitted || after < session.heard
@@ -296,6 +304,17 @@ impl Owner {
                     }
                     Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
                 }
+            }
+        }
+    }
+
+    /// A shard's last report of what it has heard may be lost with a frame or with either owner.
+    pub(super) fn remind_senders(&mut self, cx: &mut Context) {
+        for (id, session) in &mut self.sessions.by_id {
+            let is_quiet = !std::mem::take(&mut session.is_active) && !session.outcomes.is_empty();
+            if let Some(shard) = session.sender.filter(|shard| is_quiet && cx.link.routes.knows(*shard)) {
+                cx.link.send_to_shard(shard, PeerMessage::LetterGap { shard, to: self.shard, session: *id });
+                cx.link.probe(shard);
             }
         }
     }
