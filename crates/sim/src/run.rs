@@ -8,7 +8,7 @@ use crate::report::{Report, Tally, Violation};
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::{self, Action, Bound, Plan, Sending, Tag};
 use fastrand::Rng;
-use lanternfall_client::{Call, Peek};
+use lanternfall_client::Peek;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
 use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of};
 use serde_json::json;
@@ -179,17 +179,7 @@ impl Run<'_> {
         Faults::heal(self.cluster);
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
-        // A session's last report of what it has heard may have been lost. Its next request makes it again.
-        let objects: Vec<Name> =
-            self.sent.keys().map(|request| self.cluster.requests[*request].object.clone()).collect();
-        let one_in_each_shard: BTreeMap<_, _> =
-            objects.iter().map(|id| (self.cluster.map().shard_of(id).id, id)).collect();
-        for (client, id) in
-            self.cluster.clients().flat_map(|client| one_in_each_shard.values().map(move |id| (client, id)))
-        {
-            self.cluster.submit(client, Call::new((*id).clone(), Op::List { after: Name::default(), limit: 1 }));
-        }
-        by("progress", progress::await_answers(self.cluster).and_then(|()| progress::await_rest(self.cluster)))?;
+        by("progress", progress::await_rest(self.cluster))?;
         if self.rng.u8(..3) == 0 {
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node, Crash::PowerLoss));
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.start(node));

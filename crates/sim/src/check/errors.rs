@@ -46,7 +46,8 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
             steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. }))
         }
         (Code::Conflict, Action::Delete | Action::Destroy | Action::Handler(_)) => true,
-        (Code::Insufficient, Action::Write { coins, .. }) => *coins < 0,
+        // A burn may find its coins reserved.
+        (Code::Insufficient | Code::Conflict, Action::Write { coins, .. }) => *coins < 0,
         (Code::Insufficient, Action::Trade { .. }) => error.message.contains("coins") || error.message.contains("gems"),
         (Code::Denied, Action::Trade { .. }) => offers::taking(plan, tag).is_some_and(|(handler, covered)| {
             !covered || steps_of(plan, handler).filter(|action| matches!(action, Action::Trade { .. })).count() > 1

@@ -2,9 +2,12 @@
 //! reservation, handler, lock, timer, message or outcome is left in memory.
 
 use super::Verdict;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Request};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::Op;
 use lanternfall_model::{Micros, SECOND};
 use lanternfall_world::Gauges;
+use std::collections::BTreeMap;
 
 const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
@@ -22,9 +25,27 @@ pub fn await_answers(cluster: &mut Cluster) -> Verdict {
 }
 
 pub fn await_rest(cluster: &mut Cluster) -> Verdict {
-    let resting = cluster.poll_until(DRAINING, |cluster| cluster.is_ready() && busy(cluster, is_working).is_empty());
-    require!(resting, "the world does not come to rest: {:?} {}", busy(cluster, is_working), groups(cluster));
+    let end = cluster.now() + DRAINING;
+    while !cluster.poll_until(SECOND, |cluster| cluster.is_ready() && busy(cluster, is_working).is_empty()) {
+        require!(
+            cluster.now() < end,
+            "the world does not come to rest: {:?} {}",
+            busy(cluster, is_working),
+            groups(cluster)
+        );
+        nudge_sessions(cluster);
+    }
     Ok(())
+}
+
+/// A client's last report of what it has heard can be lost. Its next request repeats that, or else its outcomes stay
+/// for the ten minutes in which it may resend.
+fn nudge_sessions(cluster: &mut Cluster) {
+    let shard = |request: &Request| cluster.map().shard_of(&request.object).id;
+    let used: BTreeMap<_, _> = cluster.requests.iter().map(|it| ((it.client, shard(it)), it.object.clone())).collect();
+    for ((client, _), object) in used {
+        cluster.submit(client, Call::new(object, Op::Get { items: false }));
+    }
 }
 
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.

@@ -39,7 +39,7 @@ local function run_steps(actions: any, run: Run, steps: { Step }?)
         for _ = 1, step.attempts or 1 do
             local note: Note = { tag = step.tag, began = world.now() }
             local ok, problem = pcall(actions[step.op], run, step, note, actions)
-            note.ended = world.now()
+            note.ended = note.ended or world.now()
             if not ok then
                 note.error = if type(problem) == "table" then problem else { code = "script_error", message = problem }
             end
@@ -48,6 +48,7 @@ local function run_steps(actions: any, run: Run, steps: { Step }?)
     end
 end
 
+-- A read notes the time before it does anything else, since a long turn may be preempted.
 local actions = {}
 
 function actions.mark(run: Run, step: Step)
@@ -69,24 +70,28 @@ function actions.bump(run: Run, step: Step)
 end
 
 function actions.read(_: Run, step: Step, note: Note)
-    note.views = { describe(world.read(step.id, step.opts)) }
+    local view = world.read(step.id, step.opts)
+    note.ended = world.now()
+    note.views = { describe(view) }
 end
 
 function actions.read_all(_: Run, step: Step, note: Note)
-    local views = {}
-    for index, view in world.read_all(step.ids, step.opts) do
-        views[index] = describe(view)
+    local views = world.read_all(step.ids, step.opts)
+    note.ended, note.views = world.now(), {}
+    for index, view in views do
+        note.views[index] = describe(view)
     end
-    note.views = views
 end
 
 function actions.count(_: Run, step: Step, note: Note)
     local count, version, age_ms = world.count(step.id, step.item, step.opts)
+    note.ended = world.now()
     note.views = { { id = step.id, version = version, age_ms = age_ms, items = { [step.item] = count } } }
 end
 
 function actions.items(_: Run, step: Step, note: Note)
     local items, version, age_ms = world.items(step.id, step.opts)
+    note.ended = world.now()
     note.views = { { id = step.id, version = version, age_ms = age_ms, items = if next(items) then items else nil } }
 end
 
