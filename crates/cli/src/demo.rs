@@ -96,7 +96,7 @@ fn show_owners(http: &Http, ids: &[String]) -> Result<()> {
 }
 
 async fn show_door(client: &Client) -> Result<()> {
-    heading("The door reads an avatar's items from another node");
+    heading("The door reads an avatar's items, wherever the avatar lives");
     for avatar in ["bo", "ada"] {
         let has_key = client.get(avatar).await?.items.count(b"brass-key") > 0;
         let started = Instant::now();
@@ -110,7 +110,7 @@ async fn show_door(client: &Client) -> Result<()> {
 }
 
 async fn show_stall(client: &Client) -> Result<()> {
-    heading("The stall trades across nodes, all or nothing");
+    heading("The stall trades with an avatar, all or nothing");
     let price = client.get(STALL).await?.state.to_json()["price"].as_u64().context("its price is not a count")?;
     let (coins, apple) = (Items::of([("coins", price)]), Items::of([("apple", 1)]));
     let (buyer, stall) = (restock(client, BUYER, &coins).await?, restock(client, STALL, &apple).await?);
@@ -142,7 +142,7 @@ async fn restock(client: &Client, id: &str, needed: &Items) -> Result<Items> {
 }
 
 async fn show_light(client: &Client) -> Result<()> {
-    heading("A light follows a performer on another node");
+    heading("A light follows the performer through a replica");
     let following = client.follow(PERFORMER);
     following.add(LIGHT);
     tokio::time::timeout(PATIENCE, check_aims(following)).await.context("it did not follow the performer")?
@@ -181,9 +181,29 @@ fn invite(running: &up::Running) {
         let quoted = running.path.to_string_lossy().replace('\'', r"'\''");
         say(format_args!("  export LANTERNFALL_CLUSTER='{quoted}'"));
     }
-    say(format_args!("  lanternfall send {DOOR} touch --avatar bo"));
-    say(format_args!("  lanternfall send {STALL} buy --avatar bo --give coins=10"));
-    say(format_args!("  lanternfall watch {LIGHT}"));
-    say("  lanternfall status");
+    // Under `cargo run` the program is not on the PATH.
+    let program = std::env::args().next().unwrap_or_default();
+    say(format_args!("  {program} send {DOOR} touch --avatar bo"));
+    say(format_args!("  {program} send {STALL} buy --avatar bo --give coins=10"));
+    say(format_args!("  {program} watch {LIGHT}"));
+    say(format_args!("  {program} status"));
     say("\nCtrl-C stops the cluster. The same command brings this world back.");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::ShardMap;
+    use lanternfall_server::hosts::DEFAULT_SHARDS_PER_NODE;
+    use lanternfall_sim::cluster::node_info;
+
+    #[test]
+    fn every_script_uses_an_object_of_another_node() {
+        let map = ShardMap::founding((1..=5).map(node_info).collect(), DEFAULT_SHARDS_PER_NODE.into());
+        let lights = load::parse(OBJECTS).unwrap().into_iter().filter(|line| line.id.ends_with(":light"));
+        let trades = [DOOR, STALL].into_iter().flat_map(|user| ["ada", "bo"].map(|used| (user.into(), used)));
+        for (user, used) in lights.map(|light| (light.id, PERFORMER)).chain(trades) {
+            assert_ne!(map.shard_of(&user).members[0], map.shard_of(used).members[0], "{user} and {used}");
+        }
+    }
 }

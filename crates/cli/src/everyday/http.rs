@@ -89,7 +89,7 @@ impl Http {
                 Err(cause) => last_failure = format!("{}: {cause}", nodes[at].http),
             }
         }
-        Err(Code::Refused.because(format!("no node answers ({last_failure})")).into())
+        Err(Code::Refused.because(format!("no node answers ({last_failure}); is the cluster running?")).into())
     }
 }
 

@@ -98,7 +98,11 @@ impl Common {
     }
 
     async fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::connect(&self.cluster_file()?).await?.with_timeout(Duration::from_millis(self.timeout_ms)))
+        let client = Client::connect(&self.cluster_file()?).await.map_err(|error| match error.code {
+            Code::Refused => error.code.because(format!("{}; is the cluster running?", error.message)),
+            _ => error,
+        })?;
+        Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
     }
 
     fn http(&self) -> anyhow::Result<http::Http> {

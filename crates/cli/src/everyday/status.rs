@@ -10,7 +10,9 @@ use serde_json::{Value as Json, json};
 const TABLE_ROWS: usize = 20;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if a node is down. Figures count from each node's start.")]
+#[command(
+    after_help = "A creator sees only their own scripts. Figures count from each node's start.\nWithout --json, the exit code is 1 if a node is down."
+)]
 pub struct Args {
     /// Print every node and script, not only the first 20 of each
     #[arg(long)]
@@ -35,7 +37,8 @@ struct Node {
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
-    let mut status: Json = http.get("/v1/cluster", &[])?;
+    let is_operator = http.get::<Json>("/v1/whoami", &[])?["role"] == "operator";
+    let mut status: Json = if is_operator { http.get("/v1/cluster", &[])? } else { json!({ "nodes": [] }) };
     status["scripts"] = http.get::<Json>("/v1/usage", &[])?["scripts"].take();
     let nodes = Vec::<Node>::deserialize(&status["nodes"])?;
     let down: Vec<_> = nodes.iter().filter(|node| !node.up).map(|node| node.id.to_string()).collect();
@@ -44,8 +47,10 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         return Ok(());
     }
     let rows = if args.all { usize::MAX } else { TABLE_ROWS };
-    show_nodes(nodes, rows);
-    say("");
+    if is_operator {
+        show_nodes(nodes, rows);
+        say("");
+    }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
     if down.is_empty() {
         Ok(())
