@@ -28,6 +28,7 @@ export class ApiError extends Error {
   constructor({ code, message }) {
     super(`${code}: ${message}`);
     this.code = code;
+    this.reason = message;
   }
 }
 

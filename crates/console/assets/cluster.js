@@ -70,10 +70,10 @@ function change(now, before) {
 /** @param {number[]} points */
 function sparkline(points) {
   const top = Math.max(...points, 1e-9) * 1.1;
-  const line = points.map((value, at) => `${HISTORY_POINTS - points.length + at + 1},${20 - (value / top) * 19}`);
+  const line = points.map((value, at) => `${at},${20 - (value / top) * 19}`);
   const box = {
     class: "spark",
-    viewBox: `0 0 ${HISTORY_POINTS} 21`,
+    viewBox: `0 0 ${Math.max(1, points.length - 1)} 21`,
     preserveAspectRatio: "none",
     "aria-hidden": "true",
   };
@@ -117,12 +117,18 @@ export function clusterPage(signal) {
     const up = all.filter((node) => node.up).length;
     const worst = Math.max(0, ...all.map((node) => node.p99_ms ?? 0));
     const reads = total("replica_hits") + total("replica_misses");
+    /**
+     * @param {string} title
+     * @param {Column} key
+     */
+    const rateTile = (title, key) =>
+      all.some((node) => node[key] !== undefined) ? tile(title, count(total(key)), total(key)) : tile(title, "–");
     fill(
       tiles,
       tile("Nodes up", `${count(up)} of ${count(all.length)}`, up),
       tile("Objects", count(total("objects")), total("objects")),
-      tile("Requests a second", count(total("requestRate")), total("requestRate")),
-      tile("Handlers a second", count(total("handlerRate")), total("handlerRate")),
+      rateTile("Requests a second", "requestRate"),
+      rateTile("Handlers a second", "handlerRate"),
       tile("Worst HTTP p99", `${count(worst)} ms`, worst),
       tile("Replica hits", reads > 0 ? `${count((total("replica_hits") / reads) * 100)}%` : "no reads"),
     );

@@ -106,8 +106,16 @@ export const input = (label, placeholder, attributes = {}) =>
 /** @param {string} id */
 export const objectLink = (id) => h("a", { href: `#/objects/${encodeURIComponent(id)}` }, id);
 
+/**
+ * @param {string} name
+ * @param {string} creator
+ */
+export const scriptLink = (name, creator) =>
+  h("a", { href: `#/scripts/${encodeURIComponent(`${creator}/${name}`)}` }, name);
+
 /** @param {number} value */
-export const count = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
+export const count = (value) =>
+  value.toLocaleString("en", { maximumFractionDigits: value < 1 ? 2 : value < 100 ? 1 : 0 });
 
 /** @param {number} unixMs */
 export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
@@ -115,5 +123,5 @@ export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
 /** @param {Record<string, number>} items */
 export function itemChips(items) {
   const chips = Object.entries(items).map(([item, n]) => h("span", { class: "chip" }, h("b", {}, n), ` ${item}`));
-  return h("span", { class: "chips" }, ...chips);
+  return h("span", { class: "chips" }, ...chips, chips.length === 0 && h("span", { class: "note" }, "nothing"));
 }

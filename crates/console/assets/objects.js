@@ -1,7 +1,7 @@
 // The inspector: one object live, with its region, transfers, emits and log.
 
 import { call, get, repeat, url, watch } from "./api.js";
-import { card, clock, fill, form, h, input, itemChips, note, objectLink, problem, table } from "./dom.js";
+import { card, clock, fill, form, h, input, itemChips, note, objectLink, problem, scriptLink, table } from "./dom.js";
 import { logCard } from "./logs.js";
 
 /** @import { Emit, WorldObject } from "./api.js" */
@@ -62,8 +62,12 @@ function createForm(id) {
 
 /** @param {WorldObject} object */
 function describe({ script, creator, version, state, items }) {
-  const scriptLink = script ? h("a", { href: `#/scripts/${encodeURIComponent(script)}` }, script) : "none";
-  const facts = { Script: scriptLink, Creator: creator, Version: String(version), Items: itemChips(items) };
+  const facts = {
+    Script: script ? scriptLink(script, creator) : "none",
+    Creator: creator,
+    Version: String(version),
+    Items: itemChips(items),
+  };
   const entries = Object.entries(facts).map(([term, value]) => h("div", {}, h("dt", {}, term), h("dd", {}, value)));
   return [h("dl", {}, ...entries), h("pre", { class: "state" }, JSON.stringify(state, null, 2))];
 }

@@ -1,7 +1,7 @@
 // The script editor, beside each script's use of the cluster and its log.
 
 import { ApiError, call, get, repeat, url } from "./api.js";
-import { card, count, fill, form, h, input, note, problem } from "./dom.js";
+import { card, count, fill, form, h, input, note, problem, scriptLink } from "./dom.js";
 import { logCard } from "./logs.js";
 
 /** @typedef {{ creator: string, script: string, handlers: number, suspensions: number, errors: number, cpu_ns: number }} Usage */
@@ -19,8 +19,8 @@ return script
 
 /** @param {Usage} usage */
 function showUsage({ creator, script, handlers, suspensions, errors, cpu_ns }) {
-  const link = h("a", { href: `#/scripts/${encodeURIComponent(script)}` }, script);
-  const figures = `${count(handlers)} runs, ${count(suspensions)} waits, ${count(cpu_ns / 1e6)} ms CPU`;
+  const link = scriptLink(script, creator);
+  const figures = `runs ${count(handlers)} · waits ${count(suspensions)} · CPU ${count(cpu_ns / 1e6)} ms`;
   const failures = errors > 0 && h("span", { class: "tag bad" }, errors, errors === 1 ? " error" : " errors");
   return h("li", {}, h("div", { class: "row" }, link, h("span", { class: "note" }, creator), failures), note(figures));
 }
@@ -39,12 +39,16 @@ function usageList(signal) {
   return h("div", {}, h("h3", {}, "Busiest scripts"), list);
 }
 
-/** @param {string} name */
-function editor(name) {
+/**
+ * @param {string} name
+ * @param {Record<string, string>} whose Names the creator, unless it is the token's holder.
+ */
+function editor(name, whose) {
+  const query = `?${new URLSearchParams(whose)}`;
   const text = h("textarea", { "aria-label": "Source", spellcheck: "false", wrap: "off", disabled: true });
   const [gutter, status] = [h("div", { class: "gutter", "aria-hidden": "true" }), h("div", { role: "status" })];
   // Edits outlive a visit to another page, and a reload.
-  const draft = `lanternfall-draft/${name}`;
+  const draft = `lanternfall-draft/${name}${query}`;
 
   function numberLines(badLine = 0) {
     const lines = text.value.split("\n");
@@ -64,7 +68,7 @@ function editor(name) {
   }
 
   async function load() {
-    const deployed = await get(url`/v1/scripts/${name}`).catch((error) => {
+    const deployed = await get(url`/v1/scripts/${name}` + query).catch((error) => {
       if (error instanceof ApiError && error.code === "not_found") return null;
       throw error;
     });
@@ -78,13 +82,13 @@ function editor(name) {
   }
 
   async function deploy() {
-    const { hash } = await call("PUT", url`/v1/scripts/${name}`, text.value);
+    const { hash } = await call("PUT", url`/v1/scripts/${name}` + query, text.value);
     sessionStorage.removeItem(draft);
     return `Deployed ${hash.slice(0, 12)}. Objects keep their state, and running handlers finish on the old code.`;
   }
 
   async function rollBack() {
-    const { hash } = await call("POST", url`/v1/scripts/${name}/rollback`);
+    const { hash } = await call("POST", url`/v1/scripts/${name}/rollback` + query);
     await load();
     return `Rolled back to ${hash.slice(0, 12)}.`;
   }
@@ -122,17 +126,20 @@ function editor(name) {
 
 /**
  * @param {AbortSignal} signal
- * @param {string} name
+ * @param {string} subject `name` or `creator/name`
  */
-export function scriptsPage(signal, name) {
-  const field = input("Script name", "script name", { value: name, required: true });
+export function scriptsPage(signal, subject) {
+  const [name, creator] = subject.split("/").toReversed();
+  /** @type {Record<string, string>} */
+  const whose = creator ? { creator } : {};
+  const field = input("Script name", "script name", { value: subject, required: true });
   function open() {
     location.hash = `#/scripts/${encodeURIComponent(field.value.trim())}`;
     return null;
   }
   const finder = card("Open or create", null, form(open, field, h("button", {}, "Open")), usageList(signal));
   const content = name
-    ? [editor(name), logCard(signal, { script: name })]
+    ? [editor(name, whose), logCard(signal, { script: name, ...whose })]
     : [card("Editor", null, note("Choose a script, or type a new name.")), logCard(signal, {})];
   return h("div", { class: "columns wide-right" }, finder, h("div", { class: "stack" }, ...content));
 }

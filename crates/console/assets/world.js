@@ -7,7 +7,7 @@ import { drawDoor, drawStage, drawStall } from "./drawings.js";
 /** @import { Emit, WorldObject } from "./api.js" */
 
 const [DOOR, STALL, PERFORMER, KEY] = ["gate:door", "market:stall", "stage:performer", "brass-key"];
-const LIGHTS = ["left-rig:light", "mid-rig:light", "right-rig:light"];
+const LIGHTS = ["left-rig:light", "centre-rig:light", "right-rig:light"];
 const AVATARS = ["ada", "bo"];
 const EVERYTHING = [DOOR, STALL, PERFORMER, ...LIGHTS, ...AVATARS];
 const FEED_LINES = 7;
@@ -53,7 +53,7 @@ export function worldPage(signal) {
         tell(
           "bad",
           error instanceof ApiError ? error.code : "failed",
-          `${caption}: ${/** @type {Error} */ (error).message}`,
+          `${caption}: ${error instanceof ApiError ? error.reason : error}`,
         );
       }
     }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -51,7 +51,7 @@ after(async () => {
  */
 function inBrowser(name, body) {
   test(name, async () => {
-    const page = await browser.newPage({ viewport: { width: 1360, height: 860 } });
+    const page = await browser.newPage({ viewport: { width: 1360, height: 812 } });
     const { origin } = new URL(link);
     /** @type {string[]} */
     const faults = [];
@@ -126,7 +126,7 @@ inBrowser("a script is edited, refused, deployed and rolled back", async (page, 
   await see(page, "output pre", '"hello"');
   await go("scripts/greeter");
   await see(page, ".log li", "said hello");
-  await see(page, ".list li", /greeter.*1 runs/);
+  await see(page, ".list li", /greeter.*runs 1 /);
 });
 
 inBrowser("markup stays text", async (page, go) => {
@@ -152,6 +152,17 @@ inBrowser("markup stays text", async (page, go) => {
   await see(page, ".log .problem", MARKUP);
   assert.equal(await page.locator("main img, #planted").count(), 0);
   assert.equal(await page.title(), "Lanternfall");
+});
+
+inBrowser("an operator opens a creator's script from its object", async (page, go) => {
+  const [file, token] = [join(folder, "kite.luau"), lanternfall("token", "creator", "mia").trim()];
+  writeFileSync(file, "return { fly = function() return 'by mia' end }");
+  lanternfall("deploy", file, "--token", token);
+  lanternfall("spawn", "beach:kite", "--script", "kite", "--token", token);
+  await go("objects/beach:kite");
+  await page.locator("dd a").click();
+  await see(page, "[role=status]", "This is the deployed code");
+  assert.match(await page.getByLabel("Source").inputValue(), /by mia/);
 });
 
 inBrowser("a wrong token is refused", async (page) => {
