@@ -14,3 +14,7 @@ pub use client::*;
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use lanternfall_model as model;
 pub use session::Session;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-client.md")]
+struct Manual;
