@@ -117,10 +117,7 @@ impl Run<'_> {
         }
         if self.scenario.trouble == Trouble::OneVictim {
             // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
-            let at_home =
-                |cluster: &Cluster, id: &Name| cluster.owner_of(id) == Some(cluster.map().shard_of(id).members[0]);
-            let objects: Vec<Name> = self.lasting_objects().cloned().collect();
-            self.cluster.poll_until(5 * SECOND, |cluster| objects.iter().all(|id| at_home(cluster, id)));
+            by("progress", progress::await_preferred_owners(self.cluster))?;
         }
         Ok(())
     }
@@ -185,6 +182,8 @@ impl Run<'_> {
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.start(node));
             by("progress", progress::await_ready(self.cluster))?;
         }
+        // A handover would make the last follower miss emits.
+        by("progress", progress::await_preferred_owners(self.cluster))?;
         let follower = self.cluster.add_client(Principal::operator(), false);
         self.follow_all(follower);
         let everyone = self.lasting_objects().count();

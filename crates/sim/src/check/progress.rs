@@ -18,6 +18,18 @@ pub fn await_ready(cluster: &mut Cluster) -> Verdict {
     Ok(())
 }
 
+/// Ownership stops moving, with each shard back at its preferred owner.
+pub fn await_preferred_owners(cluster: &mut Cluster) -> Verdict {
+    let astray = |cluster: &Cluster| {
+        let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
+        let groups = statuses.flat_map(|status| status.groups);
+        groups.filter(|group| group.leader != group.voters.first().copied()).collect::<Vec<_>>()
+    };
+    let settled = cluster.poll_until(DRAINING, |cluster| astray(cluster).is_empty() && cluster.is_ready());
+    require!(settled, "shards do not return to their preferred owners: {:?}", astray(cluster));
+    Ok(())
+}
+
 pub fn await_answers(cluster: &mut Cluster) -> Verdict {
     let answered = cluster.run_until(DRAINING, |cluster| cluster.answered.len() == cluster.requests.len());
     require!(answered, "a request hangs: {:?}", cluster.requests.iter().find(|request| request.outcome.is_none()));

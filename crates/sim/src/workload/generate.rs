@@ -55,6 +55,8 @@ struct Generator<'a> {
     step_mix: Mix<StepKind>,
     /// The share of calls with a timeout short enough to strike.
     impatience: f32,
+    /// Tight bounds bring many watermarks, which make a run slow.
+    tightest_bound_ms: u64,
 }
 
 pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
@@ -81,7 +83,8 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
         Mix::draw(changes.into_iter().chain([(Get, 4), (Peek, 3), (Announce, 1)]), rng)
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
-    let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience };
+    let tightest_bound_ms = if rng.u8(..6) == 0 { 5 } else { 150 };
+    let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms };
     generator.populate(scenario.actors);
     let mut at = 0;
     for _ in 0..scenario.requests {
@@ -348,7 +351,7 @@ impl Generator<'_> {
     fn read(&mut self, items: bool, host: &Name, id: Name) -> Action {
         let bound = match self.rng.u8(..6) {
             0 => Bound::Fresh,
-            1 => Bound::Ms(spread(self.rng, 5, 2000) as u32),
+            1 => Bound::Ms(spread(self.rng, self.tightest_bound_ms, 2000) as u32),
             _ => Bound::Default,
         };
         let partner = self.other(&id);
