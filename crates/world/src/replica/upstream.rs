@@ -82,7 +82,9 @@ impl Upstream {
             return (owner, false);
         }
         // Every member tries relays in the same order, and goes to the owner when its own turn comes, so none loop.
-        let mut order = members.iter().cycle().skip(owner as usize % members.len());
+        // The order rests on the map, because members may disagree on who the owner is.
+        let preferred_owner = link.routes.route(shard).members[0];
+        let mut order = members.iter().cycle().skip(preferred_owner as usize % members.len());
         match order.find(|node| **node == link.me || self.shunned.get(node).is_none_or(|until| link.now >= *until)) {
             Some(&relay) if relay != link.me => (relay, true),
             _ => (owner, false),
