@@ -311,7 +311,7 @@ impl<'a> History<'a> {
             let mut sight = blank_sight(tag, by.clone(), &view.id, view.version, view.age_ms, (began, ended));
             (sight.bound, sight.order) = (bound, order);
             if let Some(marks) = &view.marks {
-                let marks = marks.split_whitespace().filter_map(|mark| mark.split_once('x'));
+                let marks = marks.split_whitespace().map(|mark| mark.split_once('x').unwrap_or((mark, "1")));
                 self.read_marks(&mut sight, marks.map(|(tag, count)| (tag, count.parse().expect("a count"))));
             }
             let count = |item: &Name| view.items.as_ref().and_then(|items| items.get(item)).copied().unwrap_or(0);

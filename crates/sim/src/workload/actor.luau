@@ -3,6 +3,7 @@
 -- what each one got and when. It records facts and judges nothing.
 
 local EDITION = 0
+local WALL_STEP_MS = 4194304
 
 type Step = { [string]: any }
 type Note = { [string]: any }
@@ -15,7 +16,7 @@ local function field_of(tag: number): string
 end
 
 local function write_diary(self: any, tag: number, signature: number)
-    self.state.diary ..= `{tag} {signature} {world.now()};`
+    self.state.diary ..= `{tag} {signature} {world.now() % WALL_STEP_MS};`
 end
 
 local function mark(run: Run, tag: number)
@@ -28,7 +29,7 @@ local function describe(view: any): Note
     local marks = {}
     for field, count in view.state do
         if string.sub(field, 1, 2) == "t-" then
-            table.insert(marks, `{string.sub(field, 3)}x{count}`)
+            table.insert(marks, if count == 1 then string.sub(field, 4) else `{string.sub(field, 4)}x{count}`)
         end
     end
     return { id = view.id, version = view.version, age_ms = view.age_ms, marks = table.concat(marks, " ") }

@@ -8,6 +8,9 @@ use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, format_name, region_of, script_object_id};
 
 const NESTING: usize = 2;
+/// These keep states and answers within their limits.
+const STEPS: usize = 1_000;
+const VIEWS_PER_REQUEST: usize = 20;
 const TIMERS: [&str; 2] = ["_alarm", "_bell"];
 
 #[derive(Clone, Copy)]
@@ -57,6 +60,7 @@ struct Generator<'a> {
     impatience: f32,
     /// Tight bounds bring many watermarks, which make a run slow.
     tightest_bound_ms: u64,
+    views_left: usize,
 }
 
 pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
@@ -84,10 +88,15 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
     let tightest_bound_ms = if rng.u8(..6) == 0 { 5 } else { 150 };
-    let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms };
+    let mut generator =
+        Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms, views_left: 0 };
     generator.populate(scenario.actors);
     let mut at = 0;
     for _ in 0..scenario.requests {
+        if generator.plan.steps.len() > STEPS {
+            break;
+        }
+        generator.views_left = VIEWS_PER_REQUEST;
         // Requests come in bursts, so that they meet each other.
         let rng = &mut *generator.rng;
         at = if rng.u8(..3) == 0 { rng.u64(..scenario.storm) } else { at + spread(rng, 10, 50 * MS) };
@@ -287,7 +296,11 @@ impl Generator<'_> {
             _ => return None,
         };
         let read = Action::Read { ids: vec![id.clone()], part, bound: Bound::Default };
-        (id != host).then(|| self.plan.add(&host, Some(parent), read))
+        (id != host && self.spend_views(1)).then(|| self.plan.add(&host, Some(parent), read))
+    }
+
+    fn spend_views(&mut self, views: usize) -> bool {
+        self.views_left.checked_sub(views).map(|left| self.views_left = left).is_some()
     }
 
     fn step(&mut self, kind: StepKind, host: &Name, parent: Tag, depth: usize) -> Tag {
@@ -301,7 +314,9 @@ impl Generator<'_> {
             StepKind::Claim => Action::Claim,
             StepKind::Emit => Action::Emit,
             StepKind::Sleep => Action::Sleep { ms: spread(self.rng, 1, 400) },
-            StepKind::Read | StepKind::ReadItems => self.read(matches!(kind, StepKind::ReadItems), host, other),
+            StepKind::Read | StepKind::ReadItems if self.spend_views(1) => {
+                self.read(matches!(kind, StepKind::ReadItems), host, other)
+            }
             StepKind::Write => Action::Write { id: other, guarded: self.chance(0.2), bumps: self.rng.bool(), coins: 0 },
             StepKind::Call if nests => Action::Call { handler: self.handler(&anyone, Some(tag), depth + 1, false) },
             StepKind::Purchase if nests => Action::Call { handler: self.sale(&other, host, Some(tag)) },
@@ -360,7 +375,7 @@ impl Generator<'_> {
         let part = match (items, self.rng.u8(..4)) {
             (true, 0 | 1) => Part::Items,
             (true, _) => Part::Count(lane.expect("both are actors")),
-            (false, 0) => {
+            (false, 0) if self.spend_views(3) => {
                 ids.extend((0..self.rng.u8(1..4)).map(|_| self.other(host)));
                 Part::State
             }
