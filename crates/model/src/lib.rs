@@ -14,7 +14,7 @@ pub mod wire;
 pub use error::{Code, Error};
 pub use id::*;
 pub use items::{Items, Offer};
-pub use map::{NodeInfo, ShardInfo, ShardMap, VOTERS};
+pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
 pub use packed::{Packed, Value};
 pub use routes::{Route, Routes};
 

@@ -4,6 +4,8 @@ use crate::{NodeId, ShardId, Slot, slot_of};
 use serde::{Deserialize, Serialize};
 
 pub const VOTERS: usize = 4;
+/// The object that holds the map, and takes `Op::Admin`.
+pub const MAP_OBJECT: &str = "$map";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -33,6 +35,24 @@ pub struct ShardMap {
     pub nodes: Vec<NodeInfo>,
     /// In order of first slot. The first starts at 0.
     pub shards: Vec<ShardInfo>,
+    pub plan: Plan,
+    /// The ids of revoked tokens, in order. They are here because every node gets every map.
+    pub revoked: Vec<u64>,
+}
+
+/// What the directory is working towards. With an empty ring it changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Every node. A shard is kept by its home and the nodes that follow it.
+    pub ring: Vec<NodeId>,
+    /// By shard id, the node that should own it.
+    pub homes: Vec<NodeId>,
+    pub draining: Vec<NodeId>,
+    /// Nodes whose copies are rebuilt elsewhere until they are heard from again.
+    pub down: Vec<NodeId>,
+    /// No id is given out twice.
+    pub last_node: NodeId,
+    pub shards_per_node: u32,
 }
 
 impl ShardMap {
@@ -43,7 +63,7 @@ impl ShardMap {
     pub fn founding(nodes: Vec<NodeInfo>, shards_per_node: usize) -> ShardMap {
         assert!(nodes.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes");
         let count = nodes.len() * shards_per_node;
-        let shards = (0..count)
+        let shards: Vec<_> = (0..count)
             .map(|index| {
                 let (owner, round) = (index % nodes.len(), index / nodes.len());
                 let backups = (0..VOTERS - 1).map(|rank| owner + 1 + (rank + round) % (VOTERS - 1));
@@ -54,7 +74,14 @@ impl ShardMap {
                 }
             })
             .collect();
-        ShardMap { version: 1, nodes, shards }
+        let plan = Plan {
+            ring: nodes.iter().map(|node| node.id).collect(),
+            homes: shards.iter().map(|shard| shard.members[0]).collect(),
+            last_node: nodes.iter().map(|node| node.id).max().unwrap_or(0),
+            shards_per_node: shards_per_node as u32,
+            ..Plan::default()
+        };
+        ShardMap { version: 1, nodes, shards, plan, revoked: Vec::new() }
     }
 
     fn position(&self, slot: Slot) -> usize {

@@ -11,7 +11,7 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
-use crate::{Error, Items, Name, NodeId, Offer, Packed, Principal, Reign, ShardId, ShardMap};
+use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -171,6 +171,8 @@ pub enum Op {
     Transfers {
         limit: u32,
     },
+    /// The object is `MAP_OBJECT`. Answered with `Reply::Administered`.
+    Admin(Box<Admin>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -204,17 +206,41 @@ pub struct Transfer {
     pub take: Items,
 }
 
+/// An operator's change to the cluster. Each is safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Admin {
+    /// The directory chooses the node's id and cell. A known address gets its old id.
+    Join(NodeInfo),
+    /// Moves a node's copies elsewhere, and then takes it out of the map. The node may be dead.
+    Drain(NodeId),
+    /// Takes a token's id.
+    Revoke(u64),
+}
+
 pub type Outcome = Result<Reply, Error>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    Result { result: Packed, version: u64 },
+    Result {
+        result: Packed,
+        version: u64,
+    },
     Version(u64),
     Object(Box<ObjectView>),
-    Transferred { from_version: u64, to_version: u64 },
-    Deployed { hash: Name },
+    Transferred {
+        from_version: u64,
+        to_version: u64,
+    },
+    Deployed {
+        hash: Name,
+    },
     Ids(Vec<Name>),
     Transfers(Vec<TransferRecord>),
+    /// The node that joined or is draining, and the first map that says so.
+    Administered {
+        node: NodeId,
+        map_version: u64,
+    },
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

@@ -3,7 +3,7 @@
 //! The first guess is the preferred owner. A sender that hears nothing asks every member, and only a serving owner
 //! answers with its reign, so no directory is on the path.
 
-use crate::{MS, Micros, NodeId, Reign, ShardId, ShardMap};
+use crate::{MS, Micros, NodeId, Reign, ShardId, ShardMap, Slot};
 use std::sync::Arc;
 
 const PROBE_INTERVAL: Micros = 60 * MS;
@@ -14,6 +14,7 @@ pub struct Route {
     /// 0 while `node` is only a guess.
     pub reign: Reign,
     pub members: Vec<NodeId>,
+    pub last_slot: Slot,
     next_probe: Micros,
 }
 
@@ -44,6 +45,7 @@ impl Routes {
             }
             let route = &mut self.by_shard[shard.id as usize];
             route.members.clone_from(&shard.members);
+            route.last_slot = map.last_slot(shard.first_slot);
             if route.reign == 0 {
                 route.node = shard.members[0];
             }
@@ -64,6 +66,11 @@ impl Routes {
     /// The route to a shard of the map.
     pub fn route(&self, shard: ShardId) -> &Route {
         &self.by_shard[shard as usize]
+    }
+
+    /// Empty for a shard that is not in the map.
+    pub fn members(&self, shard: ShardId) -> &[NodeId] {
+        self.by_shard.get(shard as usize).map_or(&[], |route| &route.members)
     }
 
     /// Notes that `node` owns `shard` in `reign`, and says whether that is news.

@@ -3,10 +3,12 @@
 //! - `ledger` is a shard's saved state, and the effects that change it.
 //! - `owner` serves a shard: it admits requests, runs handlers and trades, and records their effects.
 //! - `replica` keeps copies of other shards' objects, and streams this node's to others.
+//! - `directory` decides where shards should be.
 //! - `node` connects those to the log, to peers and to clients.
 
 mod api;
 mod context;
+mod directory;
 mod ledger;
 mod message;
 mod node;

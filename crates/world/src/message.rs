@@ -1,7 +1,7 @@
 //! What nodes say to each other. Any message may be lost, repeated or overtaken.
 
 use lanternfall_model::protocol::{Op, Outcome};
-use lanternfall_model::{Error, Items, Micros, Name, Packed, Reign, ShardId, ShardMap};
+use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot};
 use lanternfall_script::Ticket;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -22,10 +22,14 @@ pub enum PeerMessage {
     /// The sender dropped a message for an object that it does not own.
     NotOwner {
         shard: ShardId,
+        /// The owner, if the map does not list it among the members.
+        hint: Option<NodeId>,
         map_version: u64,
     },
     WantMap,
     Map(Arc<ShardMap>),
+    /// To the director, who answers with `Owner`.
+    Report(Report),
 
     Fetch(Fetch),
     Fetched {
@@ -194,6 +198,8 @@ pub struct Letters {
     pub session: u64,
     pub from: ShardId,
     pub to: ShardId,
+    /// Where the sender's map says that shard ends. `heard` speaks for no slot beyond it.
+    pub last_slot: Slot,
     pub heard: u64,
     pub after: u64,
     pub letters: Vec<(u64, Arc<Letter>)>,
@@ -232,4 +238,22 @@ pub enum Vote {
     Busy {
         release: bool,
     },
+}
+
+/// How a node's own shards are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub shards: Vec<ShardReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub reign: Reign,
+    pub last_slot: Slot,
+    pub voters: Vec<NodeId>,
+    pub is_changing: bool,
+    /// Members that have been silent for too long.
+    pub lost: Vec<NodeId>,
+    pub requests_per_s: u32,
 }

@@ -98,6 +98,10 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
         self.parts[part % PARTS].iter()
     }
 
+    pub fn retain(&mut self, mut keep: impl FnMut(&K, &mut V) -> bool) {
+        (0..PARTS).for_each(|part| self.retain_part(part, &mut keep));
+    }
+
     pub fn retain_part(&mut self, part: usize, mut keep: impl FnMut(&K, &mut V) -> bool) {
         let part = Arc::make_mut(&mut self.parts[part % PARTS]);
         let before = part.len();

@@ -90,6 +90,8 @@ pub struct SimWorld {
 
 fn lay_out(apart: &[Name]) -> ShardMap {
     let mut map = ShardMap::founding((1..=SHARED_NODES).map(node_info).collect(), 1);
+    // The directory must leave this layout alone.
+    map.plan = Default::default();
     for region in apart {
         let slot = slot_of(region);
         let (first_node, around) = (map.nodes.len() as NodeId + 1, map.shard_at(slot).members.clone());

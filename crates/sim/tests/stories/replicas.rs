@@ -33,7 +33,12 @@ fn history_08_a_change_between_a_fetch_and_its_subscription_arrives() {
 fn history_09_watermarks_for_one_shard_do_not_vouch_for_another_that_was_handed_over() {
     let groups = [[1, 2, 3, 4], [1, 5, 6, 7], [8, 5, 6, 7]].into_iter().zip(0..);
     let shards = groups.map(|(members, id)| ShardInfo { id, first_slot: id * (u32::MAX / 3), members: members.into() });
-    let map = ShardMap { version: 1, nodes: (1..=8).map(node_info).collect(), shards: shards.collect() };
+    let map = ShardMap {
+        version: 1,
+        nodes: (1..=8).map(node_info).collect(),
+        shards: shards.collect(),
+        ..ShardMap::default()
+    };
     let in_shard = |shard| (0..).map(|n| format!("in{shard}-{n}")).find(|id| map.shard_of(id).id == shard).unwrap();
     let (lost, kept) = (in_shard(0), in_shard(1));
     let mut cluster = world_of(Setup::with_map(map));

@@ -21,36 +21,105 @@ impl EntryHeader {
 /// The owner has checked every effect against its ledger, so applying one cannot fail.
 #[derive(Serialize, Deserialize)]
 pub enum Effect {
-    Create { id: Name, kind: u32, state: Packed, items: Items },
-    State { id: Name, change: Delta },
-    Items { id: Name, items: Items },
-    Delete { id: Name },
+    Create {
+        id: Name,
+        kind: u32,
+        state: Packed,
+        items: Items,
+    },
+    State {
+        id: Name,
+        change: Delta,
+    },
+    Items {
+        id: Name,
+        items: Items,
+    },
+    Delete {
+        id: Name,
+    },
 
-    Kind { position: u32, kind: Box<Kind> },
+    Kind {
+        position: u32,
+        kind: Box<Kind>,
+    },
     Script(Arc<Script>),
     ForgetScript(u128),
 
-    Timer { id: Name, timer: Timer },
-    Cancel { id: Name, name: Name },
-    Watch { id: Name, watch: Watch },
-    Unwatch { id: Name, target: Name },
+    Timer {
+        id: Name,
+        timer: Timer,
+    },
+    Cancel {
+        id: Name,
+        name: Name,
+    },
+    Watch {
+        id: Name,
+        watch: Watch,
+    },
+    Unwatch {
+        id: Name,
+        target: Name,
+    },
 
     Suspend(Box<TurnRecord>),
-    Finish { handler: u64 },
+    Finish {
+        handler: u64,
+    },
 
     Post(Arc<Letter>),
-    Delivered { letter: u64 },
+    Delivered {
+        letter: u64,
+    },
 
-    Hold { id: Name, trade: TradeId, coordinator: Name, debit: Items, credit: Items },
-    Release { id: Name, hold: u64, committed: bool },
-    Commit { id: Name, trade: TradeId, with: Name, hold: u64, give: Items, take: Items, transfer: Option<Box<Origin>> },
+    Hold {
+        id: Name,
+        trade: TradeId,
+        coordinator: Name,
+        debit: Items,
+        credit: Items,
+    },
+    Release {
+        id: Name,
+        hold: u64,
+        committed: bool,
+    },
+    Commit {
+        id: Name,
+        trade: TradeId,
+        with: Name,
+        hold: u64,
+        give: Items,
+        take: Items,
+        transfer: Option<Box<Origin>>,
+    },
     Confirmed(TradeId),
 
-    Session { session: u64, heard: u64, expires_ms: u64, sender: Option<ShardId> },
-    Outcome { session: u64, seq: u64, outcome: Outcome },
+    Session {
+        session: u64,
+        heard: u64,
+        expires_ms: u64,
+        sender: Option<ShardId>,
+    },
+    Outcome {
+        session: u64,
+        seq: u64,
+        outcome: Outcome,
+    },
     ForgetSession(u64),
-    Key { hash: u128, key: SavedKey },
+    Key {
+        hash: u128,
+        key: SavedKey,
+    },
     ForgetKeys(Vec<u128>),
+
+    MapVersion(u64),
+    /// The last effect of a reign.
+    Split {
+        child: ShardId,
+        first_slot: Slot,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,8 +163,8 @@ impl Effect {
 const CHECKED: &str = "the owner checked this effect against the same ledger";
 
 impl Ledger {
-    /// Applies a saved entry, and names each object whose view changes.
-    pub(crate) fn apply_entry(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> io::Result<()> {
+    /// Applies a saved entry, and names each object whose view changes. Returns the new shard, if it splits this one.
+    pub(crate) fn apply_entry(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> io::Result<Option<Ledger>> {
         let mut entry = check_format(entry)?;
         let header: EntryHeader = wire::take(&mut entry).map_err(io::Error::other)?;
         (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
@@ -104,9 +173,12 @@ impl Ledger {
             if let Some(id) = effect.subject() {
                 changed(id);
             }
+            if let Effect::Split { child, first_slot } = effect {
+                return Ok(Some(self.split_off(child, first_slot)));
+            }
             self.apply(effect);
         }
-        Ok(())
+        Ok(None)
     }
 
     pub(crate) fn apply(&mut self, effect: Effect) {
@@ -196,6 +268,9 @@ impl Ledger {
                 self.keys.insert(hash, key);
             }
             Effect::ForgetKeys(hashes) => hashes.iter().for_each(|hash| self.forget_key(*hash)),
+
+            Effect::MapVersion(version) => self.map_version = version,
+            Effect::Split { .. } => {}
         }
     }
 

@@ -6,6 +6,7 @@
 mod effect;
 mod history;
 mod records;
+mod split;
 
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes};
 pub use records::*;
@@ -29,6 +30,8 @@ pub struct Ledger {
     pub(crate) last_slot: Slot,
     /// How many splits have made this shard.
     pub(crate) splits: u8,
+    /// The latest map that an owner has changed the voters for. One with an older map must not change them back.
+    pub(crate) map_version: u64,
     /// Counts effects. Versions, holds and letters take their numbers from it, so none repeats after a deletion.
     pub(crate) revision: u64,
     /// Advanced only by elapsed monotonic time. Timers and retention run on it.

@@ -2,12 +2,14 @@
 
 mod clients;
 mod peers;
+mod placement;
 mod shards;
 
 use crate::context::{Context, Link, Usage};
+use crate::directory::MAP_ID;
 use crate::ledger::Ledger;
 use crate::replica::{Feeds, Replicas, Waiter};
-use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status};
+use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Routes, ShardId, ShardMap};
 use lanternfall_script::{Engine, Script};
@@ -26,7 +28,7 @@ pub struct Node {
     clients: clients::Clients,
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
-    next_map_request: Micros,
+    placement: placement::Placement,
     cx: Context,
     engine: Engine,
 }
@@ -50,7 +52,7 @@ impl Node {
             feeds: Feeds::default(),
             clients: Default::default(),
             redirected: Vec::new(),
-            next_map_request: 0,
+            placement: Default::default(),
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map), now),
                 replicas: Replicas::default(),
@@ -59,6 +61,7 @@ impl Node {
             },
             engine: Engine::new(config.watchdog),
         };
+        node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
         node.take_log_events()?;
         Ok(node)
     }
@@ -90,7 +93,9 @@ impl Node {
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
         self.run_scripts();
 
-        let mut has_proposed = false;
+        // A split proposes its own entries.
+        let mut has_proposed = self.cx.link.now >= self.placement.next_check;
+        self.check_placement();
         for owner in &mut self.shards.owners {
             owner.send_letters(&mut self.cx);
             let shard = owner.shard;
@@ -136,7 +141,12 @@ impl Node {
         while let Some(event) = self.log.poll_event() {
             match event {
                 Event::Committed { shard, data } => {
-                    self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)?
+                    if let Some(child) = self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)? {
+                        self.log.fork(shard, child.shard, Box::new(child));
+                        if let Some(&term) = self.shards.terms.get(&shard) {
+                            self.begin_reign(shard, term);
+                        }
+                    }
                 }
                 Event::Restored { shard, machine } => {
                     self.end_reign(shard);
@@ -159,10 +169,17 @@ impl Node {
         self.feeds.end_shard(shard, None, &mut self.cx.replicas);
         let reign = self.shards.take_over(shard, term, &mut self.cx);
         self.cx.link.counters.takeovers += 1;
+        self.shards.terms.insert(shard, term);
+        self.placement.next_check = 0;
         self.learn_owner(shard, self.cx.link.me, reign);
     }
 
     fn end_reign(&mut self, shard: ShardId) {
+        self.shards.terms.remove(&shard);
+        self.stop_serving(shard);
+    }
+
+    fn stop_serving(&mut self, shard: ShardId) {
         if self.shards.step_down(shard, &mut self.cx) {
             self.feeds.end_shard(shard, None, &mut self.cx.replicas);
             self.cx.link.counters.depositions += 1;
@@ -184,6 +201,9 @@ impl Node {
             }
         }
         for id in std::mem::take(&mut self.cx.replicas.changed) {
+            if id == MAP_ID {
+                self.read_map();
+            }
             self.shards.owners.iter_mut().for_each(|owner| owner.handle_replica_changed(&id, &mut self.cx));
         }
     }
@@ -212,13 +232,24 @@ impl Node {
         if !self.cx.link.to_self.is_empty() || !self.cx.abandoned.is_empty() || self.cx.link.has_open_frames() {
             return 0;
         }
-        let others = [self.log.deadline(), self.feeds.deadline(), self.cx.replicas.deadline(), self.clients.deadline()];
+        let others = [
+            self.log.deadline(),
+            self.feeds.deadline(),
+            self.cx.replicas.deadline(),
+            self.clients.deadline(),
+            self.placement.next_check,
+        ];
         self.shards.owners.iter().map(|owner| owner.deadline()).chain(others).min().unwrap_or(Micros::MAX)
     }
 
     /// Hands shards over before a clean stop, which is safe once `status().owned` is empty.
     pub fn retire(&mut self) {
         self.log.retire();
+    }
+
+    /// Gives the node a map that its driver kept from an earlier run or got from a seed. An old one is ignored.
+    pub fn handle_map(&mut self, map: Arc<ShardMap>) {
+        self.set_map(map);
     }
 
     pub fn map(&self) -> &Arc<ShardMap> {

@@ -2,13 +2,11 @@
 
 use super::Node;
 use super::shards::Leased;
+use crate::PeerMessage;
 use crate::context::Context;
+use crate::directory::MAP_ID;
 use crate::owner::Owner;
-use crate::{Output, PeerMessage};
-use lanternfall_model::{Error, MS, Micros, NodeId, Reign, ShardId, ShardMap, wire};
-use std::sync::Arc;
-
-const MAP_REQUEST_INTERVAL: Micros = 100 * MS;
+use lanternfall_model::{Error, NodeId, Reign, ShardId, wire};
 
 impl Node {
     pub fn handle_peer_frame(&mut self, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
@@ -26,18 +24,25 @@ impl Node {
             PeerMessage::Locate { shard } => {
                 if let Some(reign) = self.shards.owner(shard).map(|owner| owner.reign) {
                     self.cx.link.send(from, PeerMessage::Owner { shard, reign, map_version });
-                } else if self.log.leader(shard).is_none() && !self.is_member(shard) {
-                    self.cx.link.send(from, PeerMessage::NotOwner { shard, map_version });
+                } else if !self.is_listed(shard, self.cx.link.me) || self.unlisted_owner(shard).is_some() {
+                    self.redirect(from, shard);
                 }
             }
             PeerMessage::Owner { shard, reign, map_version } => {
                 self.compare_maps(from, map_version);
                 self.learn_owner(shard, from, reign);
             }
-            PeerMessage::NotOwner { shard, map_version } => {
+            PeerMessage::NotOwner { shard, hint, map_version } => {
                 self.compare_maps(from, map_version);
-                self.cx.link.probe(shard);
+                match hint {
+                    Some(owner) => self.cx.link.send(owner, PeerMessage::Locate { shard }),
+                    None => self.cx.link.probe(shard),
+                }
             }
+            PeerMessage::Report(report) => self.deliver(from, &MAP_ID, |owner, cx| {
+                owner.handle_report(from, report, cx);
+                cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
+            }),
             PeerMessage::WantMap => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
             PeerMessage::Map(map) => self.set_map(map),
 
@@ -92,8 +97,13 @@ impl Node {
         }
     }
 
-    fn is_member(&self, shard: ShardId) -> bool {
-        self.map().shards.iter().any(|known| known.id == shard && known.members.contains(&self.cx.link.me))
+    fn is_listed(&self, shard: ShardId, node: NodeId) -> bool {
+        self.cx.link.routes.members(shard).contains(&node)
+    }
+
+    /// A member that is being replaced still owns its shard for a while, and probes would miss it.
+    fn unlisted_owner(&self, shard: ShardId) -> Option<NodeId> {
+        self.log.leader(shard).filter(|leader| *leader != self.cx.link.me && !self.is_listed(shard, *leader))
     }
 
     #[inline]
@@ -107,28 +117,19 @@ impl Node {
     fn redirect(&mut self, to: NodeId, shard: ShardId) {
         if !self.redirected.contains(&(to, shard)) {
             self.redirected.push((to, shard));
-            self.cx.link.send(to, PeerMessage::NotOwner { shard, map_version: self.map().version });
+            self.cx.link.send(
+                to,
+                PeerMessage::NotOwner { shard, hint: self.unlisted_owner(shard), map_version: self.map().version },
+            );
         }
     }
 
     pub(super) fn learn_owner(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
-        if self.cx.link.routes.learn(shard, node, reign) {
+        let is_new = self.cx.link.routes.learn(shard, node, reign);
+        self.handle_owner_heard(shard, is_new);
+        if is_new {
             self.cx.replicas.reroute(shard, &mut self.cx.link);
             self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
-        }
-    }
-
-    fn compare_maps(&mut self, with: NodeId, version: u64) {
-        if version > self.map().version && self.cx.link.now >= self.next_map_request {
-            self.next_map_request = self.cx.link.now + MAP_REQUEST_INTERVAL;
-            self.cx.link.send(with, PeerMessage::WantMap);
-        }
-    }
-
-    fn set_map(&mut self, map: Arc<ShardMap>) {
-        if self.cx.link.routes.set_map(map.clone()) {
-            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
-            self.cx.link.outputs.push_back(Output::Map(map));
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct Shards {
     /// A handful, so a scan is the quickest way to find one.
     pub owners: Vec<Owner>,
     backups: Map<ShardId, Backup>,
+    /// The term of each group that this node leads. It leads one without serving it while the shard splits.
+    pub terms: Map<ShardId, u64>,
     turn: usize,
 }
 
@@ -57,9 +59,16 @@ impl Shards {
         self.backups.remove(&shard);
     }
 
-    pub fn apply(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds, now: Micros) -> std::io::Result<()> {
+    /// Returns the new shard, if the entry splits this one.
+    pub fn apply(
+        &mut self,
+        shard: ShardId,
+        entry: &[u8],
+        feeds: &mut Feeds,
+        now: Micros,
+    ) -> std::io::Result<Option<Ledger>> {
         if let Some(owner) = self.owner(shard) {
-            return owner.handle_saved(entry, |id| feeds.mark(id));
+            return owner.handle_saved(entry, |id| feeds.mark(id)).map(|()| None);
         }
         let backup = self.backups.get_mut(&shard).expect(KEPT);
         backup.applied = now;

@@ -2,7 +2,7 @@
 
 use super::queue::Caller;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, Error, OPERATOR, Principal, Role, Value, check_id, check_name, limits};
+use lanternfall_model::{Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, limits};
 use lanternfall_model::{region_of, script_object_id};
 
 fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
@@ -43,6 +43,9 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         (Caller::Script { .. }, _) => return allow(false, "scripts only write, call and send"),
     };
     let is_operator = holder.role == Role::Operator;
+    if let Op::Admin(_) = op {
+        return allow(is_operator && id == MAP_OBJECT, "only an operator can change the cluster");
+    }
     if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source) {
         let name = holder.creator().and_then(|creator| script_name(id, creator));
         check_name(
@@ -99,6 +102,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)))
         }
         Op::Deploy { .. }
+        | Op::Admin(_)
         | Op::Rollback
         | Op::Source
         | Op::Delete

@@ -8,6 +8,7 @@
 //! `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
 
 mod access;
+mod directing;
 mod gate;
 mod handlers;
 mod holds;
@@ -32,7 +33,8 @@ use crate::ledger::{Effect, EntryHeader, Ledger};
 use crate::replica::shortest;
 use crate::{Gauges, OwnedShard};
 use bytes::Bytes;
-use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, wire};
+use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot, wire};
+use std::sync::Arc;
 
 /// Past this much that is not yet saved, the owner takes no more work.
 const UNSAVED_BYTES: usize = 16 << 20;
@@ -55,7 +57,9 @@ pub struct Owner {
     entries: Vec<Bytes>,
     unsaved_bytes: usize,
     next_housekeeping: Micros,
-    requests: u64,
+    pub requests: u64,
+    director: crate::directory::Director,
+    newest_map: Option<Arc<ShardMap>>,
 
     gate: gate::Gate,
     sessions: sessions::Sessions,
@@ -88,6 +92,8 @@ impl Owner {
             unsaved_bytes: 0,
             next_housekeeping: cx.link.now + HOUSEKEEPING_INTERVAL,
             requests: 0,
+            director: Default::default(),
+            newest_map: None,
             gate: Default::default(),
             keys: Default::default(),
             queues: Default::default(),
@@ -168,7 +174,23 @@ impl Owner {
         self.saved.apply_entry(entry, |id| {
             self.readers.mark(id);
             changed(id);
-        })
+        })?;
+        Ok(())
+    }
+
+    /// Says whether this node's map is as new as any that the shard has followed, and logs that it is followed.
+    pub fn follow_map(&mut self, cx: &Context) -> bool {
+        let version = cx.link.routes.map().version;
+        if version > self.ahead.map_version {
+            self.record(Effect::MapVersion(version), cx);
+        }
+        version == self.saved.map_version
+    }
+
+    /// The reign's last entries.
+    pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
+        self.record(Effect::Split { child, first_slot }, cx);
+        self.take_entries().collect()
     }
 
     /// Queues or does whatever has come due.

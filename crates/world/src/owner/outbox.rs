@@ -195,20 +195,22 @@ impl Owner {
         }
         for key in std::mem::take(&mut self.outbox.listed) {
             self.outbox.channels.get_mut(&key).expect("a listed channel is kept").is_listed = false;
-            while let Some(letters) = self.next_letters(key, cx.link.now) {
+            while let Some(letters) = self.next_letters(key, &cx.link) {
                 self.emit(Gated::ToShard(key.1, PeerMessage::Letters(letters)));
             }
         }
     }
 
-    fn next_letters(&mut self, (session, to): (u64, ShardId), now: Micros) -> Option<Letters> {
+    fn next_letters(&mut self, (session, to): (u64, ShardId), link: &Link) -> Option<Letters> {
+        let (now, last_slot) = (link.now, link.routes.route(to).last_slot);
         let channel = self.outbox.channels.get_mut(&(session, to))?;
         let first = *channel.sent.first().or(channel.unsent.first())?;
         if channel.sent.is_empty() {
             channel.oldest = (first, now);
         }
         let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
-        let mut batch = Letters { session, from: self.shard, to, heard: first, after: 0, letters: Vec::new() };
+        let mut batch =
+            Letters { session, from: self.shard, to, last_slot, heard: first, after: 0, letters: Vec::new() };
         // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
         // nothing behind it, and reports nothing as heard.
         if letter_at(first).session != session {
@@ -254,8 +256,8 @@ impl Owner {
         }
         // A report passes the gate too: a receipt counts as heard only once its turn is saved.
         for (session, to) in reports {
-            let report =
-                Letters { session, from: self.shard, to, heard: self.ahead.revision, after: 0, letters: Vec::new() };
+            let (last_slot, heard) = (cx.link.routes.route(to).last_slot, self.ahead.revision);
+            let report = Letters { session, from: self.shard, to, last_slot, heard, after: 0, letters: Vec::new() };
             self.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
         }
     }

@@ -117,7 +117,9 @@ impl Owner {
         let needs = object.map_or(self.ahead.revision, |object| object.revision);
         let allowed = match (&job.op, object) {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
-            (Op::Create(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => Ok(()),
+            (Op::Create(_) | Op::Admin(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => {
+                Ok(())
+            }
             (op, Some(object)) => {
                 access::check_object(&job.caller, &job.object, op, &self.ahead.kind_of(object).creator)
             }
@@ -176,6 +178,7 @@ impl Owner {
             Op::Deploy { .. } => return self.begin_deploy(job, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
+            Op::Admin(admin) => self.administer(admin, cx),
             Op::Event { .. } | Op::List { .. } | Op::Transfers { .. } => unreachable!("`execute` does these"),
         };
         let unlogged = match &outcome {

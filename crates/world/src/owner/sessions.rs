@@ -10,7 +10,7 @@ use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Outcome, Reply, Request, ToClient};
-use lanternfall_model::{Code, Error, Map, NodeId, Principal, Role, ShardId, limits, slot_of, wire};
+use lanternfall_model::{Code, Error, Map, NodeId, Principal, Role, ShardId, limits, wire};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -148,9 +148,9 @@ impl Owner {
         }
     }
 
-    /// Returns false if some object is not in this shard, and then runs nothing.
+    /// Returns false if the sender and this shard disagree on where it ends, and then runs nothing.
     pub fn handle_letters(&mut self, from: NodeId, batch: Letters, cx: &mut Context) -> bool {
-        if !batch.letters.iter().all(|(_, letter)| self.saved.has_slot(slot_of(&letter.to))) {
+        if batch.last_slot != self.saved.last_slot {
             return false;
         }
         let id = batch.session;

@@ -232,6 +232,10 @@ impl Host for TurnHost<'_> {
         (&self.actions.state, self.actions.version)
     }
 
+    fn creator(&self) -> &str {
+        &self.owner.ahead.kinds[self.start.kind as usize].creator
+    }
+
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
         match call {
             Call::Read { query, max_age_ms, timeout_ms } => self.read(ticket, query, max_age_ms, timeout_ms),

@@ -1,0 +1,199 @@
+//! The director's next step towards an even cluster. Each step is small, and waits for the last to be reported done.
+
+use super::{Director, layout, report_interval};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardInfo, ShardMap, VOTERS};
+
+const PLAN_INTERVAL: Micros = 250 * MS;
+/// How many shards one node may be receiving at once.
+const COPIES_PER_NODE: usize = 2;
+const LOAD_MOVE_INTERVAL: Micros = 60 * SECOND;
+/// A node is hot at this many times the mean load, and at least this many requests a second.
+const HOT: f64 = 1.5;
+const HOT_LOAD: f64 = 2_000.0;
+
+impl Director {
+    /// A changed map, if it is time and there is anything to change.
+    pub fn plan(&mut self, old: &ShardMap, now: Micros) -> Option<ShardMap> {
+        if now < self.next_plan || old.plan.ring.is_empty() {
+            return None;
+        }
+        // Every node gets each new map, so a large cluster changes it less often.
+        self.next_plan = now + PLAN_INTERVAL.max(report_interval(old) / 8);
+        let mut map = old.clone();
+        self.find_down(&mut map, now);
+        let active: Vec<NodeId> = layout::active(&map).iter().map(|node| node.id).collect();
+        if active.len() >= VOTERS {
+            let has_split = self.split(&mut map, active.len());
+            rehome(&mut map, &active);
+            if !has_split {
+                self.move_members(&mut map);
+            }
+            if map == *old && (0..map.shards.len()).all(|at| self.is_settled(&map, at)) {
+                self.spread_load(&mut map, &active, now);
+                remove_drained(&mut map);
+            }
+        }
+        (map != *old).then_some(map)
+    }
+
+    /// Whether a shard is as the map says.
+    fn is_settled(&self, map: &ShardMap, at: usize) -> bool {
+        let shard = &map.shards[at];
+        self.shards.get(&shard.id).is_some_and(|observed| {
+            let report = &observed.report;
+            report.voters == shard.members && !report.is_changing && report.last_slot == map.last_slot(shard.first_slot)
+        })
+    }
+
+    /// A node is down once its groups' owners have long missed it and it has stopped reporting, and up when it reports.
+    fn find_down(&self, map: &mut ShardMap, now: Micros) {
+        let recent = 2 * report_interval(map);
+        let is_heard = |node: &NodeId| self.heard.get(node).is_some_and(|at| now < at + recent);
+        map.plan.down.retain(|node| !is_heard(node));
+        let fresh = self.shards.values().filter(|observed| now < observed.at + recent && is_heard(&observed.by));
+        let mut lost: Vec<NodeId> = fresh.flat_map(|observed| observed.report.lost.iter().copied()).collect();
+        lost.sort_unstable();
+        lost.dedup();
+        lost.retain(|node| !is_heard(node) && !map.plan.down.contains(node) && map.node(*node).is_some());
+        map.plan.down.extend(lost);
+    }
+
+    /// Halves the widest shards while there are too few for the nodes. Says whether it did.
+    fn split(&self, map: &mut ShardMap, nodes: usize) -> bool {
+        let missing = (nodes * map.plan.shards_per_node as usize).saturating_sub(map.shards.len());
+        let width = |at: usize| map.last_slot(map.shards[at].first_slot) - map.shards[at].first_slot;
+        let mut widest: Vec<usize> = (0..if missing > 0 { map.shards.len() } else { 0 }).collect();
+        widest.sort_by_key(|at| std::cmp::Reverse(width(*at)));
+        widest.truncate(missing);
+        // A split holds its node's core for a moment, so each owner does one at a time.
+        let mut owners = Vec::new();
+        let mut halves = Vec::new();
+        for at in widest.into_iter().filter(|at| width(*at) > 0 && self.is_settled(map, *at)) {
+            let ShardInfo { id, first_slot, members } = &map.shards[at];
+            if !owners.contains(&members[0]) && members.iter().all(|node| !map.plan.down.contains(node)) {
+                owners.push(members[0]);
+                halves.push((*id, first_slot + width(at) / 2 + 1, members.clone()));
+            }
+        }
+        for (parent, first_slot, members) in &halves {
+            let id = map.plan.homes.len() as ShardId;
+            map.plan.homes.push(map.plan.homes[*parent as usize]);
+            map.shards.push(ShardInfo { id, first_slot: *first_slot, members: members.clone() });
+        }
+        map.shards.sort_by_key(|shard| shard.first_slot);
+        !halves.is_empty()
+    }
+
+    /// Takes each shard that is not where it belongs one replacement closer.
+    fn move_members(&self, map: &mut ShardMap) {
+        let ring = layout::active(map);
+        let places: Map<NodeId, usize> = ring.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
+        let mut receiving = Map::<NodeId, usize>::default();
+        for shard in &map.shards {
+            let voters = self.shards.get(&shard.id).map_or(&shard.members, |observed| &observed.report.voters);
+            shard
+                .members
+                .iter()
+                .filter(|node| !voters.contains(node))
+                .for_each(|node| *receiving.entry(*node).or_default() += 1);
+        }
+        let mut moves = Vec::new();
+        for (at, shard) in map.shards.iter().enumerate() {
+            let home = map.plan.homes[shard.id as usize];
+            let (wanted, mut members) = (layout::voters(&ring, places[&home]), shard.members.clone());
+            // A shard that is waiting for a node that has died will never settle, so it may try another.
+            let is_down = |node: &NodeId| map.plan.down.contains(node);
+            let is_stuck = self.shards.get(&shard.id).is_some_and(|observed| {
+                members.iter().any(|node| is_down(node) && !observed.report.voters.contains(node))
+            });
+            if !self.is_settled(map, at) && !is_stuck {
+                continue;
+            }
+            if let Some(&new) = wanted.iter().find(|node| !members.contains(node)) {
+                let busy = receiving.entry(new).or_default();
+                if *busy >= COPIES_PER_NODE {
+                    continue;
+                }
+                *busy += 1;
+                // The dead go first, then one on the newcomer's machine, and the present owner last.
+                let machine = |node: NodeId| map.node(node).map(|node| &node.machine);
+                let leaving = (0..VOTERS).filter(|rank| !wanted.contains(&members[*rank]));
+                let leaving = leaving
+                    .max_by_key(|rank| (is_down(&members[*rank]), machine(members[*rank]) == machine(new), *rank));
+                members.remove(leaving.expect("one is missing, so one is extra"));
+                members.push(new);
+            }
+            if let Some(rank) = members.iter().position(|node| *node == home) {
+                members[..=rank].rotate_right(1);
+            }
+            // A node's shards name different heirs, so that its load spreads when it fails.
+            if members != shard.members && members[0] == home {
+                members[1..].sort_unstable();
+                members[1..].rotate_left(shard.id as usize % (VOTERS - 1));
+            }
+            moves.push((at, members));
+        }
+        moves.into_iter().for_each(|(at, members)| map.shards[at].members = members);
+    }
+
+    /// Swaps a shard of the hottest node for one of the coolest, if that helps enough.
+    fn spread_load(&mut self, map: &mut ShardMap, active: &[NodeId], now: Micros) {
+        if now < *self.next_load_move.get_or_insert(now + LOAD_MOVE_INTERVAL) {
+            return;
+        }
+        let load_of = |shard: usize| self.shards.get(&(shard as ShardId)).map_or(0.0, |observed| observed.load);
+        let mut loads: Map<NodeId, f64> = active.iter().map(|node| (*node, 0.0)).collect();
+        map.plan.homes.iter().enumerate().for_each(|(shard, home)| *loads.entry(*home).or_default() += load_of(shard));
+        let mean = loads.values().sum::<f64>() / active.len() as f64;
+        let mut ranked = active.to_vec();
+        ranked.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
+        let pairs = ranked.iter().zip(ranked.iter().rev()).take(active.len().div_ceil(32));
+        for (hot, cool) in pairs.filter(|(hot, _)| loads[hot] >= HOT_LOAD.max(HOT * mean)) {
+            let homes = &map.plan.homes;
+            let of = |node: NodeId| (0..homes.len()).filter(move |shard| homes[*shard] == node);
+            let worst = |&(out, back): &(usize, usize)| {
+                let moved = load_of(out) - load_of(back);
+                (loads[hot] - moved).max(loads[cool] + moved)
+            };
+            let swaps = of(*hot).flat_map(|out| of(*cool).map(move |back| (out, back)));
+            if let Some((out, back)) =
+                swaps.min_by(|a, b| worst(a).total_cmp(&worst(b))).filter(|swap| worst(swap) < 0.85 * loads[hot])
+            {
+                map.plan.homes.swap(out, back);
+                self.next_load_move = Some(now + LOAD_MOVE_INTERVAL);
+            }
+        }
+    }
+}
+
+/// Gives every shard an active home, and every active node about the same number of shards.
+fn rehome(map: &mut ShardMap, active: &[NodeId]) {
+    let mut homed: Map<NodeId, usize> = active.iter().map(|node| (*node, 0)).collect();
+    map.plan.homes.iter().for_each(|home| _ = homed.get_mut(home).map(|count| *count += 1));
+    let (least, most) = (map.shards.len() / active.len(), map.shards.len().div_ceil(active.len()));
+    // The newest shards move first, since they are the narrowest.
+    let mut shards: Vec<&ShardInfo> = map.shards.iter().collect();
+    shards.sort_by_key(|shard| std::cmp::Reverse(shard.id));
+    let mut is_any_short = homed.values().any(|count| *count < least);
+    for shard in shards {
+        let home = map.plan.homes[shard.id as usize];
+        if homed.get(&home).is_some_and(|count| *count <= if is_any_short { least } else { most }) {
+            continue;
+        }
+        let new =
+            *active.iter().min_by_key(|node| (homed[node], !shard.members.contains(node))).expect("some are active");
+        homed.entry(home).and_modify(|count| *count -= 1);
+        homed.entry(new).and_modify(|count| *count += 1);
+        map.plan.homes[shard.id as usize] = new;
+        is_any_short = homed.values().any(|count| *count < least);
+    }
+}
+
+fn remove_drained(map: &mut ShardMap) {
+    let shards = &map.shards;
+    let gone: Vec<NodeId> =
+        map.plan.draining.extract_if(.., |node| shards.iter().all(|shard| !shard.members.contains(node))).collect();
+    map.nodes.retain(|node| !gone.contains(&node.id));
+    map.plan.ring.retain(|node| !gone.contains(node));
+    map.plan.down.retain(|node| !gone.contains(node));
+}

@@ -1,0 +1,132 @@
+//! Keeping this node's shards as the map says, and telling the director how they are.
+
+use super::Node;
+use crate::directory::{self, MAP_ID};
+use crate::{Output, PeerMessage, Report, ShardReport};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardMap};
+use std::sync::Arc;
+
+/// A member that has been silent this long is reported lost, and its copies are rebuilt elsewhere. A restart is quicker.
+const LOST_AFTER: Micros = 30 * SECOND;
+/// How often shards are checked while one is changing, and otherwise.
+const BUSY_INTERVAL: Micros = 50 * MS;
+const IDLE_INTERVAL: Micros = SECOND;
+const MAP_EXCHANGE_INTERVAL: Micros = 100 * MS;
+
+#[derive(Default)]
+pub struct Placement {
+    pub next_check: Micros,
+    next_report: Micros,
+    is_unanswered: bool,
+    /// The last report, without its loads.
+    reported: Vec<ShardReport>,
+    /// When each shard's requests were last counted, and how many there were.
+    counted: Map<ShardId, (Micros, u64)>,
+    silent_since: Map<NodeId, Micros>,
+    next_map_exchange: Micros,
+}
+
+impl Node {
+    pub(super) fn set_map(&mut self, map: Arc<ShardMap>) {
+        if self.cx.link.routes.set_map(map.clone()) {
+            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
+            self.cx.link.outputs.push_back(Output::Map(map));
+            self.placement.next_check = 0;
+        }
+    }
+
+    /// The replica of the map's object has changed.
+    pub(super) fn read_map(&mut self) {
+        if let Some(contents) = self.cx.replicas.newest(&MAP_ID).and_then(|view| view.object.as_ref()) {
+            self.set_map(Arc::new(directory::decode(&contents.state)));
+        }
+    }
+
+    /// Nodes that notice a difference pass the map between themselves, so a new one spreads with the directory down.
+    pub(super) fn compare_maps(&mut self, with: NodeId, version: u64) {
+        let now = self.cx.link.now;
+        if version != self.map().version && now >= self.placement.next_map_exchange {
+            self.placement.next_map_exchange = now + MAP_EXCHANGE_INTERVAL;
+            let message =
+                if version > self.map().version { PeerMessage::WantMap } else { PeerMessage::Map(self.map().clone()) };
+            self.cx.link.send(with, message);
+        }
+    }
+
+    /// A shard's owner has spoken. A director that is new to this node has not had its report.
+    pub(super) fn handle_owner_heard(&mut self, shard: ShardId, is_new: bool) {
+        if shard == self.cx.link.routes.shard_of(&MAP_ID) {
+            self.placement.is_unanswered = false;
+            if is_new {
+                self.placement.next_report = 0;
+            }
+        }
+    }
+
+    pub(super) fn check_placement(&mut self) {
+        let (now, map) = (self.cx.link.now, self.map().clone());
+        if now < self.placement.next_check {
+            return;
+        }
+        let (mut reports, mut silent, mut is_busy) = (Vec::new(), Map::default(), false);
+        for group in self.log.status() {
+            let Some(owner) = self.shards.owner(group.shard) else { continue };
+            let (first_slot, last_slot, reign) = (owner.saved.first_slot, owner.saved.last_slot, owner.reign);
+            let since = |node: &NodeId| (*node, self.placement.silent_since.get(node).copied().unwrap_or(now));
+            silent.extend(group.silent.iter().map(since));
+            let lost = group.silent.iter().copied().filter(|node| now >= silent[node] + LOST_AFTER).collect();
+            let is_changing = !group.learners.is_empty();
+            let wanted = map.shard_at(first_slot);
+            // This node's map may be older than the shard.
+            if wanted.id == group.shard && map.last_slot(first_slot) <= last_slot {
+                if map.last_slot(first_slot) < last_slot {
+                    let upper = map.shard_at(map.last_slot(first_slot) + 1);
+                    self.begin_split(group.shard, upper.id, upper.first_slot);
+                } else if group.voters != wanted.members && self.is_map_current(group.shard) {
+                    self.log.set_members(group.shard, wanted.members.clone());
+                }
+                is_busy |= is_changing || group.voters != wanted.members;
+            }
+            let (shard, voters) = (group.shard, group.voters);
+            reports.push(ShardReport { shard, reign, last_slot, voters, is_changing, lost, requests_per_s: 0 });
+        }
+        self.placement.silent_since = silent;
+        self.placement.next_check = (now + 1).next_multiple_of(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL });
+        if now >= self.placement.next_report || reports != self.placement.reported {
+            self.report(reports);
+        }
+    }
+
+    /// Logs the map's version in the shard, and says whether no owner has acted on a later one.
+    fn is_map_current(&mut self, shard: ShardId) -> bool {
+        self.shards.owner(shard).is_some_and(|owner| owner.follow_map(&self.cx))
+    }
+
+    /// Ends the reign at once, so that nothing follows the split in its log. It starts again when the split is saved.
+    fn begin_split(&mut self, shard: ShardId, child: ShardId, first_slot: u32) {
+        let owner = self.shards.owner(shard).expect("only an owner splits a shard");
+        for entry in owner.split(child, first_slot, &self.cx) {
+            self.log.propose(shard, entry);
+        }
+        self.stop_serving(shard);
+    }
+
+    fn report(&mut self, mut shards: Vec<ShardReport>) {
+        let now = self.cx.link.now;
+        self.placement.reported.clone_from(&shards);
+        self.placement.next_report = now + directory::report_interval(self.map()) - IDLE_INTERVAL / 2;
+        let counted = std::mem::take(&mut self.placement.counted);
+        for report in &mut shards {
+            let Some(requests) = self.shards.owner(report.shard).map(|owner| owner.requests) else { continue };
+            if let Some((then, before)) = counted.get(&report.shard) {
+                report.requests_per_s = (requests.saturating_sub(*before) * SECOND / (now - then)) as u32;
+            }
+            self.placement.counted.insert(report.shard, (now, requests));
+        }
+        let directory = self.cx.link.routes.shard_of(&MAP_ID);
+        if std::mem::replace(&mut self.placement.is_unanswered, true) {
+            self.cx.link.probe(directory);
+        }
+        self.cx.link.send_to_shard(directory, PeerMessage::Report(Report { shards }));
+    }
+}
