@@ -1,6 +1,6 @@
 //! A cluster of real processes on this machine, which the harness can break.
 //!
-//! `lanternfall up` founds it. The harness then stops that, and starts each node by its `command` in `cluster.json`,
+//! `lanternfall up` founds it. The harness then kills its nodes, and starts each again by its `command` in `cluster.json`,
 //! so that the nodes are its own children and dial each other through its proxies.
 
 pub mod disks;
@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_model::{Map, NodeId};
 use links::{CLIENTS, Links};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -52,13 +52,15 @@ pub struct Local {
     /// Where the harness's clients should dial.
     pub via: Map<String, String>,
     running: BTreeMap<NodeId, Child>,
+    /// While it lives, no other cluster picks the ports of a node that is down.
+    _up: Child,
 }
 
 fn pid_of(child: &Child) -> Result<Pid> {
     child.id().and_then(|id| Pid::from_raw(id as i32)).context("the process has ended")
 }
 
-async fn found(layout: &Layout) -> Result<ClusterFile> {
+async fn found(layout: &Layout) -> Result<(ClusterFile, Child)> {
     let Layout { program, dir, nodes, port, up_args, .. } = layout;
     let path = dir.join("cluster.json");
     ensure!(!path.exists(), "{} already holds a cluster", dir.display());
@@ -75,15 +77,20 @@ async fn found(layout: &Layout) -> Result<ClusterFile> {
         sleep(POLL).await;
     }
     let file = ClusterFile::read(path)?;
-    kill_process(pid_of(&up)?, Signal::TERM)?;
-    timeout(PATIENCE, up.wait()).await.context("`lanternfall up` did not stop")??;
-    Ok(file)
+    for node in &file.nodes {
+        let pid = Pid::from_raw(node.pid as i32).context("cluster.json has each node's pid")?;
+        kill_process(pid, Signal::KILL)?;
+        while test_kill_process(pid).is_ok() {
+            sleep(POLL).await;
+        }
+    }
+    Ok((file, up))
 }
 
 impl Local {
     /// Without proxies, links are as fast as they can be, and cannot be cut.
     pub async fn start(layout: Layout, proxied: bool) -> Result<Local> {
-        let mut file = found(&layout).await?;
+        let (mut file, up) = found(&layout).await?;
         let (mut links, mut via) = (Links::default(), Map::default());
         let addresses: Vec<_> = file.nodes.iter().map(|node| (node.id, node.address.clone())).collect();
         for (to, address) in addresses.into_iter().filter(|_| proxied) {
@@ -93,7 +100,7 @@ impl Local {
                 node.command.extend(["--via".into(), format!("{address}={proxy}")]);
             }
         }
-        let mut local = Local { http: Http::new(&file)?, layout, file, links, via, running: BTreeMap::new() };
+        let mut local = Local { http: Http::new(&file)?, layout, file, links, via, running: BTreeMap::new(), _up: up };
         local.start_stopped()?;
         if let Some((node, why)) = local.await_ready().await {
             bail!("node {node} {why}");
