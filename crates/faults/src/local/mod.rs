@@ -66,14 +66,20 @@ async fn found(layout: &Layout) -> Result<(ClusterFile, Child)> {
     ensure!(!path.exists(), "{} already holds a cluster", dir.display());
     let mut up = Command::new(program);
     up.arg("up").arg("--dir").arg(dir).args(["--nodes", &nodes.to_string(), "--port", &port.to_string()]).args(up_args);
+    let log = std::fs::create_dir_all(dir).and_then(|()| std::fs::File::create(dir.join("up.stderr")))?;
     let mut up = up
         .stdout(Stdio::null())
+        .stderr(log)
         .kill_on_drop(true)
         .spawn()
         .with_context(|| format!("running {}", program.display()))?;
     let began = Instant::now();
     while !path.exists() {
-        ensure!(up.try_wait()?.is_none() && began.elapsed() < PATIENCE, "`lanternfall up` did not start a cluster");
+        ensure!(
+            up.try_wait()?.is_none() && began.elapsed() < PATIENCE,
+            "no cluster started: see {}/up.stderr",
+            dir.display()
+        );
         sleep(POLL).await;
     }
     let file = ClusterFile::read(path)?;
