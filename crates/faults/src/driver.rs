@@ -8,7 +8,7 @@ use fastrand::Rng;
 use futures_util::future::BoxFuture;
 use lanternfall_client::{Client, ClusterFile, Options, Peek};
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
-use lanternfall_model::{MS, Map, Name, Packed};
+use lanternfall_model::{Code, MS, Map, Name, Packed};
 use serde_json::Value as Json;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -145,11 +145,17 @@ impl Driver {
         ask.key = Some(format!("{}-{}", self.run, ask.token));
         let (answered, mut answers) = mpsc::unbounded_channel();
         let (began, mut patience_ms) = (Instant::now(), if rng.u32(..8) == 0 { 0 } else { 100 });
-        while began.elapsed() < RESEND_TIME {
-            let (answer, answered) = (self.send(ask.clone(), route), answered.clone());
+        // `refused` can be a transfer's one true outcome, but it also means only that a node could not pass it on.
+        let (refusals, is_transfer) = (Arc::new(AtomicU64::new(0)), matches!(ask.op, Op::Transfer(_)));
+        while began.elapsed() < RESEND_TIME && !(is_transfer && refusals.load(Ordering::Relaxed) >= 4) {
+            let (answer, answered, refusals) = (self.send(ask.clone(), route), answered.clone(), refusals.clone());
             self.tasks.spawn(async move {
-                if let Some((outcome, _)) = answer.await.filter(|(outcome, _)| is_final(outcome)) {
-                    answered.send(outcome).ok();
+                match answer.await {
+                    Some((outcome, _)) if is_final(&outcome) => drop(answered.send(outcome)),
+                    Some((Err(error), _)) if error.code == Code::Refused => {
+                        drop(refusals.fetch_add(1, Ordering::Relaxed))
+                    }
+                    _ => {}
                 }
             });
             if let Ok(outcome) = timeout(Duration::from_millis(patience_ms), answers.recv()).await {
