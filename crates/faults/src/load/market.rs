@@ -14,7 +14,7 @@ const BOOTHS: u64 = 5;
 const BARTERERS: u64 = 5;
 
 pub async fn start(lane: &mut Lane, mix: Mix) -> Result<()> {
-    let (stalls, purses, shoppers) = if mix == Mix::Purchases { (200, 2_000, 120) } else { (8, 24, 10) };
+    let (stalls, purses, shoppers) = if mix == Mix::Purchases { (200, 2_000, 600) } else { (8, 24, 10) };
     let stall = |apples| create(Some(STALL), json!({"price": PRICE, "sold": 0}), &[("apple", apples)]);
     let purse = |coins| create(None, json!({}), &[("coins", coins)]);
     // A few stalls sell out, and a few purses run dry.
