@@ -10,6 +10,7 @@ import random
 import ssl
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
@@ -25,6 +26,9 @@ PAUSE_S_MAX = 0.5
 SOCKET_GRACE_S = 0.25
 # Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
 STREAM_SILENCE_S = 35.0
+# A node's error may be the outcome that is stored under the key, such as a handler's `stale`, and that never changes.
+# So the resends end once an error other than `overloaded` has come back quickly this many times.
+SAME_ERROR_MAX = 3
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 
 
@@ -62,16 +66,20 @@ class Transport:
         deadline = time.monotonic() + timeout_s
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
         may_have_applied = False
+        quick_errors: Counter[str] = Counter()
         while True:
             node = self._preferred
             wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
+            sent_at = time.monotonic()
             try:
                 return self._attempt(node, method, target, body, headers, wait_s + SOCKET_GRACE_S)
             except LanternfallError as error:
                 if error.code not in TRANSIENT:
                     raise
                 failure = error
+                if error.code != "overloaded" and time.monotonic() - sent_at < wait_s / 2:
+                    quick_errors[str(error)] += 1
             except ssl.SSLCertVerificationError:
                 raise
             except ConnectionRefusedError:
@@ -82,7 +90,7 @@ class Transport:
                 may_have_applied = key is not None
                 attempt_s *= 1.5
             self._preferred = (node + 1) % len(self._nodes)
-            if time.monotonic() + pause_s >= deadline:
+            if time.monotonic() + pause_s >= deadline or quick_errors[str(failure)] == SAME_ERROR_MAX:
                 # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
                 raise LanternfallError("timeout", failure.message, key) if may_have_applied else failure
             time.sleep(pause_s * random.uniform(0.5, 1))

@@ -74,6 +74,15 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(reply.result, "enjoy")
         self.assertEqual(self.client.get(buyer).items, {"coins": 9990, "apple": 1})
 
+    def test_a_handlers_own_refusal_is_not_resent_until_the_deadline(self) -> None:
+        self.client.deploy("sulk", 'return { go = function() error({ code = "stale", message = "no" }) end }')
+        self.client.create("den:sulk", script="sulk")
+        with (
+            Client.from_cluster_file(self.cluster.file, timeout_s=1e6) as patient,
+            self.assertRaisesRegex(LanternfallError, "^stale: no"),
+        ):
+            patient.send("den:sulk", "go")
+
     def test_a_watch_gives_views_and_emits(self) -> None:
         self.client.deploy("bell", 'return { ring = function(self, event) world.emit("rang", event.args) end }')
         self.client.create("tower:bell", script="bell")
