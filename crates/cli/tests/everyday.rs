@@ -80,6 +80,39 @@ fn check_shows_the_line_of_each_mistake() {
 }
 
 #[test]
+fn check_survives_a_source_that_recurses_deeply() {
+    let folder = tempfile::tempdir().unwrap();
+    let chain = format!("{}a{}", "(".repeat(60), format!("{})", ".a".repeat(500)).repeat(60));
+    fs::write(folder.path().join("s.luau"), format!("return {{ go = function(a) return {chain} end }}")).unwrap();
+    let status = in_folder(folder.path(), "check s.luau").output().unwrap().status;
+    assert!(matches!(status.code(), Some(0 | 1)), "{status}");
+}
+
+#[test]
+fn the_types_declare_every_call() {
+    let folder = tempfile::tempdir().unwrap();
+    let types = succeed(&mut in_folder(folder.path(), "types"));
+    let declared = |global: &str| {
+        let block = types.split_once(&format!("declare {global}: {{\n")).unwrap().1;
+        let names = block.lines().take_while(|line| *line != "}").map(|line| line.split(':').next().unwrap());
+        names.map(|name| format!("{name} = true,")).collect::<String>()
+    };
+    let names = "local function names(of) local found = {} for name in of do found[name] = true end return found end";
+    fs::write(folder.path().join("s.luau"), format!("{names} return {{ go = function() return names(world) end }}"))
+        .unwrap();
+    let (world, sim) = (declared("world"), declared("sim"));
+    let test = format!(
+        "{names} test('same', function()
+            sim.spawn('a', {{ script = 's' }})
+            expect(sim.send('a', 'go'), {{ {world} }})
+            expect(names(sim), {{ {sim} }})
+        end)"
+    );
+    fs::write(folder.path().join("s.test.luau"), test).unwrap();
+    succeed(&mut in_folder(folder.path(), "test"));
+}
+
+#[test]
 fn a_failed_test_shows_its_line_and_the_log() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("s.luau"), "return { go = function() print('went') return { 1, 2 } end }").unwrap();
@@ -137,6 +170,22 @@ fn saves_are_deployed_logged_and_rolled_back() {
 
     let status = answer(&cluster, "status");
     assert_eq!((&status["scripts"][0]["script"], &status["scripts"][0]["handlers"]), (&json!("s"), &json!(runs)));
+}
+
+#[test]
+fn following_the_log_outlives_its_node() {
+    let mut cluster = Cluster::start(5);
+    fs::write(cluster.dir().join("s.luau"), "return { go = function(_, event) print(event.args) end }").unwrap();
+    succeed(&mut command(&cluster, "deploy s.luau"));
+    succeed(&mut command(&cluster, "spawn ada --script s"));
+    let logs = Streaming::start(&cluster, "logs --follow");
+    for number in 1..=4 {
+        if number == 3 {
+            cluster.kill(1);
+        }
+        succeed(&mut command(&cluster, &format!("send ada go {number}")));
+        assert_eq!(logs.next()["text"], number.to_string());
+    }
 }
 
 #[test]

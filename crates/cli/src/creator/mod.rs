@@ -5,6 +5,14 @@ mod sim_world;
 pub mod source;
 pub mod test;
 
+/// Luau's compiler recurses once for each link of some expressions, which can overflow the usual stack.
+const COMPILER_STACK_BYTES: usize = 256 << 20;
+
+pub fn with_room_to_compile(command: impl FnOnce() -> anyhow::Result<()> + Send + 'static) -> anyhow::Result<()> {
+    let thread = std::thread::Builder::new().stack_size(COMPILER_STACK_BYTES).spawn(command)?;
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 /// `lanternfall types`.
 pub fn print_types() -> anyhow::Result<()> {
     crate::terminal::say(include_str!("lanternfall.d.luau").trim_end());

@@ -38,6 +38,9 @@ pub struct Args {
     /// Choose other network delays and random numbers
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Show the prints and script errors of tests that pass, too
+    #[arg(long, short)]
+    verbose: bool,
     /// Print one line of JSON for each test
     #[arg(long)]
     json: bool,
@@ -70,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         for (index, name) in (1..).zip(names).filter(|(_, name)| wanted(name)) {
             let report = run_test(&source, index, name, args.seed)?;
             (ran, failed) = (ran + 1, failed + usize::from(!report.passed));
-            if args.json { say_json(&report) } else { show(&report, &source) }
+            if args.json { say_json(&report) } else { show(&report, &source, args.verbose) }
         }
     }
     ensure!(ran > 0, "found no tests; `lanternfall test --help` shows one");
@@ -85,13 +88,15 @@ fn tests_of(file: PathBuf) -> PathBuf {
     Some(file.with_extension("test.luau")).filter(|beside| beside.exists()).unwrap_or(file)
 }
 
-fn show(report: &Report, source: &Source) {
+fn show(report: &Report, source: &Source, verbose: bool) {
     let verdict = if report.passed { style("ok  ").green() } else { style("FAIL").red().bold() };
     say(format_args!("  {verdict} {} {}", escaped(&report.name), style(format!("({} ms)", report.ms)).dim()));
     if let Some(error) = &report.error {
         say(format_args!("\n  {}", escaped(error)));
         report.line.iter().for_each(|line| say(source.excerpt(*line)));
-        report.log.iter().for_each(|line| say(format_args!("  {} {}", style("log:").dim(), escaped(line))));
+    }
+    for line in report.log.iter().filter(|_| verbose || !report.passed) {
+        say(format_args!("       {} {}", style("log:").dim(), escaped(&line.replace('\t', " "))));
     }
 }
 

@@ -78,6 +78,9 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     // The parser counts lines too, and has seen only this one.
     let invalid =
         |cause: serde_json::Error| Code::Invalid.because(cause.to_string().replace("line 1 column", "column"));
+    if !line.trim_start().starts_with('{') {
+        return Err(Code::Invalid.because("each line must be one JSON object, from { to }, with no list around them"));
+    }
     let mut fields: serde_json::Map<String, Json> = serde_json::from_str(line).map_err(invalid)?;
     let Some(Json::String(id)) = fields.remove("id") else {
         return Err(Code::Invalid.because(r#"an object needs an "id", which is a string"#));
