@@ -153,7 +153,7 @@ impl Driver {
                 match answer.await {
                     Some((outcome, _)) if is_final(&outcome) => drop(answered.send(outcome)),
                     Some((Err(error), _)) if error.code == Code::Refused => {
-                        drop(refusals.fetch_add(1, Ordering::Relaxed))
+                        refusals.fetch_add(1, Ordering::Relaxed);
                     }
                     _ => {}
                 }
