@@ -138,6 +138,9 @@ impl Drive<'_> {
             }
             let request = Sent { stream: metronome.stream, due_ms: metronome.due_ms };
             metronome.due_ms += metronome.gap_ms;
+            if self.schedule.is_timed(request.due_ms) {
+                self.tally.lag_ms = self.tally.lag_ms.max(now_ms - request.due_ms);
+            }
             if now_ms - request.due_ms > f64::from(self.schedule.timeout_ms) {
                 self.count_error(request, now_ms, "unsent", "the driver could not keep up: give it more --threads");
             } else {

@@ -111,12 +111,14 @@ pub struct Tally {
     pub timeline: Vec<Second>,
     /// Events whose handlers ended in the timed part, to tell them from the handlers that no client asked for.
     pub events_handled: u64,
+    /// The latest that the driver itself was in sending a request of the timed part.
+    pub lag_ms: f64,
 }
 
 impl Tally {
     pub fn new(streams: usize, seconds: f64) -> Tally {
         let timeline = vec![Second::default(); seconds.ceil() as usize];
-        Tally { streams: vec![StreamTally::default(); streams], timeline, events_handled: 0 }
+        Tally { streams: vec![StreamTally::default(); streams], timeline, ..Tally::default() }
     }
 
     pub fn add(&mut self, other: &Tally) {
@@ -127,6 +129,7 @@ impl Tally {
             second.max_ms = second.max_ms.max(other.max_ms);
         }
         self.events_handled += other.events_handled;
+        self.lag_ms = self.lag_ms.max(other.lag_ms);
     }
 }
 
