@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use lanternfall_client::{Call, Following, Pipeline, Update};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Map, Name};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 /// A lane that has fallen behind still reads its answers after making this many requests.
@@ -28,6 +29,18 @@ pub struct Schedule {
 impl Schedule {
     fn now_ms(&self) -> f64 {
         self.start.elapsed().as_secs_f64() * 1000.0
+    }
+
+    async fn sleep_until(self, wake_ms: f64) {
+        let pause = Duration::from_secs_f64((wake_ms - self.now_ms()).clamp(0.0, LONGEST_SLEEP_MS) / 1000.0);
+        if pause.is_zero() {
+            tokio::task::yield_now().await;
+        } else if self.batch_ms >= 1.0 {
+            tokio::time::sleep(pause).await;
+        } else {
+            // Tokio's timer rounds up to whole milliseconds, which would show in every latency at light load.
+            drop(tokio::task::spawn_blocking(move || std::thread::sleep(pause)).await);
+        }
     }
 
     fn is_timed(&self, ms: f64) -> bool {
@@ -78,10 +91,10 @@ pub async fn drive(lane: &Lane, schedule: Schedule) -> Result<Tally> {
     };
     let mut following = drive.follow(lane)?;
     let mut outcomes = Vec::new();
-    let mut alarm = alarm_after(0.0);
+    let mut alarm = pin!(schedule.sleep_until(0.0));
     loop {
         tokio::select! {
-            _ = &mut alarm => {
+            () = &mut alarm => {
                 let began_ms = schedule.now_ms();
                 let next_ms = drive.send_due(began_ms)?;
                 if began_ms >= schedule.end_ms && next_ms.is_none() && drive.pipeline.in_flight() == 0 {
@@ -92,7 +105,7 @@ pub async fn drive(lane: &Lane, schedule: Schedule) -> Result<Tally> {
                     Some(due_ms) => due_ms.max(began_ms + schedule.batch_ms),
                     None => f64::INFINITY,
                 };
-                alarm = alarm_after(wake_ms - schedule.now_ms());
+                alarm.set(schedule.sleep_until(wake_ms));
             }
             () = drive.pipeline.drain(&mut outcomes), if drive.pipeline.in_flight() > 0 => {
                 let now_ms = schedule.now_ms();
@@ -103,12 +116,6 @@ pub async fn drive(lane: &Lane, schedule: Schedule) -> Result<Tally> {
     }
     drive.count_silent();
     Ok(drive.tally)
-}
-
-/// Tokio's own timer rounds up to whole milliseconds, which would show in every latency at light load.
-fn alarm_after(ms: f64) -> tokio::task::JoinHandle<()> {
-    let pause = Duration::from_secs_f64(ms.clamp(0.0, LONGEST_SLEEP_MS) / 1000.0);
-    tokio::task::spawn_blocking(move || std::thread::sleep(pause))
 }
 
 fn metronomes(lane: &Lane) -> Vec<Metronome> {
