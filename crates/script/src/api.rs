@@ -20,6 +20,8 @@ pub struct Script {
     pub max_age_ms: u32,
     /// Whether its top-level code defines globals, and so needs a table for them.
     pub has_globals: bool,
+    /// The length of its longest literal.
+    pub longest_string: u32,
 }
 
 impl Script {

@@ -78,6 +78,7 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
         handlers: Vec::new(),
         max_age_ms: DEFAULT_MAX_AGE_MS,
         has_globals,
+        longest_string: chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0),
     };
 
     let loaded = module::load(heap, &script, true).map_err(|error| vec![locate(&error.message)])?;

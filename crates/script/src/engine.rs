@@ -128,6 +128,7 @@ impl Engine {
         let parts = &mut *handler.0;
         (parts.engine, parts.module) = (self.id, module);
         parts.run.handlers = self.store.modules[module].handlers.alias();
+        parts.run.usage.longest_string = self.store.modules[module].longest_string;
         parts.run.object = event.object.clone();
         parts.run.script = script.name.clone();
         parts.run.max_age_ms = script.max_age_ms;

@@ -71,6 +71,7 @@ pub struct Meter {
     spent: Cell<u64>,
     bytes: Cell<usize>,
     longest_string: Cell<usize>,
+    constant_bytes: Cell<usize>,
     /// Nothing needs checking until `spent` reaches this.
     checkpoint: Cell<u64>,
     next_reading: Cell<u64>,
@@ -84,13 +85,14 @@ impl Meter {
         Meter { clock, ..Meter::default() }
     }
 
-    /// A script's constants can be used without allocating, and may be one long string.
+    /// `constant_bytes` is the size of the script's constants, which it can use without allocating.
     pub fn begin_slice(&self, before: Usage, constant_bytes: usize, enforced: bool) {
         self.before.set(before);
         self.enforced.set(enforced);
         self.spent.set(0);
         self.bytes.set(before.bytes);
-        self.longest_string.set(before.longest_string.max(constant_bytes));
+        self.longest_string.set(before.longest_string);
+        self.constant_bytes.set(constant_bytes);
         self.last_reading_us.set(None);
         self.stop.set(None);
         self.next_reading.set(self.reading_gap());
@@ -174,9 +176,9 @@ impl Meter {
     }
 
     fn reading_gap(&self) -> u64 {
-        // From every 256th safepoint down to every 8th for large tables, and every one for 64 KiB of text.
-        let reach = (self.bytes.get() / 32).min(8 << 10).max(self.longest_string.get()).max(1);
-        STEP_COST << (16 - reach.ilog2().clamp(8, 16))
+        // From every 1,024th safepoint down to every 8th for large tables, and every one for 64 KiB of text.
+        let tables = ((self.bytes.get() + self.constant_bytes.get()) / 64).min(8 << 10);
+        STEP_COST << (16 - tables.max(self.longest_string.get()).clamp(1 << 6, 1 << 16).ilog2())
     }
 
     fn read_clock(&self, clock: fn() -> u64) {

@@ -35,7 +35,7 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, is_deploy: bool) -> Result<Lo
         error.code.because(format!("{}:{}: {}", script.name, line.unwrap_or(1), error.message))
     };
     let meter = vm.meter();
-    meter.begin_slice(Usage::default(), 0, is_deploy);
+    meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, is_deploy);
     stack.push_globals();
     if script.has_globals {
         stack.push_table(0, 0);

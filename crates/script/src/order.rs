@@ -67,17 +67,15 @@ fn list_length(stack: Stack, table: Slot) -> Option<usize> {
 }
 
 /// Returns the first element after the index in slot 2. Gaps are skipped up to `length`, and end the list after it.
-fn next_element_up_to(stack: Stack, length: usize) -> Result<Flow, Error> {
-    let mut index = stack.number(2).unwrap_or(0.0) as usize;
+fn next_element_up_to(stack: Stack, length: impl Fn() -> usize) -> Result<Flow, Error> {
+    let mut index = stack.coerced_integer(2).unwrap_or(0) as u32 as usize;
     loop {
         index += 1;
         stack.push_number(index as f64);
-        stack.get_element(1, index);
-        if stack.kind(-1) != Kind::Nil {
-            stack.meter().charge(KEY_COST);
+        if stack.get_element(1, index) != Kind::Nil {
             return Ok(Flow::Return(2));
         }
-        if index >= length {
+        if index >= length() {
             return Ok(Flow::Return(1));
         }
         stack.meter().work(KEY_COST)?;
@@ -86,7 +84,7 @@ fn next_element_up_to(stack: Stack, length: usize) -> Result<Flow, Error> {
 }
 
 fn next_element(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
-    next_element_up_to(stack, stack.number(stack.upvalue(1)).unwrap_or(0.0) as usize)
+    next_element_up_to(stack, || stack.number(stack.upvalue(1)).unwrap_or(0.0) as usize)
 }
 
 /// Pushes the value for the key on top.
@@ -105,8 +103,7 @@ fn next_listed(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     loop {
         stack.meter().work(2 * KEY_COST)?;
         position += 1;
-        stack.get_element(stack.upvalue(1), position);
-        if stack.kind(-1) == Kind::Nil {
+        if stack.get_element(stack.upvalue(1), position) == Kind::Nil {
             return Ok(Flow::Return(1));
         }
         push_value(stack, context, 1)?;
@@ -181,9 +178,9 @@ pub fn next(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     expect_table(stack, "next")?;
     stack.set_top(2);
     let after = if stack.kind(2) == Kind::Nil { None } else { Some(Key::at(stack, 2)?) };
-    let is_index = |key| matches!(key, Key::Number(index) if index == f64::from(index as u32));
+    let is_index = |key| matches!(key, Key::Number(index) if index == f64::from(index as u16));
     if let Some(length) = list_length(stack, 1).filter(|_| after.is_none_or(is_index)) {
-        return next_element_up_to(stack, length);
+        return next_element_up_to(stack, || length);
     }
     let state_keys;
     let keys = if stack.is(1, Known::StateProxy) {

@@ -134,8 +134,9 @@ impl Run {
         if stack.kind(3) != crate::luau::Kind::Function {
             return Err(Code::NotFound.because(format!("script {} has no handler {}", self.script, event.name)));
         }
+        let takes_event = stack.takes(2);
         stack.push_known(Known::SelfProxy);
-        push_event(stack, event)?;
+        if takes_event { push_event(stack, event)? } else { stack.push_nil() }
         self.ready.push((0, Wake::With(2)));
         Ok(())
     }

@@ -18,6 +18,7 @@ pub struct Module {
     pub heap: usize,
     pub handlers: Ref,
     pub bytes: usize,
+    pub longest_string: usize,
     hash: u128,
     /// Whether new handlers start on this copy. If not, it lasts until its waiting handlers end.
     is_cached: bool,
@@ -130,6 +131,7 @@ impl Store {
             heap,
             handlers,
             bytes,
+            longest_string: usage.longest_string,
             hash,
             is_cached: true,
             recently_used: false,

@@ -16,7 +16,7 @@ type Called = Result<Flow, Error>;
 /// Pads the arguments with nils to `count`, so that pushing more cannot be mistaken for one.
 fn arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Arguments<'a>, Error> {
     let arguments = Arguments { stack, call };
-    if stack.top() > 0 && stack.kind(1) == Kind::Table && stack.has_metatable(1, Known::WorldMeta) {
+    if stack.is(1, Known::World) {
         return Err(arguments.refuse(Code::Invalid, format_args!("write world.{call}(...), not world:{call}(...)")));
     }
     stack.set_top(count);
@@ -142,8 +142,7 @@ fn all(stack: Stack, context: &mut Context) -> Called {
     let count = arguments.list(1, "functions", budget::BRANCHES)?;
     value::push_list(stack, count);
     for index in 1..=count {
-        stack.get_element(1, index);
-        if stack.kind(3) != Kind::Function {
+        if stack.get_element(1, index) != Kind::Function {
             return Err(arguments.expected(3, &format!("functions[{index}]"), "a function"));
         }
         stack.set_element(2, index);
@@ -263,8 +262,7 @@ fn spawn(stack: Stack, context: &mut Context) -> Called {
 fn missing(stack: Stack, _: &mut Context) -> Called {
     let name = value::excerpt(stack.text(2).unwrap_or_default()).to_string();
     stack.meter().work(20_000)?;
-    stack.push_globals();
-    stack.get_field("world");
+    stack.push_known(Known::World);
     Err(Code::ScriptError.because(lint::unknown("world.", &name, &names_in(stack))))
 }
 
@@ -294,7 +292,7 @@ pub fn push_library(stack: Stack) {
     stack.push_table(0, 1);
     define(stack, c"__index", missing);
     stack.freeze(-1);
-    stack.push_copy(-1);
-    stack.make_known(Known::WorldMeta);
     stack.set_metatable(-2);
+    stack.push_copy(-1);
+    stack.make_known(Known::World);
 }

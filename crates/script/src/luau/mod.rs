@@ -40,7 +40,7 @@ pub enum Known {
     /// The metatable of decoded lists, which tells `[]` from `{}`.
     ListMark,
     ErrorMeta,
-    WorldMeta,
+    World,
     Next,
 }
 

@@ -32,6 +32,20 @@ pub enum Kind {
     Other,
 }
 
+impl Kind {
+    fn of(tag: c_int) -> Kind {
+        match tag {
+            ffi::LUA_TNONE | ffi::LUA_TNIL => Kind::Nil,
+            ffi::LUA_TBOOLEAN => Kind::Bool,
+            ffi::LUA_TNUMBER => Kind::Number,
+            ffi::LUA_TSTRING => Kind::Text,
+            ffi::LUA_TTABLE => Kind::Table,
+            ffi::LUA_TFUNCTION => Kind::Function,
+            _ => Kind::Other,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Stack<'a> {
     pub(super) raw: *mut ffi::lua_State,
@@ -66,15 +80,7 @@ impl<'a> Stack<'a> {
     }
 
     pub fn kind(self, slot: Slot) -> Kind {
-        match unsafe { ffi::lua_type(self.raw, slot) } {
-            ffi::LUA_TNONE | ffi::LUA_TNIL => Kind::Nil,
-            ffi::LUA_TBOOLEAN => Kind::Bool,
-            ffi::LUA_TNUMBER => Kind::Number,
-            ffi::LUA_TSTRING => Kind::Text,
-            ffi::LUA_TTABLE => Kind::Table,
-            ffi::LUA_TFUNCTION => Kind::Function,
-            _ => Kind::Other,
-        }
+        Kind::of(unsafe { ffi::lua_type(self.raw, slot) })
     }
 
     pub fn type_name(self, slot: Slot) -> &'static str {
@@ -188,8 +194,8 @@ impl<'a> Stack<'a> {
         self.set(-3);
     }
 
-    pub fn get_element(self, table: Slot, index: usize) {
-        unsafe { ffi::lua_rawgeti_(self.raw, table, index as c_int) };
+    pub fn get_element(self, table: Slot, index: usize) -> Kind {
+        Kind::of(unsafe { ffi::lua_rawgeti_(self.raw, table, index as c_int) })
     }
 
     /// Pops a value.
@@ -263,6 +269,11 @@ impl<'a> Stack<'a> {
     /// Where the Luau function on top stands in its script's bytecode.
     pub fn function_number(self) -> Option<usize> {
         self.info(-1, c"p")?.bytecodeid.try_into().ok()
+    }
+
+    /// Whether the function on top can see so many arguments.
+    pub fn takes(self, count: u8) -> bool {
+        self.info(-1, c"a").is_some_and(|info| info.nparams >= count || info.isvararg != 0)
     }
 
     /// The line that the innermost Luau function has reached.
