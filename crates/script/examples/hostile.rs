@@ -4,8 +4,9 @@
 #[allow(dead_code)]
 mod rig;
 
-use lanternfall_script::{Engine, TurnEnd, compile};
+use lanternfall_script::{Call, Engine, TurnEnd, compile};
 use rig::{Rig, answer, handler};
+use rustix::time::{ClockId, clock_gettime};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -46,9 +47,41 @@ fn uncounted() -> Vec<String> {
     ]
 }
 
+/// This thread's CPU time, which other work on the machine does not add to.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 fn now_us() -> u64 {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     START.elapsed().as_micros() as u64
+}
+
+/// Starts handlers while they are small, so that they share a VM, and then lets each grow and wait.
+fn hoard(growth: &str) {
+    let mut rig = Rig::new(&format!("world.sleep(1); {growth}; world.sleep(2)"), serde_json::json!({}));
+    rig.engine = Engine::new(Some(now_us));
+    let handlers: Vec<_> = (0..60).map(|_| rig.start().waits()).collect();
+    let (mut held, mut longest, mut peak_bytes) = (Vec::new(), Duration::ZERO, 0);
+    for handler in handlers {
+        let mut start = cpu_time();
+        let mut turn = rig.engine.resume(handler, 0, answer(&rig.host.waiting[0].1), &mut rig.host);
+        loop {
+            (longest, peak_bytes) = (longest.max(cpu_time() - start), peak_bytes.max(rig.engine.heap_bytes()));
+            start = cpu_time();
+            match turn.end {
+                TurnEnd::Preempted { handler } => turn = rig.engine.proceed(handler, &mut rig.host),
+                TurnEnd::Suspended { handler, .. } => match rig.host.waiting.pop() {
+                    Some((ticket, call @ Call::Sleep { ms: 1 })) => {
+                        turn = rig.engine.resume(handler, ticket, answer(&call), &mut rig.host);
+                    }
+                    _ => break held.push(handler),
+                },
+                _ => break,
+            }
+        }
+    }
+    println!("{longest:>8.1?} with {} hoarders in {} MB  {growth:.80}", held.len(), peak_bytes / 1_000_000);
 }
 
 fn main() {
@@ -57,11 +90,11 @@ fn main() {
     let mut worst = Duration::ZERO;
     for body in RUNAWAYS.iter().map(|(body, _)| body.to_string()).chain(uncounted()) {
         let script = compile("s", &handler(&body)).unwrap();
-        let (begun, mut last, mut longest) = (Instant::now(), Instant::now(), Duration::ZERO);
+        let (begun, mut last, mut longest) = (cpu_time(), cpu_time(), Duration::ZERO);
         let mut turn = rig.engine.start(&script, &rig.event, &mut rig.host);
         let outcome = loop {
-            longest = longest.max(last.elapsed());
-            last = Instant::now();
+            longest = longest.max(cpu_time() - last);
+            last = cpu_time();
             turn = match turn.end {
                 TurnEnd::Preempted { handler } => rig.engine.proceed(handler, &mut rig.host),
                 TurnEnd::Suspended { handler, .. } => {
@@ -72,9 +105,16 @@ fn main() {
                 TurnEnd::Finished { .. } | TurnEnd::Restart => break "finished".to_owned(),
             };
         };
-        println!("{longest:>8.1?} of {:>7.1?}  {body:110.110} {outcome:.40}", begun.elapsed());
+        println!("{longest:>8.1?} of {:>7.1?}  {body:110.110} {outcome:.40}", cpu_time() - begun);
         worst = worst.max(longest);
         rig.host = rig::Mock::default();
     }
     println!("longest slice: {worst:.1?}");
+    hoard(
+        "local t = {}; for i = 1, 3 do t[i] = {}; for j = 1, 32000 do t[i][j] = tostring(math.random(1e12)) end; world.sleep(1) end",
+    );
+    hoard("local t; for _ = 1, 200000 do t = { t } end");
+    hoard(
+        "local function f(n) if n > 0 then world.all({ function() f(n - 1) end, function() f(n - 1) end }) else world.sleep(2) end end; f(12)",
+    );
 }

@@ -13,6 +13,10 @@ pub const HANDLER_BYTES: usize = 32 << 20;
 /// One table's list part (65,536 elements), its named part (32,768 fields), or one call stack.
 pub const BLOCK_BYTES: usize = 1 << 20;
 pub const STRING_BYTES: usize = 256 << 10;
+/// Different strings that one handler makes. Luau keeps a VM's strings in one table, and grows it in one step.
+pub const HANDLER_STRINGS: usize = 100_000;
+/// The same for the waiting handlers that share a VM.
+pub const VM_HELD_STRINGS: usize = 100_000;
 /// A script's top-level code, which runs each time that a node loads it.
 pub const LOAD_COST: u64 = 3_000_000;
 pub const LOAD_BYTES: usize = 2 << 20;
@@ -44,7 +48,7 @@ pub const FREE_HELD_BYTES: usize = 4 << 10;
 pub const CREATOR_HELD_BYTES: usize = 128 << 20;
 pub const NODE_HELD_BYTES: usize = 512 << 20;
 /// Loaded scripts. One that is pushed out is loaded again when it is next used.
-pub const CACHE_BYTES: usize = 128 << 20;
+pub const CACHE_BYTES: usize = 256 << 20;
 
 pub const COMPILE_TIME_MS: u64 = 5_000;
 pub const COMPILE_MEMORY_BYTES: u64 = 512 << 20;

@@ -5,6 +5,7 @@ use crate::bytecode::{Chunk, rewrite::rewrite, scan};
 use crate::heap::Heap;
 use crate::library::{self, GUARDED_FAST_CALLS};
 use crate::luau::{Kind, Stack};
+use crate::meter::Mode;
 use crate::{Finding, Script, module};
 use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
@@ -81,7 +82,7 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
         longest_string: chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0),
     };
 
-    let loaded = module::load(heap, &script, true).map_err(|error| vec![locate(&error.message)])?;
+    let loaded = module::load(heap, &script, Mode::Live).map_err(|error| vec![locate(&error.message)])?;
     let stack = heap.vm.main();
     stack.push_ref(&loaded.handlers);
     let mut findings: Vec<_> = describe(stack, &mut script, source).err().into_iter().collect();

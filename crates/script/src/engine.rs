@@ -3,14 +3,16 @@
 use crate::budget::{FREE_HELD_BYTES, SLICE_COST};
 use crate::context::Context;
 use crate::heap::THREAD_BYTES;
-use crate::meter::Stop;
+use crate::meter::{Mode, Stop};
 use crate::run::{Run, SliceEnd};
-use crate::store::{Holding, ModuleId, Store};
+use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
 use lanternfall_model::Error;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const SPARE_HANDLERS: usize = 1_024;
+/// Dead strings hurry the collector as if each were this large, so that they do not pile up in a VM's string table.
+const DEAD_STRING_WEIGHT: usize = 128;
 /// `replay` does this much at once, and leaves the rest until the handler is resumed.
 const EAGER_REPLAY_COST: u64 = 4 * SLICE_COST;
 
@@ -31,6 +33,8 @@ struct Parts {
     engine: u64,
     module: ModuleId,
     holding: Holding,
+    /// The cost of loading and replaying, which the next slice reports.
+    unreported_cost: u64,
     run: Run,
 }
 
@@ -56,14 +60,12 @@ impl Engine {
 
     /// Runs a handler's first turn, or one slice of it. The script is loaded on first use, and cached by its hash.
     pub fn start(&mut self, script: &Script, event: &Invocation, host: &mut dyn Host) -> Turn {
-        let (mut handler, load_cost) = match self.new_handler(script, event) {
-            Ok(new) => new,
+        let mut handler = match self.new_handler(script, event) {
+            Ok(handler) => handler,
             Err(error) => return failed(error),
         };
         handler.0.run.notes.begin();
-        let mut turn = self.run_slice(handler, Some(event), Some(host));
-        turn.cost += load_cost;
-        turn
+        self.run_slice(handler, Some(event), Some(host))
     }
 
     /// Answers one waiting call, and runs the next turn or one slice of it.
@@ -87,7 +89,7 @@ impl Engine {
     ///
     /// A long replay is finished in slices when the handler is next resumed, and a mismatch found then fails it.
     pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> Result<Handler, Error> {
-        let (mut handler, _) = self.new_handler(script, event)?;
+        let mut handler = self.new_handler(script, event)?;
         handler.0.run.notes.begin_replay(notes)?;
         let (mut event, mut cost) = (Some(event), 0);
         loop {
@@ -95,7 +97,10 @@ impl Engine {
             cost += turn.cost;
             handler = match turn.end {
                 TurnEnd::Preempted { handler } if cost < EAGER_REPLAY_COST => handler,
-                TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => return Ok(handler),
+                TurnEnd::Preempted { mut handler } | TurnEnd::Suspended { mut handler, .. } => {
+                    handler.0.unreported_cost = cost;
+                    return Ok(handler);
+                }
                 TurnEnd::Failed { error, .. } => return Err(error),
                 TurnEnd::Finished { .. } | TurnEnd::Restart => return Err(Stop::Diverged.into()),
             };
@@ -122,32 +127,32 @@ impl Engine {
         self.store.heaps.iter().map(|heap| heap.vm.heap_bytes()).sum()
     }
 
-    fn new_handler(&mut self, script: &Script, event: &Invocation) -> Result<(Handler, u64), Error> {
+    fn new_handler(&mut self, script: &Script, event: &Invocation) -> Result<Handler, Error> {
         let (module, load_cost) = self.store.module_for(script)?;
         let mut handler = self.spare.pop().unwrap_or_else(|| Handler(Box::default()));
         let parts = &mut *handler.0;
-        (parts.engine, parts.module) = (self.id, module);
+        (parts.engine, parts.module, parts.unreported_cost) = (self.id, module, load_cost);
         parts.run.handlers = self.store.modules[module].handlers.alias();
         parts.run.usage.longest_string = self.store.modules[module].longest_string;
         parts.run.object = event.object.clone();
         parts.run.script = script.name.clone();
         parts.run.max_age_ms = script.max_age_ms;
-        Ok((handler, load_cost))
+        Ok(handler)
     }
 
     fn run_slice(&mut self, mut handler: Handler, event: Option<&Invocation>, host: Option<&mut dyn Host>) -> Turn {
-        let Parts { engine, module: module_id, holding, run } = &mut *handler.0;
+        let Parts { engine, module: module_id, holding, unreported_cost, run } = &mut *handler.0;
         assert_eq!(*engine, self.id, "a handler must go back to its own engine");
         let module = &self.store.modules[*module_id];
         let heap = &mut self.store.heaps[module.heap];
         let is_live = !run.notes.replaying();
-        heap.vm.meter().begin_slice(run.usage, module.bytes, is_live);
+        heap.vm.meter().begin_slice(run.usage, module.bytes, if is_live { Mode::Live } else { Mode::Replay });
 
-        let mut context = Context { run, host: host.map(|host| host as &mut dyn Host) };
+        let mut context = Context { run, host: host.filter(|_| is_live).map(|host| host as &mut dyn Host) };
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event));
         let mut end = begun.and_then(|()| context.run_slice(heap));
         let (Context { run, host }, meter) = (context, heap.vm.meter());
-        let (cost, stopped) = (meter.spent(), meter.stopped());
+        let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
         run.usage = meter.usage();
         if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. })) {
             run.usage.turn_cost = 0;
@@ -156,8 +161,8 @@ impl Engine {
         heap.pace();
 
         if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Preempted) = end {
-            let creator = host.as_deref().filter(|_| is_live).map(Host::creator);
-            end = self.store.hold(*module_id, holding, run.usage.bytes, creator).and(end);
+            let creator = host.as_deref().map(Host::creator);
+            end = self.store.hold(*module_id, holding, run.usage, creator).and(end);
         }
         let end = match end {
             Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },
@@ -178,7 +183,11 @@ impl Engine {
     fn retire(&mut self, mut handler: Handler, returned: bool) {
         let Parts { module, holding, run, .. } = &mut *handler.0;
         let is_reusable = run.usage.bytes < FREE_HELD_BYTES && !run.notes.replaying();
-        run.end(&mut self.store.heaps[self.store.modules[*module].heap], returned);
+        let heap = &mut self.store.heaps[self.store.modules[*module].heap];
+        if run.usage.strings > FEW_STRINGS {
+            heap.expect_garbage(run.usage.strings * DEAD_STRING_WEIGHT);
+        }
+        run.end(heap, returned);
         self.store.let_go(*module, holding);
         if is_reusable && self.spare.len() < SPARE_HANDLERS {
             self.spare.push(handler);

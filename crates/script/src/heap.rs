@@ -9,11 +9,11 @@ use crate::meter::Meter;
 
 /// A new coroutine, with its stack.
 pub const THREAD_BYTES: usize = 1_300;
-const SPARE_THREADS: usize = 512;
+const SPARE_THREADS: usize = 256;
 /// A cycle starts when the heap has doubled and grown by this much more.
 const GROWTH_BYTES: usize = 256 << 10;
 const STEP_BYTES: usize = 16 << 10;
-const STEP_BYTES_MAX: usize = 1 << 20;
+const STEP_BYTES_MAX: usize = 2 << 20;
 /// Collector work for each allocated byte, while a cycle is under way.
 const PACE: usize = 4;
 
@@ -21,11 +21,14 @@ pub struct Heap {
     pub vm: Vm,
     /// What its loaded scripts and waiting handlers hold, at most.
     held_bytes: usize,
-    /// The most since the last cycle began.
+    pub held_strings: usize,
+    /// The most bytes since the last cycle began.
     peak_held_bytes: usize,
     spare_threads: Vec<Thread>,
     next_step_at_bytes: usize,
     in_cycle: bool,
+    /// How many have begun.
+    cycles: u32,
 }
 
 impl Heap {
@@ -33,7 +36,15 @@ impl Heap {
         let vm = Vm::new(Meter::new(clock));
         library::install(vm.main());
         let next_step_at_bytes = vm.heap_bytes() + GROWTH_BYTES;
-        Heap { vm, held_bytes: 0, peak_held_bytes: 0, spare_threads: Vec::new(), next_step_at_bytes, in_cycle: false }
+        Heap {
+            vm,
+            held_bytes: 0, held_strings: 0,
+            peak_held_bytes: 0,
+            spare_threads: Vec::new(),
+            next_step_at_bytes,
+            in_cycle: false,
+            cycles: 0,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -49,11 +60,14 @@ impl Heap {
         self.held_bytes -= bytes;
     }
 
-    /// Brings the next cycle forward, because the last one found these bytes alive.
+    pub fn cycles(&self) -> u32 {
+        self.cycles
+    }
+
+    /// Brings the collector's work forward, because it has counted these bytes as alive. Without this, a VM whose
+    /// handlers are ending would allocate too little to be collected.
     pub fn expect_garbage(&mut self, bytes: usize) {
-        let size = self.vm.heap_bytes();
-        self.next_step_at_bytes =
-            self.next_step_at_bytes.saturating_sub(2 * bytes).max(size.min(self.next_step_at_bytes));
+        self.next_step_at_bytes = self.next_step_at_bytes.saturating_sub(2 * bytes);
     }
 
     pub fn take_thread(&mut self) -> Thread {
@@ -77,7 +91,7 @@ impl Heap {
     #[inline]
     pub fn pace(&mut self) {
         if let Some(debt) = self.vm.heap_bytes().checked_sub(self.next_step_at_bytes) {
-            self.step(((debt + STEP_BYTES) * PACE).min(STEP_BYTES_MAX.max(debt * 2)));
+            self.step(((debt + STEP_BYTES) * PACE).min(STEP_BYTES_MAX));
         }
     }
 
@@ -85,7 +99,7 @@ impl Heap {
     pub fn collect_when_idle(&mut self) -> bool {
         let is_worthwhile = self.in_cycle || self.held_bytes + GROWTH_BYTES < self.peak_held_bytes;
         if is_worthwhile {
-            self.step(STEP_BYTES_MAX / 4);
+            self.step(STEP_BYTES_MAX / 8);
         }
         is_worthwhile
     }
@@ -93,6 +107,7 @@ impl Heap {
     fn step(&mut self, bytes: usize) {
         if !self.in_cycle {
             self.peak_held_bytes = self.held_bytes;
+            self.cycles = self.cycles.wrapping_add(1);
         }
         self.in_cycle = !self.vm.collect(bytes);
         let size = self.vm.heap_bytes();

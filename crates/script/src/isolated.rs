@@ -7,13 +7,13 @@ use crate::heap::Heap;
 use crate::{Script, compile};
 use lanternfall_model::{Code, Error, wire};
 use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Comes before the child's first reply, so that a child that never started is not blamed on a source.
 const GREETING: &[u8] = b"lanternfall compiler 1\n";
@@ -34,9 +34,10 @@ fn receive<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
     wire::decode(&body).map_err(io::Error::other)
 }
 
-fn elapsed_us() -> u64 {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START.elapsed().as_micros() as u64
+/// CPU time, so that a busy machine refuses no script.
+fn cpu_us() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }
 
 /// The child's side: limits this process's memory, then answers requests on stdin until it closes.
@@ -47,7 +48,7 @@ pub fn serve_compiles() -> io::Result<()> {
     let serve = || {
         let (mut requests, mut replies) = (io::stdin().lock(), io::stdout().lock());
         replies.write_all(GREETING)?;
-        let mut heap = Heap::new(Some(elapsed_us));
+        let mut heap = Heap::new(Some(cpu_us));
         while let Ok((name, source)) = receive::<(String, String)>(&mut requests) {
             send(&mut replies, &compile::compile_in(&mut heap, &name, &source))?;
         }

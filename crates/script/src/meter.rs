@@ -25,6 +25,7 @@ pub enum Stop {
     Memory,
     Block,
     String,
+    Strings,
     Answer,
     Restart,
     Diverged,
@@ -45,6 +46,7 @@ impl From<Stop> for Error {
             Stop::Memory => format!("a handler may allocate {} MiB of memory", HANDLER_BYTES >> 20),
             Stop::Block => format!("a string, table or call stack outgrew {} MiB of memory", BLOCK_BYTES >> 20),
             Stop::String => format!("a string may use {} KiB of memory", STRING_BYTES >> 10),
+            Stop::Strings => format!("a handler may make {HANDLER_STRINGS} different strings in memory"),
             Stop::Answer => format!("the states in one read may total {} MiB", ANSWER_BYTES >> 20),
             Stop::Restart => return Code::Conflict.because("the handler starts again"),
             Stop::Diverged => {
@@ -54,12 +56,23 @@ impl From<Stop> for Error {
     }
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mode {
+    #[default]
+    Live,
+    /// The budgets are only a backstop, and the clock only ends slices.
+    Replay,
+    /// Top-level code that has passed at deploy. Even a slow machine must not fail it, so there is no clock.
+    Reload,
+}
+
 /// What a handler has used so far.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub turn_cost: u64,
     pub cost: u64,
     pub bytes: usize,
+    pub strings: usize,
     pub longest_string: usize,
 }
 
@@ -67,9 +80,10 @@ pub struct Usage {
 pub struct Meter {
     clock: Option<fn() -> u64>,
     before: Cell<Usage>,
-    enforced: Cell<bool>,
+    mode: Cell<Mode>,
     spent: Cell<u64>,
     bytes: Cell<usize>,
+    strings: Cell<usize>,
     longest_string: Cell<usize>,
     constant_bytes: Cell<usize>,
     /// Nothing needs checking until `spent` reaches this.
@@ -86,11 +100,12 @@ impl Meter {
     }
 
     /// `constant_bytes` is the size of the script's constants, which it can use without allocating.
-    pub fn begin_slice(&self, before: Usage, constant_bytes: usize, enforced: bool) {
+    pub fn begin_slice(&self, before: Usage, constant_bytes: usize, mode: Mode) {
         self.before.set(before);
-        self.enforced.set(enforced);
+        self.mode.set(mode);
         self.spent.set(0);
         self.bytes.set(before.bytes);
+        self.strings.set(before.strings);
         self.longest_string.set(before.longest_string);
         self.constant_bytes.set(constant_bytes);
         self.last_reading_us.set(None);
@@ -105,8 +120,8 @@ impl Meter {
 
     pub fn usage(&self) -> Usage {
         let (before, spent) = (self.before.get(), self.spent.get());
-        let (bytes, longest_string) = (self.bytes.get(), self.longest_string.get());
-        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes, longest_string }
+        let (bytes, strings, longest_string) = (self.bytes.get(), self.strings.get(), self.longest_string.get());
+        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes, strings, longest_string }
     }
 
     pub fn stopped(&self) -> Option<Stop> {
@@ -155,8 +170,9 @@ impl Meter {
     pub fn allocated(&self, block_bytes: usize, is_string: bool) {
         self.allocated_outside(block_bytes);
         self.charge(15);
-        if is_string && block_bytes > self.longest_string.get() {
-            self.longest_string.set(block_bytes);
+        if is_string {
+            self.strings.set(self.strings.get() + 1);
+            self.longest_string.set(self.longest_string.get().max(block_bytes));
         }
         if block_bytes > STRING_BYTES + HEADER_BYTES {
             if is_string {
@@ -172,7 +188,7 @@ impl Meter {
     }
 
     fn factor(&self) -> u64 {
-        if self.enforced.get() { 1 } else { UNENFORCED_FACTOR }
+        if self.mode.get() == Mode::Live { 1 } else { UNENFORCED_FACTOR }
     }
 
     fn reading_gap(&self) -> u64 {
@@ -197,7 +213,7 @@ impl Meter {
             return Err(stop);
         }
         if self.spent.get() >= self.next_reading.get() {
-            if let Some(clock) = self.clock.filter(|_| self.enforced.get()) {
+            if let Some(clock) = self.clock.filter(|_| self.mode.get() != Mode::Reload) {
                 self.read_clock(clock);
             }
             self.next_reading.set(self.spent.get() + self.reading_gap());
@@ -209,7 +225,10 @@ impl Meter {
         if used.bytes as u64 > HANDLER_BYTES as u64 * factor {
             return Err(self.stop(Stop::Memory));
         }
-        if self.enforced.get() && used.turn_cost > TURN_COST {
+        if used.strings as u64 > HANDLER_STRINGS as u64 * factor {
+            return Err(self.stop(Stop::Strings));
+        }
+        if self.mode.get() == Mode::Live && used.turn_cost > TURN_COST {
             return Err(self.stop(Stop::TurnCost));
         }
         if used.cost > HANDLER_COST * factor {

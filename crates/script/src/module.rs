@@ -6,7 +6,7 @@ use crate::budget::{LOAD_BYTES, LOAD_COST};
 use crate::context::Context;
 use crate::heap::Heap;
 use crate::luau::{Kind, Ref, Resumed, Stack, Vm, Wake};
-use crate::meter::Usage;
+use crate::meter::{Mode, Usage};
 use crate::run::Run;
 use crate::{Script, failure, library};
 use lanternfall_model::{Code, Error, Set};
@@ -23,19 +23,19 @@ pub struct Loaded {
 }
 
 /// A message starts with `name:line:`.
-pub fn load(heap: &mut Heap, script: &Script, is_deploy: bool) -> Result<Loaded, Error> {
+pub fn load(heap: &mut Heap, script: &Script, mode: Mode) -> Result<Loaded, Error> {
     let thread = heap.take_thread();
-    let loaded = load_on(&heap.vm, heap.vm.stack(&thread), script, is_deploy);
+    let loaded = load_on(&heap.vm, heap.vm.stack(&thread), script, mode);
     heap.return_thread(thread, false);
     loaded
 }
 
-fn load_on(vm: &Vm, stack: Stack, script: &Script, is_deploy: bool) -> Result<Loaded, Error> {
+fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded, Error> {
     let at = |line: Option<u32>, error: Error| {
         error.code.because(format!("{}:{}: {}", script.name, line.unwrap_or(1), error.message))
     };
     let meter = vm.meter();
-    meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, is_deploy);
+    meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
     stack.push_globals();
     if script.has_globals {
         stack.push_table(0, 0);
@@ -49,7 +49,7 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, is_deploy: bool) -> Result<Lo
     if !stack.load(&CString::new(format!("={}", script.name)).unwrap_or_default(), &script.bytecode, 1) {
         return Err(Code::ScriptError.because(failure::clipped(stack.text(-1).unwrap_or_default())));
     }
-    let (mut run, allowance) = (Run::default(), if is_deploy { 1 } else { NODE_ALLOWANCE });
+    let (mut run, allowance) = (Run::default(), if mode == Mode::Live { 1 } else { NODE_ALLOWANCE });
     loop {
         let resumed = vm.resume(stack, Wake::With(0), &mut Context { run: &mut run, host: None });
         let usage = meter.usage();
@@ -60,7 +60,7 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, is_deploy: bool) -> Result<Lo
         }
         match (meter.stopped(), resumed) {
             (Some(stop), _) => return Err(at(resumed.line(stack), stop.into())),
-            (_, Resumed::Interrupted { .. }) => meter.begin_slice(usage, 0, is_deploy),
+            (_, Resumed::Interrupted { .. }) => meter.begin_slice(usage, 0, mode),
             (_, Resumed::Returned) => break,
             _ => {
                 let line = stack.line();

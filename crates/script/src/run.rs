@@ -136,7 +136,11 @@ impl Run {
         }
         let takes_event = stack.takes(2);
         stack.push_known(Known::SelfProxy);
-        if takes_event { push_event(stack, event)? } else { stack.push_nil() }
+        if takes_event {
+            push_event(stack, event)?
+        } else {
+            stack.push_nil()
+        }
         self.ready.push((0, Wake::With(2)));
         Ok(())
     }

@@ -3,14 +3,16 @@
 //! One phase of Luau's collector cannot be divided, and it grows with the heap. So there are many small VMs. A
 //! script is loaded in one, and its handlers start there; once that VM is full, the script is loaded again in another.
 
-use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_BYTES};
+use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_BYTES, VM_HELD_STRINGS};
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::luau::Ref;
+use crate::meter::{Mode, Usage};
 use crate::{Script, module};
 use lanternfall_model::{Code, Error, Map, Name};
 use slab::Slab;
 
 const VM_HELD_BYTES: usize = 4 << 20;
+pub const FEW_STRINGS: usize = 32;
 
 pub type ModuleId = usize;
 
@@ -38,6 +40,9 @@ struct Charge {
 #[derive(Default)]
 pub struct Holding {
     bytes: usize,
+    strings: usize,
+    /// The collector's cycle at its first wait.
+    cycle: u32,
     charge: Option<Charge>,
 }
 
@@ -66,13 +71,19 @@ impl Charges {
         }
     }
 
-    fn check(&self, creator: &str) -> Result<(), Error> {
+    fn check(&self, creator: &str, crowds_strings: bool) -> Result<(), Error> {
         let held = self.by_creator.get(creator).copied().unwrap_or(0);
         if held > CREATOR_HELD_BYTES {
             let mib = CREATOR_HELD_BYTES >> 20;
             return Err(
                 Code::Limit.because(format!("a creator's waiting handlers may hold {mib} MiB of memory on a node"))
             );
+        }
+        // Another creator's handler may share the VM, and is not to blame.
+        if crowds_strings && held > VM_HELD_BYTES / 2 {
+            return Err(Code::Limit.because(format!(
+                "handlers that start together may hold {VM_HELD_STRINGS} different strings in memory while they wait"
+            )));
         }
         // A full node turns away only those who hold more than their share of it.
         if self.total > NODE_HELD_BYTES && held > NODE_HELD_BYTES / (2 * self.by_creator.len()) {
@@ -123,7 +134,7 @@ impl Store {
             self.heaps.push(Heap::new(self.clock));
             self.heaps.len() - 1
         });
-        let loaded = module::load(&mut self.heaps[heap], script, false);
+        let loaded = module::load(&mut self.heaps[heap], script, Mode::Reload);
         self.heaps[heap].pace();
         let module::Loaded { handlers, usage, .. } = loaded?;
         let (hash, bytes) = (script.hash, usage.bytes + size_of::<Module>());
@@ -172,29 +183,32 @@ impl Store {
         }
     }
 
-    /// Records that a handler now holds `bytes`. A replay has no creator, and is never refused.
+    /// Records that a handler now holds what it has allocated. A replay has no creator, and is never refused.
     pub fn hold(
         &mut self,
         id: ModuleId,
-        holding: &mut Holding,
-        bytes: usize,
+        holding: &mut Holding, Usage { bytes, strings, .. }: Usage,
         creator: Option<&str>,
     ) -> Result<(), Error> {
         let (module, name) = (&mut self.modules[id], creator.unwrap_or("$replay"));
         let mut is_charged = false;
         if holding.bytes == 0 {
+            holding.cycle = self.heaps[module.heap].cycles();
             module.waiting_handlers += 1;
             if module.waiting_handlers == 1 {
                 module.charge = self.charges.add(name, module.bytes);
                 is_charged = module.charge.is_some();
             }
         }
-        self.heaps[module.heap].hold(THREAD_BYTES + bytes - holding.bytes);
-        holding.bytes = THREAD_BYTES + bytes;
+        let heap = &mut self.heaps[module.heap];
+        heap.hold(THREAD_BYTES + bytes - holding.bytes);
+        heap.held_strings += strings - holding.strings;
+        let crowds_strings = heap.held_strings > VM_HELD_STRINGS && strings > FEW_STRINGS;
+        (holding.bytes, holding.strings) = (THREAD_BYTES + bytes, strings);
         self.charges.remove(holding.charge.take());
         holding.charge = self.charges.add(name, bytes);
         match creator {
-            Some(creator) if is_charged || holding.charge.is_some() => self.charges.check(creator),
+            Some(creator) if is_charged || holding.charge.is_some() => self.charges.check(creator, crowds_strings),
             _ => Ok(()),
         }
     }
@@ -205,7 +219,12 @@ impl Store {
             return;
         }
         let module = &mut self.modules[id];
-        self.heaps[module.heap].let_go(std::mem::take(&mut holding.bytes));
+        let (heap, bytes) = (&mut self.heaps[module.heap], std::mem::take(&mut holding.bytes));
+        heap.let_go(bytes);
+        heap.held_strings -= std::mem::take(&mut holding.strings);
+        if heap.cycles() != holding.cycle {
+            heap.expect_garbage(bytes);
+        }
         self.charges.remove(holding.charge.take());
         module.waiting_handlers -= 1;
         if module.waiting_handlers == 0 {

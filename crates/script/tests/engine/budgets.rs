@@ -4,7 +4,7 @@ use crate::rig::*;
 use lanternfall_model::Code;
 use lanternfall_script::{Engine, TurnEnd, budget, compile};
 use serde_json::json;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 include!("../hostile.in");
 
@@ -58,14 +58,19 @@ fn the_watchdog_stops_work_that_the_count_misses() {
 }
 
 #[test]
-fn a_pause_of_the_process_fails_no_script() {
-    static READINGS: AtomicU64 = AtomicU64::new(0);
-    let body =
-        "local t = {}; for i = 1, 500 do t[i] = -i end; table.sort(t, function(a, b) return a < b end); return t[1]";
+fn a_pause_of_the_process_at_any_moment_fails_no_script() {
+    static READINGS_TO_PAUSE: AtomicI64 = AtomicI64::new(0);
+    let body = "local t = {}; for i = 1, 2000 do t[i] = -i end
+        table.sort(t, function(a, b) return a < b end); return t[1]";
     let mut rig = Rig::new(body, json!({}));
-    rig.engine = Engine::new(Some(|| if READINGS.fetch_add(1, Ordering::Relaxed) < 30 { 0 } else { 60_000_000 }));
-    assert_eq!(rig.run().unwrap(), -500);
-    assert!(READINGS.load(Ordering::Relaxed) > 31);
+    rig.engine =
+        Engine::new(Some(|| if READINGS_TO_PAUSE.fetch_sub(1, Ordering::Relaxed) > 0 { 0 } else { 60_000_000 }));
+    let moments = (0..).take_while(|readings| {
+        READINGS_TO_PAUSE.store(*readings, Ordering::Relaxed);
+        assert_eq!(rig.run().unwrap(), -2000);
+        READINGS_TO_PAUSE.load(Ordering::Relaxed) < 0
+    });
+    assert!(moments.count() > 30);
 }
 
 #[test]
@@ -94,6 +99,21 @@ fn one_creators_waiting_handlers_cannot_take_the_nodes_memory() {
 }
 
 #[test]
+fn handlers_that_share_a_vm_cannot_fill_it_with_strings() {
+    let body = "world.sleep(1); local t = {}; for i = 1, event.args do t[i] = tostring(math.random()) end; world.sleep(1)";
+    let mut rig = Rig::new(body, json!({}));
+    let [first, second, neighbour] = [60_000, 60_000, 1_000].map(|count| {
+        rig.event.args = packed(json!(count));
+        rig.start().waits()
+    });
+    rig.host.creator = "hog";
+    let _held = rig.resume(first, 0).waits();
+    assert_error(rig.resume(second, 0).outcome(), Code::Limit, "start together");
+    rig.host.creator = "neighbour";
+    rig.resume(neighbour, 0).waits();
+}
+
+#[test]
 fn the_cache_is_bounded_and_an_evicted_script_still_works() {
     let source = |n| {
         format!("local big = table.create(60000, {n}); return {{ go = function() world.sleep(1); return big[1] end }}")
@@ -101,10 +121,10 @@ fn the_cache_is_bounded_and_an_evicted_script_still_works() {
     let mut rig = Rig::module(&source(0), json!({}));
     let (first, waiting) = (rig.script.clone(), rig.start().waits());
     let ticket = rig.host.waiting.remove(0);
-    for n in 1..400 {
+    for n in 1..600 {
         rig.script = compile("s", &source(n)).unwrap();
         assert_eq!(rig.run().unwrap(), n);
-        assert!(rig.engine.heap_bytes() < budget::CACHE_BYTES * 5 / 2);
+        assert!(rig.engine.heap_bytes() < budget::CACHE_BYTES * 2);
     }
     rig.host.waiting.push(ticket);
     assert_eq!(rig.resume(waiting, 0).outcome().unwrap(), 0);

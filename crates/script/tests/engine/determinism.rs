@@ -177,13 +177,14 @@ fn damaged_notes_never_panic() {
 
 #[test]
 fn a_long_replay_is_finished_in_slices_when_the_handler_resumes() {
-    let body = "local n = 0; for _ = 1, 3 do for _ = 1, 3e6 do n += 1 end; world.sleep(1) end; return n";
+    let body = "local n = 0; for _ = 1, 3 do for _ = 1, 3e6 do n += 1 end; print(n); world.sleep(1) end; return n";
     let (mut rig, notes) = notes_at_second_wait(body);
     let handler = rig.engine.replay(&rig.script, &rig.event, &notes).unwrap();
     rig.slice_costs.clear();
     let step = rig.resume(handler, 0);
     assert!(rig.slice_costs.len() > 150);
     assert_eq!(rig.finish(step).unwrap(), 9_000_000);
+    assert_eq!(rig.host.printed, ["3000000", "6000000", "9000000"]);
 
     let endless = compile("s", &crate::rig::handler("while true do end")).unwrap();
     let handler = rig.engine.replay(&endless, &rig.event, &notes).unwrap();
