@@ -143,7 +143,6 @@ pub fn iterate(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         _ => return Ok(Flow::Return(3)),
     };
     match list_length(stack, table) {
-        Some(_) if table == 1 => return Ok(Flow::Return(3)),
         Some(length) => {
             stack.push_number(length as f64);
             stack.push_native(c"next", 1, next_element);

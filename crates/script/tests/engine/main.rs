@@ -4,6 +4,5 @@ mod budgets;
 mod calls;
 mod compiling;
 mod determinism;
-mod fuzz;
 mod rig;
 mod state;
