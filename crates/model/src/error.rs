@@ -1,3 +1,4 @@
+use crate::Name;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -45,7 +46,7 @@ impl Code {
     }
 
     /// An error of this kind.
-    pub fn because(self, message: impl Into<Box<str>>) -> Error {
+    pub fn because(self, message: impl Into<Name>) -> Error {
         Error { code: self, message: message.into() }
     }
 }
@@ -53,7 +54,8 @@ impl Code {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Error {
     pub code: Code,
-    pub message: Box<str>,
+    /// Cheap to clone, and short ones take no allocation, so that refusing a request costs little.
+    pub message: Name,
 }
 
 impl fmt::Display for Error {

@@ -89,6 +89,29 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
         Some(value)
     }
 
+    /// Loads these keys' entries into the processor's cache, as far as `touch` reads them.
+    ///
+    /// A large table's cost is its cache misses. Lookups that are spread through other work take them one at a time,
+    /// but in this short loop they overlap.
+    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a K>, touch: impl Fn(&V) -> u64)
+    where
+        K: 'a + AsRef<str>,
+    {
+        let (mut hashes, mut sum) = ([0; 64], 0);
+        loop {
+            let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = hash(key)).count();
+            for &hash in &hashes[..count] {
+                if let Some((key, value)) = self.parts[part_of(hash)].find(hash, |_| true) {
+                    sum ^= key.as_ref().len() as u64 ^ touch(value);
+                }
+            }
+            if count < hashes.len() {
+                std::hint::black_box(sum);
+                return;
+            }
+        }
+    }
+
     /// The order differs between copies of a shard, so no effect may depend on it.
     pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
         self.parts.iter().flat_map(|part| part.iter())

@@ -101,7 +101,7 @@ impl End {
         bytes
     }
 
-    fn refusal(&mut self, bytes: &[u8]) -> Box<str> {
+    fn refusal(&mut self, bytes: &[u8]) -> lanternfall_model::Name {
         let words = self.last_words(&mut self.call(bytes));
         let frame = take_frame(&mut &words[..], usize::MAX).unwrap().unwrap();
         decode_opening::<Result<Welcome, Error>>(frame).unwrap().unwrap_err().message

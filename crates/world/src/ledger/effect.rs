@@ -160,6 +160,8 @@ impl Effect {
     }
 }
 
+/// Effects are decoded this many at a time, so that their objects can be loaded together.
+const WARMED_EFFECTS: usize = 64;
 const CHECKED: &str = "the owner checked this effect against the same ledger";
 
 impl Ledger {
@@ -168,17 +170,32 @@ impl Ledger {
         let mut entry = check_format(entry)?;
         let header: EntryHeader = wire::take(&mut entry).map_err(io::Error::other)?;
         (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
+        let mut effects = Vec::with_capacity(WARMED_EFFECTS.min(entry.len() / 8));
         while !entry.is_empty() {
-            let effect: Effect = wire::take(&mut entry).map_err(io::Error::other)?;
-            if let Some(id) = effect.subject() {
-                changed(id);
+            while !entry.is_empty() && effects.len() < WARMED_EFFECTS {
+                effects.push(wire::take::<Effect>(&mut entry).map_err(io::Error::other)?);
             }
-            if let Effect::Split { child, first_slot } = effect {
-                return Ok(Some(self.split_off(child, first_slot)));
+            self.warm(&effects);
+            for effect in effects.drain(..) {
+                if let Some(id) = effect.subject() {
+                    changed(id);
+                }
+                if let Effect::Split { child, first_slot } = effect {
+                    return Ok(Some(self.split_off(child, first_slot)));
+                }
+                self.apply(effect);
             }
-            self.apply(effect);
         }
         Ok(None)
+    }
+
+    fn warm(&self, effects: &[Effect]) {
+        self.objects.warm(effects.iter().filter_map(Effect::subject), Object::touch);
+        let planned = effects.iter().filter_map(|effect| match effect {
+            Effect::Timer { id, .. } | Effect::Cancel { id, .. } => Some(id),
+            _ => None,
+        });
+        self.plans.warm(planned, |plans| plans.timers.first().map_or(0, |timer| timer.due_ms));
     }
 
     pub(crate) fn apply(&mut self, effect: Effect) {

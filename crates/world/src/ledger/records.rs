@@ -22,6 +22,14 @@ pub struct Object {
     pub items: Items,
 }
 
+impl Object {
+    /// Reads a little of every part, for `Table::warm`.
+    pub fn touch(&self) -> u64 {
+        let first = |packed: &Packed| u64::from(packed.bytes().first().copied().unwrap_or(0));
+        self.version ^ u64::from(self.kind) ^ first(&self.state) ^ first(&self.items.0)
+    }
+}
+
 /// What objects with the same creator and script share.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Kind {
@@ -92,6 +100,9 @@ pub struct Origin {
     pub session: u64,
     pub seq: u64,
     pub key: Option<Box<KeyClaim>>,
+    /// Where its session probably keeps it, which saves a search.
+    #[serde(skip)]
+    pub place: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -18,6 +18,8 @@ use std::{io, sync::Arc};
 
 /// The script work of one step, in the engine's units of about a nanosecond. Leases and the log come between steps.
 const STEP_BUDGET: u64 = 4_000_000;
+/// The same in real time, where there is a clock: a busy machine runs far slower than the count assumes.
+const STEP_TIME: Micros = 4_000;
 
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
 /// `poll_output`. Frames between nodes may be lost, repeated or reordered.
@@ -31,6 +33,7 @@ pub struct Node {
     placement: placement::Placement,
     cx: Context,
     engine: Engine,
+    watchdog: Option<fn() -> Micros>,
 }
 
 impl Node {
@@ -60,6 +63,7 @@ impl Node {
                 abandoned: Vec::new(),
             },
             engine: Engine::new(config.watchdog),
+            watchdog: config.watchdog,
         };
         node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
         node.take_log_events()?;
@@ -211,7 +215,9 @@ impl Node {
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
         let mut spent = 0;
-        while spent < STEP_BUDGET {
+        let started = self.watchdog.map(|clock| (clock, clock()));
+        while spent < STEP_BUDGET && started.is_none_or(|(clock, started)| spent == 0 || clock() < started + STEP_TIME)
+        {
             let Some(owner) = self.shards.next_with_work() else { break };
             spent += owner.run_queue(&mut self.engine, &mut self.cx);
         }

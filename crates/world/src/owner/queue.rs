@@ -19,6 +19,8 @@ const QUANTUM: u64 = 500_000;
 const OVERHEAD: u64 = 700;
 /// A long queue refuses new requests once its oldest has waited this long, and any queue does after a second.
 const PATIENCE: Micros = 100 * MS;
+/// From then until it has calmed down, it holds only as much as it has lately served in this time.
+const SHORT_WAIT: Micros = 40 * MS;
 const LONG_QUEUE: usize = 256;
 const QUEUE_LENGTH: usize = 200_000;
 const PARKED_PER_OBJECT: usize = 10_000;
@@ -51,8 +53,33 @@ pub struct Queue {
     /// Handlers that have begun come before new work.
     resumes: VecDeque<(u64, Ticket)>,
     works: VecDeque<(Micros, Work)>,
+    /// Each watcher is here at most once, so they are bounded and need no refusing. They alternate with `works`.
+    watches: VecDeque<(Name, Name)>,
     pub suspended: usize,
     is_listed: bool,
+    /// Works served since `counted_from`, and in the spell before.
+    served: usize,
+    served_before: usize,
+    counted_from: Micros,
+    strained_until: Micros,
+}
+
+impl Queue {
+    #[inline]
+    fn has_room(&mut self, now: Micros) -> bool {
+        let Some((oldest, _)) = self.works.front() else { return true };
+        let (waited, length) = (now - oldest, self.works.len());
+        if length < LONG_QUEUE {
+            return waited < SECOND;
+        }
+        let is_full = waited >= PATIENCE
+            || length >= QUEUE_LENGTH
+            || (now < self.strained_until && length >= self.served.max(self.served_before));
+        if is_full {
+            self.strained_until = now + PATIENCE;
+        }
+        !is_full
+    }
 }
 
 #[derive(Default)]
@@ -87,12 +114,17 @@ impl Queues {
         self.list(position).works.push_back((now, work));
     }
 
+    #[inline]
+    pub fn push_watch(&mut self, position: usize, object: Name, target: Name) {
+        self.list(position).watches.push_back((object, target));
+    }
+
     pub fn push_resume(&mut self, position: usize, handler: u64, ticket: Ticket) {
         self.list(position).resumes.push_back((handler, ticket));
     }
 
     pub fn len(&self) -> usize {
-        let queued = self.all.iter().map(|queue| queue.works.len() + queue.resumes.len());
+        let queued = self.all.iter().map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len());
         queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
     }
 
@@ -115,7 +147,7 @@ impl Owner {
 
     /// Says whether new work for the object can be taken, and gives its queue.
     #[inline]
-    pub(super) fn has_room_for(&self, id: &Name, now: Micros) -> Result<Option<usize>, Error> {
+    pub(super) fn has_room_for(&mut self, id: &Name, now: Micros) -> Result<Option<usize>, Error> {
         if self.is_log_full() || self.gate.len() > QUEUE_LENGTH {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
@@ -123,12 +155,8 @@ impl Owner {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
         let position = self.queue_of(id);
-        if let Some(works) = position.map(|position| &self.queues.all[position].works)
-            && let Some((oldest, _)) = works.front()
-            && (now >= oldest + if works.len() >= LONG_QUEUE { PATIENCE } else { SECOND }
-                || works.len() >= QUEUE_LENGTH)
-        {
-            return Err(Code::Overloaded.because("this creator's queue is full"));
+        if position.is_some_and(|position| !self.queues.all[position].has_room(now)) {
+            return Err(Code::Overloaded.because(const { Name::new_inline("creator's queue is full") }));
         }
         Ok(position)
     }
@@ -149,8 +177,14 @@ impl Owner {
     /// Gives the next queue its turn, and returns what that cost.
     pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
         let Some(position) = self.queues.listed.pop_front() else { return 0 };
-        let mut spent = 0;
+        let queue = &mut self.queues.all[position];
+        if cx.link.now >= queue.counted_from + SHORT_WAIT {
+            let lately = queue.served as u64 * SHORT_WAIT / (cx.link.now - queue.counted_from);
+            (queue.served, queue.served_before, queue.counted_from) = (0, lately as usize, cx.link.now);
+        }
+        let (mut spent, mut is_watch_next) = (0, false);
         while spent < QUANTUM {
+            is_watch_next = !is_watch_next;
             let (queue, logged) = (&mut self.queues.all[position], self.entry.len());
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
@@ -160,7 +194,12 @@ impl Owner {
                     super::waits::START_AGAIN => self.start_again(handler, engine, cx),
                     _ => self.resume(handler, ticket, engine, cx),
                 }
+            } else if let Some((object, target)) =
+                queue.watches.pop_front_if(|_| !is_watch_next || queue.works.is_empty())
+            {
+                self.run(Work::Watch { object, target }, engine, cx)
             } else if let Some((_, work)) = queue.works.pop_front() {
+                queue.served += 1;
                 self.run(work, engine, cx)
             } else {
                 queue.is_listed = false;

@@ -7,9 +7,9 @@ use super::Owner;
 use super::gate::Gated;
 use super::queue::{Caller, Job};
 use crate::context::{Context, FRAME_BYTES};
-use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
+use crate::ledger::{Effect, Ledger, Object, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
-use lanternfall_model::protocol::{Batch, Key, Outcome, Reply, Request, ToClient};
+use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
 use lanternfall_model::{Code, Error, Map, NodeId, Principal, Role, ShardId, limits, wire};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
@@ -38,6 +38,8 @@ struct Session {
     admitted: u64,
     /// In order of number. `None` is still running.
     outcomes: VecDeque<(u64, Option<Outcome>)>,
+    /// How many have left the front of `outcomes`.
+    freed: usize,
     outcome_bytes: usize,
     answers: Vec<(u64, Outcome)>,
     /// For a session of letters: their shard, and whether any have come since the last housekeeping.
@@ -63,10 +65,8 @@ impl Session {
     fn hear(&mut self, heard: u64) {
         self.heard = self.heard.max(heard);
         while let Some((_, outcome)) = self.outcomes.pop_front_if(|(seq, _)| *seq < self.heard) {
+            self.freed += 1;
             self.outcome_bytes -= outcome.as_ref().map_or(0, outcome_bytes);
-        }
-        if self.outcomes.is_empty() {
-            self.outcomes.shrink_to(64);
         }
     }
 
@@ -135,15 +135,20 @@ impl Owner {
         if batch.requests.is_empty() {
             self.free_heard(id, cx);
         }
+        self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), Object::touch);
+        cx.replicas.warm(batch.requests.iter().filter_map(|request| match &request.op {
+            Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
+            _ => None,
+        }));
         for Request { seq, born_ms, object, op, extra } in batch.requests {
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
-            } else if self.admit(id, seq) {
+            } else if let Some(origin) = self.admit(id, seq) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
-                self.begin(Job { origin: Origin { session: id, seq, key: None }, object, op, caller }, extra.key, cx);
+                self.begin(Job { origin, object, op, caller }, extra.key, cx);
             }
         }
     }
@@ -167,11 +172,10 @@ impl Owner {
             if is_send && self.has_room_for(&letter.to, cx.link.now).is_err() {
                 break;
             }
-            if self.admit(id, seq) {
+            if let Some(origin) = self.admit(id, seq) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
-                let job =
-                    Job { origin: Origin { session: id, seq, key: None }, object: letter.to, op: letter.op, caller };
+                let job = Job { origin, object: letter.to, op: letter.op, caller };
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
             }
         }
@@ -193,6 +197,7 @@ impl Owner {
     /// Lets the backups, too, drop the outcomes that a session has heard.
     fn free_heard(&mut self, id: u64, cx: &Context) {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        session.outcomes.shrink_to(64);
         let is_worth_logging = session.logged.is_some_and(|(heard, _)| heard <= session.has_logged_outcomes_up_to);
         if let Some(update) = is_worth_logging.then(|| session.update(id)).flatten() {
             self.record(update, cx);
@@ -205,15 +210,15 @@ impl Owner {
         self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
     }
 
-    /// Says whether the request is new. A resent one gets its outcome again, if it has one yet.
+    /// Takes the request if it is new. A resent one gets its outcome again, if it has one yet.
     #[inline]
-    fn admit(&mut self, id: u64, seq: u64) -> bool {
+    fn admit(&mut self, id: u64, seq: u64) -> Option<Origin> {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         let position = session.position(seq);
         let is_full = session.outcomes.len() >= limits::UNHEARD_REQUESTS || session.outcome_bytes > UNHEARD_BYTES;
         // With no room to remember a refusal, the only safe answer is none.
         if position.is_err() && is_full && session.expires_ms != NEVER {
-            return false;
+            return None;
         }
         session.admitted = session.admitted.max(seq);
         match position {
@@ -225,10 +230,10 @@ impl Owner {
             }
             Err(at) => {
                 session.outcomes.insert(at, (seq, None));
-                return true;
+                return Some(Origin { session: id, seq, key: None, place: session.freed + at });
             }
         }
-        false
+        None
     }
 
     /// The log is about to name this request as still running, so a later owner must know its session.
@@ -255,7 +260,7 @@ impl Owner {
 
     /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
     pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
-        let Origin { session: id, seq, key } = origin;
+        let Origin { session: id, seq, key, place } = origin;
         let mut needs = unlogged;
         if let Some(claim) = key {
             needs = None;
@@ -264,7 +269,9 @@ impl Owner {
             }
         }
         let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
-        let Ok(at) = session.position(seq) else { return };
+        let likely = place.wrapping_sub(session.freed);
+        let is_there = session.outcomes.get(likely).is_some_and(|(found, _)| *found == seq);
+        let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else { return };
         session.outcomes[at].1 = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
         if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {

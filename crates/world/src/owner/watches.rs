@@ -66,10 +66,10 @@ impl Watches {
 }
 
 impl Group {
-    fn queue_all(&mut self, target: &Name, queues: &mut super::queue::Queues, now: Micros) {
+    fn queue_all(&mut self, target: &Name, queues: &mut super::queue::Queues) {
         for (object, watcher) in self.watchers.iter_mut().filter(|(_, watcher)| !watcher.is_queued) {
             watcher.is_queued = true;
-            queues.push(watcher.queue, Work::Watch { object: object.clone(), target: target.clone() }, now);
+            queues.push_watch(watcher.queue, object.clone(), target.clone());
         }
     }
 }
@@ -124,7 +124,7 @@ impl Owner {
         let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
         let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, is_lost: false };
         groups[at].watchers.insert(id.clone(), watcher);
-        self.queues.push(queue, Work::Watch { object: id.clone(), target: watch.target.clone() }, cx.link.now);
+        self.queues.push_watch(queue, id.clone(), watch.target.clone());
     }
 
     fn remove_watcher(&mut self, id: &Name, target: &Name, cx: &mut Context) -> bool {
@@ -146,7 +146,7 @@ impl Owner {
             return self.script_changed(id, cx);
         }
         for group in self.watches.by_target.get_mut(id).into_iter().flatten() {
-            group.queue_all(id, &mut self.queues, cx.link.now);
+            group.queue_all(id, &mut self.queues);
         }
     }
 
@@ -155,7 +155,7 @@ impl Owner {
         while self.watches.next_ms().is_some_and(|due_ms| due_ms <= self.clock_ms) {
             let (_, object, target) = self.watches.paced.pop_first().expect("just seen");
             if let Some(queue) = self.queue_of(&object) {
-                self.queues.push(queue, Work::Watch { object, target }, now);
+                self.queues.push_watch(queue, object, target);
             }
         }
         if now < self.watches.next_check {
@@ -187,7 +187,7 @@ impl Owner {
                 if is_lost != std::mem::replace(&mut group.is_lost, is_lost)
                     || (is_live && std::mem::take(&mut group.is_behind))
                 {
-                    group.queue_all(target, &mut self.queues, now);
+                    group.queue_all(target, &mut self.queues);
                 }
             }
         }

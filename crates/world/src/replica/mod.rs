@@ -201,6 +201,14 @@ impl Replicas {
         }
     }
 
+    /// Starts loading replicas that are about to be read into the processor's cache.
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a Name>) {
+        self.table.warm(ids, |replica| {
+            let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
+            replica.vouched ^ replica.last_read ^ contents.map_or(0, |it| it.version ^ it.items.0.bytes().len() as u64)
+        });
+    }
+
     /// The newest view, however old.
     pub fn newest(&self, id: &Name) -> Option<&View> {
         self.table.get(id)?.view.as_ref()
