@@ -140,6 +140,23 @@ impl Membership {
         }
     }
 
+    /// Whether `next` is one step on, as an owner would make it.
+    pub fn can_become(&self, next: &Membership) -> bool {
+        let keeps_learners =
+            next.learners.iter().all(|it| self.learners.contains(it) || it.replica.seat >= self.next_seat);
+        if self.is_joint() {
+            !next.is_joint() && next.voters == self.voters && next.learners == self.learners
+        } else if next.is_joint() {
+            let is_known = |voter| self.voters.contains(voter) || self.learners.contains(voter);
+            next.outgoing == self.voters
+                && next.voters != self.voters
+                && next.voters.iter().all(is_known)
+                && keeps_learners
+        } else {
+            next.voters == self.voters && keeps_learners
+        }
+    }
+
     /// The way from this membership to `next` in raft-rs's terms.
     pub fn changes_to(&self, next: &Membership) -> Vec<ConfChangeV2> {
         if self.is_joint() {

@@ -155,10 +155,11 @@ impl Group {
 
     /// Applies a committed change.
     pub(super) fn adopt(&mut self, cx: &mut Context, next: Option<Membership>) {
-        let Some(next) = next else { return };
-        let changes = self.membership.changes_to(&next);
-        if let Err(error) = changes.iter().try_for_each(|change| self.raft.apply_conf_change(change).map(drop)) {
-            return cx.note(format!("shard {} skipped an impossible change of members: {error}", self.shard));
+        let Some(next) = next.filter(|next| self.membership.can_become(next)) else {
+            return cx.note(format!("shard {} skipped an impossible change of members", self.shard));
+        };
+        for change in self.membership.changes_to(&next) {
+            self.raft.apply_conf_change(&change).expect("the change was checked");
         }
         let previous = std::mem::replace(&mut self.membership, next);
         // After a power cut the group must not fall back to counting on a member that is gone.

@@ -90,10 +90,10 @@ fn a_member_that_skipped_the_split_is_sent_the_child() {
 
 #[test]
 fn garbled_messages_cause_no_panic() {
-    for seed in 0..40 {
+    for seed in 0..std::env::var("GARBLINGS").map_or(40, |count| count.parse().unwrap()) {
         let mut sim = Sim::settled(seed, Setup { shards: 2, ..Setup::default() });
         sim.garble = Some(|random, frame| {
-            let at = random.below(frame.len().min(60) as u64) as usize;
+            let at = random.below(frame.len().min(120) as u64) as usize;
             if random.chance(20) {
                 frame[at] = random.pick(&[0, 1, 2, 127, 255, frame[at].wrapping_add(1), frame[at].wrapping_sub(1)]);
             }

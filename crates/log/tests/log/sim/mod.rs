@@ -303,6 +303,7 @@ impl Sim {
         }
         while let Some(note) = process.log.poll_note() {
             trace(note.clone());
+            assert!(self.garble.is_some() || !note.contains("impossible"), "{note}");
             node.notes.push(note);
         }
         while let Some(job) = process.log.poll_disk_job() {
