@@ -1,0 +1,43 @@
+# The log on disk
+
+A node belongs to about 16 groups and must sync for all of them at once. It must also tell a torn write, which is
+harmless, from damage, which is not: a log that silently ends early has forgotten votes for every shard on the node.
+
+## Why our own
+
+From the spike, with eight 1 KiB entries to a sync:
+
+| | CPU for a sync | With 4 KiB zeroed in the middle |
+|---|---|---|
+| A plain file, zeroed beforehand | 44 µs | Up to us |
+| A plain file, growing | 93 µs | Up to us |
+| raft-engine 0.4.2 | 100 µs | Opened with 392 of 800 entries |
+| fjall 3.1.13 | 95 µs | Opened with 392 of 800 entries |
+| redb 5.0.1 | 241 µs | An error, or a panic after a clean close |
+
+Only redb could run on a simulated disk. So we wrote a segmented log ([format](../docs/disk-format.md)).
+
+## Choices
+
+- **One frame for each sync.** A frame begins only once the last is durable. So any sign of a frame beyond a bad one proves
+  damage, even if a power cut keeps sectors out of order.
+- **Zero late, then recycle.** A spare is zeroed only once a segment is half full, and old segments are renamed and
+  overwritten. A busy node gets the cheaper sync, and a new, idle node's folder takes 72 KiB.
+- **No reading back.** A member that is further behind than the owner's memory (8 MiB for each group) gets a snapshot.
+  The log is then read only at start, and needs no index. While a snapshot is on its way the owner keeps up to 64 MiB, or
+  the member would need another at once. In the simulator a 20 MiB shard that took 2 MB/s of writes caught up in 1.7 s,
+  at 40 ms and 1% loss.
+- **Damage to the log costs the whole folder.** A bad frame could have held any group's vote. A bad snapshot costs one shard.
+
+**A wrong guess:** the owner's memory was first capped by the snapshot threshold alone. With a small threshold, followers that
+were merely a few reordered frames behind were sent a snapshot several times a second. The smaller cap now applies only to members that are away.
+
+## Measured
+
+Five processes on a shared 32-core machine with a load average of 50, after the `world` workload with a million objects.
+Each node held 800,000 objects in 16 shards: 38 MB of snapshots and 67 MB of log. From starting the process to `/readyz`, three runs each:
+
+| | Time | Peak memory of the process |
+|---|---|---|
+| After `kill -9` | 0.68, 1.17 and 1.24 s | 193 to 261 MiB |
+| On an empty folder, with all 16 seats replaced | 0.73, 0.75 and 1.09 s | 225 to 233 MiB |
