@@ -36,3 +36,8 @@ core: a test of a daily timer should shorten its period.
 
 `check` and `test` first compiled on the main thread. The compiler can overflow that stack within the limit on a source's
 size, which is why servers compile in a child process, so both commands now run on a large one.
+
+The auction's test cut a bidder off as soon as her bid was answered, and then read her coins. On most seeds the trade's
+verdict was still on its way, so the coins stayed reserved and the read timed out, as the rules allow. The first guess, that
+the directory was moving the region, was wrong. Any creator would meet this race, so the runner now lets 2 ms pass after
+each answer.

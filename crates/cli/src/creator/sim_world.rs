@@ -18,6 +18,9 @@ const SHARED_NODES: NodeId = 5;
 const CLIENT: usize = 0;
 /// Long enough for a new object's `_init`, or new code, to reach a quiet world.
 const SETTLE: Micros = 10 * MS;
+/// Emits and a trade's verdict leave with the answer. They get this long to arrive, or a `sim.cut` on the test's next
+/// line would catch them on some seeds and not on others.
+const AFTERMATH: Micros = 2 * MS;
 const ADVANCE_MS_MAX: f64 = 7.0 * 24.0 * 3_600_000.0;
 
 /// One call of `sim`, with its arguments named as in `test_prelude.luau`.
@@ -150,7 +153,9 @@ impl SimWorld {
                 return Ok(json!(Pending { ticket }));
             }
             Step::Wait { pending: Pending { ticket } } if self.started.contains(&ticket) => {
-                return self.cluster.wait_for_result(ticket);
+                let result = self.cluster.wait_for_result(ticket);
+                self.cluster.run_for(AFTERMATH);
+                return result;
             }
             Step::Wait { .. } => return Err(Code::Invalid.because("sim.wait takes what sim.start returned")),
             Step::Get { id } => return Ok(json!(self.cluster.get(&id)?)),
@@ -162,6 +167,7 @@ impl SimWorld {
             }
             Step::Transfer { transfer: TransferFields { from, to, give, take } } => {
                 self.cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take })))?;
+                self.cluster.run_for(AFTERMATH);
             }
             Step::Emits { id } => return self.emits(id),
             Step::Logs {} => return Ok(json!(self.cluster.logs)),
@@ -226,8 +232,6 @@ impl SimWorld {
 
     fn emits(&mut self, wanted: Name) -> Result<Json, Error> {
         self.follow(&wanted)?;
-        // An emit may be just behind the answer of the handler that made it.
-        self.cluster.run_for(MS);
         let emits = self.cluster.followed(CLIENT).iter().filter_map(|(_, event)| match event {
             Event::Emit { id, name, data } if *id == wanted => Some(json!({ "name": name, "data": data })),
             _ => None,
