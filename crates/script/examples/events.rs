@@ -1,5 +1,8 @@
 //! Times the engine alone, on a host that does no work: `cargo run --release -p lanternfall-script --example events`.
 
+mod clocks;
+
+use clocks::{cpu_time, now_us};
 use lanternfall_model::{Items, Name, Offer, Packed, format_name};
 use lanternfall_script::*;
 use serde_json::json;
@@ -74,11 +77,6 @@ impl Host for Idle {
     }
 }
 
-fn now_us() -> u64 {
-    static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
-    START.elapsed().as_micros() as u64
-}
-
 fn event(name: &str, number: usize) -> Invocation {
     let offer = (name == "purchase").then(|| Offer { give: Items::of([("coins", 10)]), ..Offer::default() });
     let avatar = Some(format_name!("avatar-{number}"));
@@ -105,12 +103,12 @@ fn time_events(name: &str, host: &mut Idle) {
     let events: Vec<_> = (0..50_000).map(|number| event(name, number)).collect();
     let mut cost = 0;
     let mut batches_ns = [0; 15].map(|_| {
-        let start = Instant::now();
+        let start = cpu_time();
         for event in &events {
             let turn = engine.start(&script, event, host);
             cost = finish(&mut engine, turn, host);
         }
-        start.elapsed().as_nanos() as usize / events.len()
+        (cpu_time() - start).as_nanos() as usize / events.len()
     });
     batches_ns.sort_unstable();
     let [best, .., worst] = batches_ns;
@@ -130,14 +128,14 @@ fn time_crowd(script_count: usize, host: &mut Idle) {
 
     let (mut engine, mut random) = (Engine::new(Some(now_us)), fastrand::Rng::with_seed(1));
     let (mut waiting, mut times, mut peak_bytes) = (Vec::new(), Vec::new(), 0);
-    for number in 0..2_000_000 {
-        let (event, start) = (event("purchase", number), Instant::now());
+    for number in 0..1_000_000 {
+        let (event, start) = (event("purchase", number), cpu_time());
         let turn = engine.start(&scripts[random.usize(..script_count)], &event, host);
         waiting.push(turn);
         if waiting.len() > 100_000 {
             finish(&mut engine, waiting.swap_remove(random.usize(..100_000)), host);
         }
-        times.push(start.elapsed());
+        times.push(cpu_time() - start);
         peak_bytes = peak_bytes.max(engine.heap_bytes());
     }
     times.sort_unstable();

@@ -1,14 +1,14 @@
 //! Times how long hostile scripts hold the thread: `cargo run --release -p lanternfall-script --example hostile`.
 
+mod clocks;
 #[path = "../tests/engine/rig.rs"]
 #[allow(dead_code)]
 mod rig;
 
+use clocks::{cpu_time, now_us};
 use lanternfall_script::{Call, Engine, TurnEnd, compile};
 use rig::{Rig, answer, handler};
-use rustix::time::{ClockId, clock_gettime};
-use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 include!("../tests/hostile.in");
 
@@ -45,16 +45,6 @@ fn uncounted() -> Vec<String> {
         ),
         straight("local function f(n) if n > 0 then pcall(f, n - 1) end; error() end;", "pcall(f, 5000)"),
     ]
-}
-
-/// This thread's CPU time, which other work on the machine does not add to.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
-}
-
-fn now_us() -> u64 {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START.elapsed().as_micros() as u64
 }
 
 /// Starts handlers while they are small, so that they share a VM, and then lets each grow and wait.

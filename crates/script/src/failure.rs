@@ -55,6 +55,7 @@ fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
 pub fn on_caught(stack: Stack, run: &Run) {
     stack.meter().charge(CAUGHT_COST);
     if stack.meter().stopped().is_none()
+        && stack.top() > 0
         && let Some(error) = stack.text(-1).and_then(|text| explain_readonly(text, run))
     {
         push_error(stack, &error);
@@ -72,32 +73,36 @@ fn code_and_message<'a>(stack: Stack<'a>, table: Slot) -> [Option<&'a [u8]>; 2] 
     })
 }
 
+/// The error table on top of the stack, if it has one of the runtime's codes.
+fn coded(stack: Stack) -> Option<Error> {
+    let [code, message] = (stack.kind(-1) == Kind::Table).then(|| code_and_message(stack, stack.top()))?;
+    let code = Code::parse(str::from_utf8(code?).ok()?)?;
+    Some(code.because(message.map_or_else(|| code.as_str().to_owned(), clipped)))
+}
+
+/// Whether a message starts with `script:line:`.
+pub fn has_place(message: &str) -> bool {
+    message.split(':').nth(1).is_some_and(|line| line.parse::<u32>().is_ok())
+}
+
 /// The reply for the uncaught error on top of the stack.
 pub fn uncaught(stack: Stack, run: &Run, script: &str, line: Option<u32>) -> Error {
     stack.reserve(4);
-    let text = match stack.text(-1) {
-        Some(text) => match explain_readonly(text, run) {
-            Some(error) => return error,
-            None => clipped(text),
-        },
-        None => {
-            if stack.kind(-1) == Kind::Table
-                && let [Some(code), message] = code_and_message(stack, stack.top())
-                && let Some(code) = str::from_utf8(code).ok().and_then(Code::parse)
-            {
-                return code.because(message.map_or_else(|| code.as_str().to_owned(), clipped));
-            }
-            match value::encode(stack, -1, 0, None) {
+    let error = match stack.text(-1) {
+        Some(text) if text.ends_with(b" stack overflow") => Code::Limit.because(clipped(text)),
+        Some(text) => explain_readonly(text, run).unwrap_or_else(|| Code::ScriptError.because(clipped(text))),
+        None => coded(stack).unwrap_or_else(|| {
+            Code::ScriptError.because(match value::encode(stack, -1, 0, None) {
                 Ok(value) => clipped(value.to_json().to_string().as_bytes()),
                 Err(_) => format!("the script raised a {}", stack.type_name(-1)),
-            }
-        }
+            })
+        }),
     };
-    let has_place = text.strip_prefix(script).is_some_and(|rest| rest.starts_with(':'));
-    let code = if has_place && text.ends_with(" stack overflow") { Code::Limit } else { Code::ScriptError };
     match line {
-        Some(line) if !has_place => code.because(format!("{script}:{line}: {text}")),
-        _ => code.because(text),
+        Some(line) if error.code == Code::ScriptError && !has_place(&error.message) => {
+            error.code.because(format!("{script}:{line}: {}", error.message))
+        }
+        _ => error,
     }
 }
 

@@ -38,7 +38,8 @@ impl Heap {
         let next_step_at_bytes = vm.heap_bytes() + GROWTH_BYTES;
         Heap {
             vm,
-            held_bytes: 0, held_strings: 0,
+            held_bytes: 0,
+            held_strings: 0,
             peak_held_bytes: 0,
             spare_threads: Vec::new(),
             next_step_at_bytes,

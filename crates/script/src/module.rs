@@ -65,8 +65,7 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded,
             _ => {
                 let line = stack.line();
                 let error = failure::uncaught(stack, &run, &script.name, line);
-                let has_place = error.message.starts_with(&format!("{}:", script.name));
-                return Err(if has_place { error } else { at(line, error) });
+                return Err(if failure::has_place(&error.message) { error } else { at(line, error) });
             }
         }
     }

@@ -187,7 +187,8 @@ impl Store {
     pub fn hold(
         &mut self,
         id: ModuleId,
-        holding: &mut Holding, Usage { bytes, strings, .. }: Usage,
+        holding: &mut Holding,
+        Usage { bytes, strings, .. }: Usage,
         creator: Option<&str>,
     ) -> Result<(), Error> {
         let (module, name) = (&mut self.modules[id], creator.unwrap_or("$replay"));

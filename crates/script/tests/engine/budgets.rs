@@ -100,7 +100,8 @@ fn one_creators_waiting_handlers_cannot_take_the_nodes_memory() {
 
 #[test]
 fn handlers_that_share_a_vm_cannot_fill_it_with_strings() {
-    let body = "world.sleep(1); local t = {}; for i = 1, event.args do t[i] = tostring(math.random()) end; world.sleep(1)";
+    let body =
+        "world.sleep(1); local t = {}; for i = 1, event.args do t[i] = tostring(math.random()) end; world.sleep(1)";
     let mut rig = Rig::new(body, json!({}));
     let [first, second, neighbour] = [60_000, 60_000, 1_000].map(|count| {
         rig.event.args = packed(json!(count));

@@ -4,5 +4,6 @@ mod budgets;
 mod calls;
 mod compiling;
 mod determinism;
+mod fuzz;
 mod rig;
 mod state;
