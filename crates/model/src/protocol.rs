@@ -175,6 +175,13 @@ pub enum Op {
     Admin(Box<Admin>),
 }
 
+impl Op {
+    /// Whether it can never change anything.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Op::Get { .. } | Op::Source | Op::List { .. } | Op::Transfers { .. })
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Write {

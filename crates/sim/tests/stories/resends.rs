@@ -77,3 +77,23 @@ fn history_13_a_caller_that_crashes_before_logging_a_reply_gets_it_again() {
     assert_eq!(cluster.wait_for_result(call), Ok(json!(1)));
     assert_eq!(cluster.field(&callee, "n"), 1);
 }
+
+#[test]
+fn an_event_that_changed_nothing_is_not_run_again_after_the_senders_later_one() {
+    let mut cluster = world();
+    let (stall, buyer) = (cluster.object_on(1, "stall", &[]), cluster.object_on(2, "buyer", &[("coins", 10)]));
+    let client = cluster.add_client(Principal::operator(), true);
+    let warm_up = cluster.submit(client, Call::new(stall.clone(), Op::Get { items: false }));
+    cluster.wait(warm_up).unwrap();
+    cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
+    let restock = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));
+    let [purchase, _] = [buy(&buyer, json!(null)), restock]
+        .map(|op| cluster.submit(client, Call::new(stall.clone(), op).timeout_ms(20_000)));
+    cluster.run_for(50 * MS);
+    assert_eq!(cluster.count(&stall, "apple"), 1);
+
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.stop_intercepting();
+    assert_eq!(cluster.wait_for_result(purchase), Ok(json!("sold out")));
+    assert_eq!(cluster.count(&stall, "apple"), 1);
+}

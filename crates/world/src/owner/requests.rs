@@ -57,8 +57,7 @@ impl Owner {
         if let Err(error) = access::check_request(&job.caller, &job.object, &job.op) {
             return self.refuse(job, error, 0, cx);
         }
-        let changes_nothing = matches!(job.op, Op::Get { .. } | Op::Source | Op::List { .. } | Op::Transfers { .. });
-        let claim = match key.filter(|_| !changes_nothing).map(|key| self.claim_key(&job, key)) {
+        let claim = match key.filter(|_| !job.op.is_read()).map(|key| self.claim_key(&job, key)) {
             None => None,
             Some(Ok(Claim::New(claim))) => Some(Box::new(claim)),
             Some(Ok(Claim::Joined)) => return,

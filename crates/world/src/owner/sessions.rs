@@ -2,6 +2,8 @@
 //!
 //! A request that changes something logs its outcome in the same entry. One that changes nothing logs nothing: its
 //! outcome is kept in memory, and since a client's batch names the reign, no other owner will take a late copy of it.
+//! But a client that missed the answer resends the request to the next owner. So the outcome is logged after all if
+//! the session goes on to change the same object: otherwise the request would run again, after that later one.
 
 use super::Owner;
 use super::gate::Gated;
@@ -10,8 +12,8 @@ use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Object, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
-use lanternfall_model::{Code, Error, Map, NodeId, Principal, Role, ShardId, limits, wire};
-use std::collections::VecDeque;
+use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, limits, wire};
+use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64;
 
 const NEVER: u64 = u64::MAX;
@@ -26,6 +28,18 @@ enum Address {
     Shard(NodeId, ShardId),
 }
 
+/// A request that its sender has not reported as heard.
+#[derive(Default)]
+struct Taken {
+    seq: u64,
+    /// `None` while it runs.
+    outcome: Option<Outcome>,
+    is_unlogged: bool,
+    /// A hash of its object's id, and the session's request to that object before it, or 0.
+    object: u64,
+    earlier: u64,
+}
+
 #[derive(Default)]
 struct Session {
     address: Address,
@@ -36,8 +50,10 @@ struct Session {
     has_logged_outcomes_up_to: u64,
     /// The last request that this reign has taken in order.
     admitted: u64,
-    /// In order of number. `None` is still running.
-    outcomes: VecDeque<(u64, Option<Outcome>)>,
+    /// In order of number.
+    outcomes: VecDeque<Taken>,
+    /// The last of those for each object.
+    latest: Map<u64, u64>,
     /// How many have left the front of `outcomes`.
     freed: usize,
     outcome_bytes: usize,
@@ -57,17 +73,36 @@ impl Session {
     #[inline]
     fn position(&self, seq: u64) -> Result<usize, usize> {
         match self.outcomes.back() {
-            Some((last, _)) if *last >= seq => self.outcomes.binary_search_by_key(&seq, |(seq, _)| *seq),
+            Some(last) if last.seq >= seq => self.outcomes.binary_search_by_key(&seq, |taken| taken.seq),
             _ => Err(self.outcomes.len()),
         }
     }
 
     fn hear(&mut self, heard: u64) {
         self.heard = self.heard.max(heard);
-        while let Some((_, outcome)) = self.outcomes.pop_front_if(|(seq, _)| *seq < self.heard) {
+        while let Some(Taken { seq, outcome, object, .. }) = self.outcomes.pop_front_if(|it| it.seq < self.heard) {
+            if let Entry::Occupied(latest) = self.latest.entry(object)
+                && *latest.get() == seq
+            {
+                latest.remove();
+            }
             self.freed += 1;
             self.outcome_bytes -= outcome.as_ref().map_or(0, outcome_bytes);
         }
+    }
+
+    /// The unlogged outcomes of the earlier requests to the same object as the one at `at`, which is being logged.
+    fn take_overtaken(&mut self, mut at: usize) -> Vec<(u64, Outcome)> {
+        let mut overtaken = Vec::new();
+        while let earlier @ 1.. = std::mem::take(&mut self.outcomes[at].earlier)
+            && let Ok(place) = self.position(earlier)
+        {
+            at = place;
+            if std::mem::take(&mut self.outcomes[at].is_unlogged) {
+                overtaken.extend(self.outcomes[at].outcome.clone().map(|outcome| (earlier, outcome)));
+            }
+        }
+        overtaken
     }
 
     /// Brings the log up to date, so that it can take an outcome of this session.
@@ -86,15 +121,17 @@ impl Sessions {
     pub fn restore(ledger: &Ledger) -> Sessions {
         let restored = ledger.sessions.iter().map(|(id, saved)| {
             let unheard = saved.outcomes.iter().filter(|(seq, _)| *seq >= saved.heard);
-            let mut outcomes: Vec<_> = unheard.map(|(seq, outcome)| (*seq, Some(outcome.clone()))).collect();
-            outcomes.sort_by_key(|(seq, _)| *seq);
+            let mut outcomes: Vec<_> = unheard
+                .map(|(seq, outcome)| Taken { seq: *seq, outcome: Some(outcome.clone()), ..Taken::default() })
+                .collect();
+            outcomes.sort_by_key(|taken| taken.seq);
             let session = Session {
                 heard: saved.heard,
                 expires_ms: saved.expires_ms,
                 sender: saved.sender,
                 logged: Some((saved.heard, saved.expires_ms)),
-                has_logged_outcomes_up_to: outcomes.last().map_or(0, |(seq, _)| *seq),
-                outcome_bytes: outcomes.iter().flat_map(|(_, outcome)| outcome).map(outcome_bytes).sum(),
+                has_logged_outcomes_up_to: outcomes.last().map_or(0, |taken| taken.seq),
+                outcome_bytes: outcomes.iter().flat_map(|taken| &taken.outcome).map(outcome_bytes).sum(),
                 outcomes: outcomes.into(),
                 ..Session::default()
             };
@@ -143,7 +180,7 @@ impl Owner {
         for Request { seq, born_ms, object, op, extra } in batch.requests {
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
-            } else if let Some(origin) = self.admit(id, seq) {
+            } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
@@ -172,7 +209,7 @@ impl Owner {
             if is_send && self.has_room_for(&letter.to, cx.link.now).is_err() {
                 break;
             }
-            if let Some(origin) = self.admit(id, seq) {
+            if let Some(origin) = self.admit(id, seq, None) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
                 let job = Job { origin, object: letter.to, op: letter.op, caller };
@@ -210,9 +247,10 @@ impl Owner {
         self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
     }
 
-    /// Takes the request if it is new. A resent one gets its outcome again, if it has one yet.
+    /// Takes the request if it is new. A resent one gets its outcome again, if it has one yet. `object` is given if
+    /// the request must never run after a later one to that object. Letters need none: they log every outcome.
     #[inline]
-    fn admit(&mut self, id: u64, seq: u64) -> Option<Origin> {
+    fn admit(&mut self, id: u64, seq: u64, object: Option<&Name>) -> Option<Origin> {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         let position = session.position(seq);
         let is_full = session.outcomes.len() >= limits::UNHEARD_REQUESTS || session.outcome_bytes > UNHEARD_BYTES;
@@ -224,12 +262,14 @@ impl Owner {
         match position {
             _ if seq < session.heard => self.skip(id, seq, too_old()),
             Ok(at) => {
-                if let Some(outcome) = session.outcomes[at].1.clone() {
+                if let Some(outcome) = session.outcomes[at].outcome.clone() {
                     self.emit(Gated::Answer { session: id, seq, outcome });
                 }
             }
             Err(at) => {
-                session.outcomes.insert(at, (seq, None));
+                let object = object.map(|object| xxh3_64(object.as_bytes()));
+                let earlier = object.and_then(|object| session.latest.insert(object, seq)).unwrap_or(0);
+                session.outcomes.insert(at, Taken { seq, object: object.unwrap_or(0), earlier, ..Taken::default() });
                 return Some(Origin { session: id, seq, key: None, place: session.freed + at });
             }
         }
@@ -238,8 +278,24 @@ impl Owner {
 
     /// The log is about to name this request as still running, so a later owner must know its session.
     pub(super) fn log_session(&mut self, origin: &Origin, cx: &Context) {
-        if let Some(update) = self.sessions.by_id.get_mut(&origin.session).and_then(|it| it.update(origin.session)) {
+        if let Some(session) = self.sessions.by_id.get(&origin.session) {
+            self.prepare_to_log(origin.session, session.position(origin.seq).ok(), cx);
+        }
+    }
+
+    /// Logs what must be there before the session's request at `at` is.
+    #[inline]
+    fn prepare_to_log(&mut self, id: u64, at: Option<usize>, cx: &Context) {
+        let session = self.sessions.by_id.get_mut(&id).expect("the caller found it");
+        let overtaken = at.map(|at| session.take_overtaken(at)).unwrap_or_default();
+        if let Some((newest, _)) = overtaken.first() {
+            session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(*newest);
+        }
+        if let Some(update) = session.update(id) {
             self.record(update, cx);
+        }
+        for (seq, outcome) in overtaken.into_iter().rev() {
+            self.record(Effect::Outcome { session: id, seq, outcome }, cx);
         }
     }
 
@@ -248,7 +304,7 @@ impl Owner {
         if let Some(session) = self.sessions.by_id.get_mut(&origin.session).filter(|it| origin.seq >= it.heard)
             && let Err(at) = session.position(origin.seq)
         {
-            session.outcomes.insert(at, (origin.seq, None));
+            session.outcomes.insert(at, Taken { seq: origin.seq, ..Taken::default() });
         }
         self.keys.mark_running(origin);
     }
@@ -270,17 +326,16 @@ impl Owner {
         }
         let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
         let likely = place.wrapping_sub(session.freed);
-        let is_there = session.outcomes.get(likely).is_some_and(|(found, _)| *found == seq);
+        let is_there = session.outcomes.get(likely).is_some_and(|taken| taken.seq == seq);
         let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else { return };
-        session.outcomes[at].1 = Some(outcome.clone());
+        session.outcomes[at].outcome = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
         if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {
+            session.outcomes[at].is_unlogged = true;
             return self.emit_after(needs, Gated::Answer { session: id, seq, outcome });
         }
         session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(seq);
-        if let Some(update) = session.update(id) {
-            self.record(update, cx);
-        }
+        self.prepare_to_log(id, Some(at), cx);
         self.record(Effect::Outcome { session: id, seq, outcome: outcome.clone() }, cx);
         match outcome {
             Ok(Reply::Deployed { .. }) if self.scripts.is_spreading(cx.link.now) => {
