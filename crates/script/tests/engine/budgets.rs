@@ -151,3 +151,20 @@ fn ended_handlers_leave_nothing_behind() {
     }
     assert!(rig.engine.heap_bytes() < 1 << 20, "{}", rig.engine.heap_bytes());
 }
+
+/// The sizes that docs/limits.md gives.
+#[test]
+fn the_documented_sizes_fit() {
+    for (body, expected) in [
+        ("local t = {}; for i = 1, 25000 do t[i] = -i end; table.sort(t); return #t", 25_000),
+        ("local t, n = {}, 0; for i = 1, 20000 do t['k' .. i] = 1 end; for _ in t do n += 1 end; return n", 20_000),
+        ("local t = {}; for i = 1, 65536 do t[i] = i end; return #t", 65_536),
+        ("local t = {}; for i = 1, 32768 do t[-i] = i end; return t[-32768]", 32_768),
+        ("return #string.rep('x', 256 * 1024)", 256 << 10),
+        ("for _ = 1, 1024 do world.sleep(1) end; return 0", 0),
+        ("return #world.all(table.create(1000, function() world.sleep(1); return 1 end))", 1_000),
+        ("local ids = table.create(1000, 'a'); return #world.read_all(ids)", 1_000),
+    ] {
+        assert_eq!(Rig::new(body, json!({})).run(), Ok(json!(expected)), "{body}");
+    }
+}
