@@ -4,6 +4,7 @@
 
 use crate::chance::{Mix, spread};
 use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
+use crate::reshaping;
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::Plan;
 use fastrand::Rng;
@@ -71,7 +72,9 @@ pub struct Victim {
 
 pub struct Faults {
     rng: Rng,
-    agenda: BTreeMap<(Micros, u64), Deed>,
+    /// Each deed with whether it is the operator's errand.
+    agenda: BTreeMap<(Micros, u64), (bool, Deed)>,
+    kept_down: (NodeId, Micros),
     deeds_made: u64,
     actors: Vec<Name>,
     disk_copies: Map<NodeId, SimDisk>,
@@ -86,6 +89,7 @@ impl Faults {
         let mut faults = Faults {
             rng,
             agenda: BTreeMap::new(),
+            kept_down: (0, 0),
             deeds_made: 0,
             actors: plan.actors.iter().map(|actor| actor.id.clone()).collect(),
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
@@ -112,6 +116,10 @@ impl Faults {
                 (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
             faults.at(start + at, move |faults, cluster| faults.strike(cluster, kind, span));
         }
+        if scenario.trouble == Trouble::Reshaping {
+            let mut rng = faults.rng.fork();
+            reshaping::plan(&mut faults, scenario, cluster, &mut rng);
+        }
         if scenario.trouble == Trouble::LongStorm {
             let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][faults.rng.usize(..4)];
             cluster.network.weather = Weather { duplication: 0.05, lateness: LONG_FAULT, ..Weather::default() };
@@ -128,7 +136,7 @@ impl Faults {
     }
 
     pub fn do_next(&mut self, cluster: &mut Cluster) {
-        if let Some((_, deed)) = self.agenda.pop_first() {
+        if let Some((_, (_, deed))) = self.agenda.pop_first() {
             deed(self, cluster);
         }
     }
@@ -145,9 +153,26 @@ impl Faults {
         }
     }
 
-    fn at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
+    /// Whether any fault is still to begin or end. The operator's errands may outlast them.
+    pub fn is_storming(&self) -> bool {
+        self.agenda.values().any(|(is_errand, _)| !is_errand)
+    }
+
+    /// Plans the next look at something that the operator is waiting for.
+    pub fn soon(&mut self, cluster: &Cluster, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
         self.deeds_made += 1;
-        self.agenda.insert((time, self.deeds_made), Box::new(deed));
+        self.agenda.insert((cluster.now() + 20 * MS, self.deeds_made), (true, Box::new(deed)));
+    }
+
+    /// Cuts a node's power for so long that no other fault's end brings it back.
+    pub fn keep_down(&mut self, cluster: &mut Cluster, node: NodeId, span: Micros) {
+        self.crash(cluster, node, cluster.now() + span);
+        self.kept_down = (node, cluster.now() + span);
+    }
+
+    pub fn at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
+        self.deeds_made += 1;
+        self.agenda.insert((time, self.deeds_made), (false, Box::new(deed)));
     }
 
     fn target(&mut self, cluster: &Cluster) -> NodeId {
@@ -255,7 +280,11 @@ impl Faults {
 
     fn crash(&mut self, cluster: &mut Cluster, node: NodeId, back_at: Micros) {
         cluster.crash(node, if self.rng.bool() { Crash::Kill } else { Crash::PowerLoss });
-        self.at(back_at, move |_, cluster| cluster.start(node));
+        self.at(back_at, move |faults, cluster| {
+            if faults.kept_down.0 != node || cluster.now() >= faults.kept_down.1 {
+                cluster.start(node);
+            }
+        });
     }
 
     fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
@@ -283,6 +312,7 @@ impl Faults {
         }
         self.crash(cluster, node, back_at);
         self.damage.push((cluster.now(), node));
+        cluster.host_mut(node).forget_map();
         let disk = &mut cluster.host_mut(node).disk;
         let what = match kind {
             Kind::OldDisk => {
@@ -301,13 +331,13 @@ impl Faults {
     }
 }
 
-/// Whether the node is again a voter, with a full copy, in every group that it belongs to.
+/// Whether the node again has a full copy, and a vote, in every group that anyone counts it in.
 fn is_repaired(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.host(node).status().is_some_and(|status| {
-        status.ready
-            && status
-                .groups
-                .iter()
-                .all(|group| group.caught_up && group.voters.contains(&node) && group.learners.is_empty())
+    let statuses: Vec<_> = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).collect();
+    let Some(own) = statuses.iter().find(|status| status.node == node && status.ready) else { return false };
+    let mapped = cluster.map().shards.iter().filter(|shard| shard.members.contains(&node)).map(|shard| shard.id);
+    let groups = statuses.iter().flat_map(|status| &status.groups).filter(|group| group.voters.contains(&node));
+    mapped.chain(groups.map(|group| group.shard)).all(|shard| {
+        own.groups.iter().any(|group| group.shard == shard && group.caught_up && group.learners.is_empty())
     })
 }

@@ -9,6 +9,7 @@ pub mod cluster;
 mod faults;
 mod history;
 mod report;
+mod reshaping;
 mod run;
 mod scenario;
 mod workload;

@@ -78,7 +78,7 @@ impl Run<'_> {
         self.found()?;
         let mut faults = Faults::draw(self.scenario, self.plan, self.cluster, self.rng.fork());
         self.storm(&mut faults)?;
-        let ending = self.settle()?;
+        let ending = self.settle(&mut faults)?;
         let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);
         let violations = CHECKERS.iter().filter_map(|(checker, check)| by(checker, check(&history)).err()).collect();
         let tally = Tally::of(&history);
@@ -134,7 +134,8 @@ impl Run<'_> {
         let mut sendings = self.plan.sendings.iter().peekable();
         loop {
             let sending_at = sendings.peek().map(|sending| start + sending.at);
-            let Some(at) = sending_at.into_iter().chain(faults.next_at()).min() else { return Ok(()) };
+            let next = sending_at.into_iter().chain(faults.next_at()).min();
+            let Some(at) = next.filter(|_| sending_at.is_some() || faults.is_storming()) else { return Ok(()) };
             self.run_to(at, faults)?;
             match sendings.next_if(|_| sending_at == Some(at)) {
                 Some(sending) => self.send(*sending),
@@ -154,7 +155,7 @@ impl Run<'_> {
                 return Ok(());
             }
             for id in &self.cluster.answered[judged..] {
-                let (request, tag) = (&self.cluster.requests[*id], self.sent[id]);
+                let (request, Some(&tag)) = (&self.cluster.requests[*id], self.sent.get(id)) else { continue };
                 if matches!((self.plan.action(tag), &request.outcome), (Action::Write { .. }, Some(Ok(_)))) {
                     by("saved", saved::check(self.cluster, request, tag, &faults.damage))?;
                 }
@@ -172,10 +173,14 @@ impl Run<'_> {
         self.sent.insert(request, tag);
     }
 
-    fn settle(&mut self) -> Result<Ending, Violation> {
+    fn settle(&mut self, faults: &mut Faults) -> Result<Ending, Violation> {
         Faults::heal(self.cluster);
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
+        by("progress", progress::await_operator(self.cluster, faults))?;
         by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
+        if self.cluster.map().version > 1 {
+            by("progress", progress::await_preferred_owners(self.cluster))?;
+        }
         by("progress", progress::await_rest(self.cluster))?;
         if self.rng.u8(..3) == 0 {
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node, Crash::PowerLoss));
@@ -234,6 +239,6 @@ impl Run<'_> {
         for actor in &self.plan.actors {
             served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
         }
-        by("progress", progress::await_idle(self.cluster, 1))
+        by("progress", progress::await_idle(self.cluster))
     }
 }

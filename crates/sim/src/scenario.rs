@@ -2,6 +2,7 @@
 
 use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
+use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -11,6 +12,8 @@ pub enum Trouble {
     Storm,
     /// A storm with a fault that outlasts the window for resends, and frames that come as late.
     LongStorm,
+    /// A storm in which nodes join, are drained or stay dead, so that shards split and move.
+    Reshaping,
     /// One node fails on a sound network, and the others must not notice.
     OneVictim,
 }
@@ -39,9 +42,11 @@ impl Scenario {
         let trouble = match rng.u16(..500) {
             0 => Trouble::LongStorm,
             1..75 => Trouble::OneVictim,
+            75..175 => Trouble::Reshaping,
             _ => Trouble::Storm,
         };
         let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
+        let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
         Scenario {
             seed,
             trouble,
@@ -55,7 +60,7 @@ impl Scenario {
             clients: rng.usize(2..5),
             actors: rng.usize(3..9),
             requests: spread(rng, 50, 300) as usize,
-            storm: rng.u64(2 * SECOND..8 * SECOND),
+            storm: rng.u64(2 * SECOND..8 * SECOND) + if has_death { LONG_DEATH } else { 0 },
         }
     }
 

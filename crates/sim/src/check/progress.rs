@@ -3,6 +3,7 @@
 
 use super::Verdict;
 use crate::cluster::{Cluster, Request};
+use crate::faults::Faults;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Micros, SECOND};
@@ -12,22 +13,64 @@ use std::collections::BTreeMap;
 const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
 const DRAINING: Micros = 120 * SECOND;
+/// The director takes its next step within this time.
+const PLANNING: Micros = 3 * SECOND;
+/// Every node keeps a replica of the script and of the map.
+const PINNED: u64 = 2;
 
 pub fn await_ready(cluster: &mut Cluster) -> Verdict {
-    require!(cluster.poll_until(RECOVERY, Cluster::is_ready), "the cluster is not ready: {}", groups(cluster));
+    require!(
+        cluster.poll_until(if cluster.map().version == 1 { RECOVERY } else { DRAINING }, Cluster::is_ready),
+        "the cluster is not ready: {}",
+        groups(cluster)
+    );
     Ok(())
 }
 
-/// Ownership stops moving, with each shard back at its preferred owner.
-pub fn await_preferred_owners(cluster: &mut Cluster) -> Verdict {
-    let astray = |cluster: &Cluster| {
-        let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
-        let groups = statuses.flat_map(|status| status.groups);
-        groups.filter(|group| group.leader != group.voters.first().copied()).collect::<Vec<_>>()
-    };
-    let settled = cluster.poll_until(DRAINING, |cluster| astray(cluster).is_empty() && cluster.is_ready());
-    require!(settled, "shards do not return to their preferred owners: {:?}", astray(cluster));
+/// Joins are answered, and drained nodes leave the map.
+pub fn await_operator(cluster: &mut Cluster, faults: &mut Faults) -> Verdict {
+    let end = cluster.now() + DRAINING;
+    while let Some(at) = faults.next_at() {
+        require!(at < end, "a join or drain does not end: {:?} {}", cluster.map().plan, astray(cluster));
+        cluster.run_to(at);
+        faults.do_next(cluster);
+    }
     Ok(())
+}
+
+/// Shards stop moving. Every node has the last map, and each shard is as that says, with its preferred owner.
+pub fn await_preferred_owners(cluster: &mut Cluster) -> Verdict {
+    let mut changed = (cluster.map().version, cluster.now());
+    let settled = cluster.poll_until(DRAINING, |cluster| {
+        let map = cluster.map();
+        if map.version != changed.0 {
+            changed = (map.version, cluster.now());
+        }
+        let is_final = map.version == 1 || cluster.now() >= changed.1 + PLANNING;
+        is_final && cluster.is_ready() && astray(cluster).is_empty()
+    });
+    require!(settled, "shards do not settle: {} {}", astray(cluster), groups(cluster));
+    Ok(())
+}
+
+fn astray(cluster: &Cluster) -> String {
+    let (map, mut lines) = (cluster.map(), String::new());
+    if !map.plan.down.is_empty() || map.shards.len() < map.nodes.len() * map.plan.shards_per_node as usize {
+        lines += &format!("\n  {} shards, and {:?}", map.shards.len(), map.plan);
+    }
+    for status in cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()) {
+        if cluster.host(status.node).map().version != map.version {
+            lines += &format!("\n  node {} has an old map", status.node);
+        }
+        for group in status.groups {
+            let wanted = map.shards.iter().find(|shard| shard.id == group.shard).map(|shard| &shard.members);
+            let home = map.plan.homes.get(group.shard as usize).copied();
+            if wanted != Some(&group.voters) || group.leader != home || !group.voters.contains(&status.node) {
+                lines += &format!("\n  node {} has {group:?}, and the map {wanted:?} at home {home:?}", status.node);
+            }
+        }
+    }
+    lines
 }
 
 pub fn await_answers(cluster: &mut Cluster) -> Verdict {
@@ -61,10 +104,10 @@ fn nudge_sessions(cluster: &mut Cluster) {
 }
 
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.
-pub fn await_idle(cluster: &mut Cluster, scripts: u64) -> Verdict {
+pub fn await_idle(cluster: &mut Cluster) -> Verdict {
     let nodes = cluster.nodes().len() as u64;
     let holds = |gauges: &Gauges| {
-        gauges.watches > 0 || gauges.replicas > scripts || gauges.subscriptions_served > scripts * nodes
+        gauges.watches > 0 || gauges.replicas > PINNED || gauges.subscriptions_served > PINNED * nodes
     };
     let idle = cluster.poll_until(DRAINING, |cluster| busy(cluster, holds).is_empty());
     require!(idle, "memory does not return to its idle level: {:?}", busy(cluster, holds));

@@ -2,12 +2,13 @@
 
 use super::{Address, Clock, Cluster, Event, Packet, SimDisk};
 use lanternfall_log::Lane;
-use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND};
+use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 /// The least time between two steps of a core that has work left.
 const BUSY_STEP: Micros = 20;
@@ -36,6 +37,11 @@ pub struct Host {
     pub disk_slowness: Micros,
     /// No disk job ends before this true time.
     pub disk_stuck_until: Micros,
+    /// It has left the cluster, and never starts again.
+    pub is_scrapped: bool,
+    /// The map that it joined with, and the newest that it has had. A server keeps that in a file.
+    first_map: Arc<ShardMap>,
+    newest_map: Arc<ShardMap>,
     pub(super) life: u32,
     process: Option<Process>,
 }
@@ -55,6 +61,14 @@ struct Process {
 impl Host {
     pub fn is_up(&self) -> bool {
         self.process.is_some()
+    }
+
+    pub fn map(&self) -> &Arc<ShardMap> {
+        &self.newest_map
+    }
+
+    pub fn forget_map(&mut self) {
+        self.newest_map = self.first_map.clone();
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -79,9 +93,9 @@ fn compile(name: Name, source: String) -> Result<Script, Error> {
 }
 
 impl Cluster {
-    /// Every machine, up or down.
+    /// Every machine that has not been scrapped, up or down.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.hosts.keys().copied().collect()
+        self.hosts.iter().filter(|(_, host)| !host.is_scrapped).map(|(node, _)| *node).collect()
     }
 
     pub fn host(&self, node: NodeId) -> &Host {
@@ -96,13 +110,26 @@ impl Cluster {
     pub fn add_node(&mut self, node: NodeId) {
         let clock = Clock::new(self.rng.u64(..1000 * SECOND));
         let disk = SimDisk::default();
-        self.hosts.insert(node, Host { clock, disk, disk_slowness: 0, disk_stuck_until: 0, life: 0, process: None });
+        self.hosts.insert(
+            node,
+            Host {
+                clock,
+                disk,
+                disk_slowness: 0,
+                disk_stuck_until: 0,
+                is_scrapped: false,
+                first_map: self.map.clone(),
+                newest_map: self.map.clone(),
+                life: 0,
+                process: None,
+            },
+        );
         self.start(node);
     }
 
     /// Starts a node that is down. It stays down if it finds its disk full.
     pub fn start(&mut self, id: NodeId) {
-        if self.host(id).is_up() {
+        if self.host(id).is_up() || self.host(id).is_scrapped {
             return;
         }
         let config = Config {
@@ -114,13 +141,14 @@ impl Cluster {
         };
         let now = self.now;
         let host = self.host_mut(id);
-        let node = match Node::open(config, &mut host.disk, host.clock.monotonic(now)) {
+        let mut node = match Node::open(config, &mut host.disk, host.clock.monotonic(now)) {
             Ok(node) => node,
             Err(error) if error.kind() == ErrorKind::StorageFull => {
                 return self.tell(format!("node {id} cannot start on a full disk"));
             }
             Err(error) => panic!("node {id} cannot open its disk: {error}"),
         };
+        node.handle_map(host.newest_map.clone());
         host.process = Some(Process {
             node,
             inbox: Vec::new(),
@@ -198,8 +226,11 @@ impl Cluster {
 
     /// Whether every node is up and ready, and every shard is served by one of them.
     pub fn is_ready(&self) -> bool {
-        let owned =
-            self.hosts.values().map(|host| host.status().filter(|status| status.ready).map(|it| it.owned.len()));
+        let owned = self
+            .hosts
+            .values()
+            .filter(|host| !host.is_scrapped)
+            .map(|host| host.status().filter(|status| status.ready).map(|it| it.owned.len()));
         owned.sum::<Option<usize>>() == Some(self.map.shards.len())
     }
 
@@ -287,8 +318,19 @@ impl Cluster {
                 self.trace(format_args!("node {node} logs for {}: {}", line.object, line.text));
                 self.logs.push(line);
             }
-            Output::Map(map) if map.version > self.map.version => self.map = map,
-            Output::Map(_) => {}
+            Output::Map(map) => {
+                self.host_mut(node).newest_map = map.clone();
+                if map.version > self.map.version {
+                    self.trace(format_args!("node {node} has {map:?}"));
+                    self.tell(format!(
+                        "map {} has {} nodes and {} shards",
+                        map.version,
+                        map.nodes.len(),
+                        map.shards.len()
+                    ));
+                    self.map = map;
+                }
+            }
             Output::Note(note) => self.tell(format!("node {node} notes: {note}")),
         }
     }

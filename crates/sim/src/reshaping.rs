@@ -1,0 +1,68 @@
+//! An operator who changes the cluster during a storm. The directory then splits and moves shards under the faults.
+
+use crate::cluster::{ClientIndex, Cluster, Crash, node_info};
+use crate::faults::Faults;
+use crate::scenario::Scenario;
+use fastrand::Rng;
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Admin, Op, Reply};
+use lanternfall_model::{Code, MAP_OBJECT, Micros, NodeId, NodeInfo, Principal, SECOND};
+
+/// Past the time after which the directory rebuilds a silent node's copies.
+pub const LONG_DEATH: Micros = 36 * SECOND;
+
+/// Plans joins and drains, and in a storm that is long enough a death.
+pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng: &mut Rng) {
+    let (start, operator) = (cluster.now(), cluster.add_client(Principal::operator(), false));
+    let (joins, drains) = [(1, 0), (2, 0), (4, 0), (0, 1), (1, 1), (2, 2), (3, 4)][rng.usize(..7)];
+    for number in 100..100 + joins {
+        let join = Admin::Join(NodeInfo { id: 0, ..node_info(number) });
+        faults.at(start + rng.u64(..scenario.storm / 2), move |faults, cluster| order(faults, cluster, operator, join));
+    }
+    for _ in 0..drains {
+        let drain = Admin::Drain(rng.u32(1..=scenario.nodes));
+        faults.at(start + rng.u64(..scenario.storm * 3 / 4), move |faults, cluster| {
+            order(faults, cluster, operator, drain)
+        });
+    }
+    if scenario.storm > LONG_DEATH {
+        let (node, at) = (rng.u32(1..=scenario.nodes), start + rng.u64(..scenario.storm - LONG_DEATH));
+        faults.at(at, move |faults, cluster| faults.keep_down(cluster, node, LONG_DEATH));
+    }
+}
+
+/// Repeats the order until it is answered.
+fn order(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, admin: Admin) {
+    let request = cluster.submit(operator, Call::new(MAP_OBJECT, Op::Admin(Box::new(admin.clone()))));
+    await_answer(faults, cluster, operator, admin, request);
+}
+
+fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientIndex, admin: Admin, request: usize) {
+    match (cluster.outcome(request).cloned(), &admin) {
+        (None, _) => {
+            faults.soon(cluster, move |faults, cluster| await_answer(faults, cluster, operator, admin, request))
+        }
+        (Some(Ok(Reply::Administered { node, .. })), Admin::Join(_)) => {
+            cluster.tell(format!("node {node} joins"));
+            cluster.add_node(node);
+        }
+        (Some(Ok(Reply::Administered { node, .. })), _) => {
+            cluster.tell(format!("node {node} is being drained"));
+            switch_off_once_drained(faults, cluster, node);
+        }
+        (Some(Err(error)), _) if matches!(error.code, Code::Timeout | Code::Overloaded) => {
+            faults.soon(cluster, move |faults, cluster| order(faults, cluster, operator, admin));
+        }
+        (Some(outcome), _) => cluster.tell(format!("{admin:?} gets {outcome:?}")),
+    }
+}
+
+/// A node that has left the map may be thrown away at once.
+fn switch_off_once_drained(faults: &mut Faults, cluster: &mut Cluster, node: NodeId) {
+    if cluster.map().node(node).is_some() {
+        return faults.soon(cluster, move |faults, cluster| switch_off_once_drained(faults, cluster, node));
+    }
+    cluster.tell(format!("node {node} has left the map, and is thrown away"));
+    cluster.crash(node, Crash::PowerLoss);
+    cluster.host_mut(node).is_scrapped = true;
+}
