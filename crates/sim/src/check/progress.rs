@@ -2,13 +2,12 @@
 //! reservation, handler, lock, timer, message or outcome is left in memory.
 
 use super::Verdict;
-use crate::cluster::{Cluster, Request};
+use crate::cluster::Cluster;
 use crate::faults::Faults;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Micros, SECOND};
 use lanternfall_world::Gauges;
-use std::collections::BTreeMap;
 
 const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
@@ -96,10 +95,12 @@ pub fn await_rest(cluster: &mut Cluster) -> Verdict {
 /// A client's last report of what it has heard can be lost. Its next request repeats that, or else its outcomes stay
 /// for the ten minutes in which it may resend.
 fn nudge_sessions(cluster: &mut Cluster) {
-    let shard = |request: &Request| cluster.map().shard_of(&request.object).id;
-    let used: BTreeMap<_, _> = cluster.requests.iter().map(|it| ((it.client, shard(it)), it.object.clone())).collect();
-    for ((client, _), object) in used {
-        cluster.submit(client, Call::new(object, Op::Get { items: false }));
+    let map = cluster.map().clone();
+    let id_in = |shard| (0..).map(|number| format!("nudge{number}")).find(|id| map.shard_of(id).id == shard);
+    for id in map.shards.iter().filter_map(|shard| id_in(shard.id)) {
+        for client in cluster.clients() {
+            cluster.submit(client, Call::new(id.as_str(), Op::Get { items: false }));
+        }
     }
 }
 

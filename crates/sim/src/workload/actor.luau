@@ -140,6 +140,11 @@ function actions.sleep(_: Run, step: Step)
     world.sleep(step.ms)
 end
 
+function actions.spin(_: Run, step: Step)
+    for _ = 1, step.rounds do
+    end
+end
+
 function actions.emit(run: Run, step: Step)
     world.emit("step", step.tag)
     print("emitted", step.tag)

@@ -18,6 +18,7 @@ enum RequestKind {
     Event,
     Purchase,
     Bump,
+    Claim,
     Write,
     Supply,
     Transfer,
@@ -46,6 +47,7 @@ enum StepKind {
     All,
     Lock,
     Sleep,
+    Spin,
 }
 
 /// The kinds that never suspend.
@@ -77,13 +79,13 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
             (Lock, 2),
             (Sleep, 2),
         ];
-        let local = [(Mark, 2), (Claim, 1), (Emit, 1), (Send, 3), (Timer, 2), (Watch, 1), (Spawn, 1)];
+        let local = [(Mark, 2), (Claim, 1), (Emit, 1), (Send, 3), (Timer, 2), (Watch, 1), (Spawn, 1), (Spin, 1)];
         Mix::draw(calls.into_iter().chain(local), rng)
     };
     let request_mix = {
         use RequestKind::*;
         let changes =
-            [(Event, 20), (Purchase, 8), (Bump, 3), (Write, 5), (Supply, 2), (Transfer, 4), (Haunt, 6), (Deploy, 1)];
+            [(Event, 20), (Purchase, 8), (Bump, 3), (Claim, 5), (Write, 5), (Supply, 2), (Transfer, 4), (Haunt, 6), (Deploy, 1)];
         Mix::draw(changes.into_iter().chain([(Get, 4), (Peek, 3), (Announce, 1)]), rng)
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
@@ -199,6 +201,7 @@ impl Generator<'_> {
                 let (opens, ms) = (self.rng.bool(), spread(self.rng, 1, 200));
                 return self.listed(&host, opens.then_some(Action::Mark).into_iter().chain([Action::Bump { ms }]));
             }
+            RequestKind::Claim => return self.listed(&host, [Action::Claim]),
             RequestKind::Haunt => return self.haunt(&host),
             RequestKind::Transfer => return self.gift(&host, None),
             RequestKind::Deploy => {
@@ -312,6 +315,7 @@ impl Generator<'_> {
         let anyone = if self.chance(0.1) { host.clone() } else { other.clone() };
         let action = match kind {
             StepKind::Claim => Action::Claim,
+            StepKind::Spin => Action::Spin { rounds: spread(self.rng, 20_000, 200_000) },
             StepKind::Emit => Action::Emit,
             StepKind::Sleep => Action::Sleep { ms: spread(self.rng, 1, 400) },
             StepKind::Read | StepKind::ReadItems if self.spend_views(1) => {

@@ -76,6 +76,8 @@ pub enum Action {
     Sleep {
         ms: u64,
     },
+    /// Computes for long enough to be preempted.
+    Spin { rounds: u64 },
     Emit,
     Watch {
         id: Name,

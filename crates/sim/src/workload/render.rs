@@ -114,6 +114,7 @@ impl Plan {
             }
             Action::Lock { name } => json!({ "op": "lock", "name": name }),
             Action::Sleep { ms } => json!({ "op": "sleep", "ms": ms }),
+            Action::Spin { rounds } => json!({ "op": "spin", "rounds": rounds }),
             Action::Emit => json!({ "op": "emit" }),
             Action::Watch { id, max_hz } => json!({ "op": "watch", "id": id, "max_hz": max_hz }),
             Action::Unwatch { id } => json!({ "op": "unwatch", "id": id }),
