@@ -45,11 +45,23 @@ pub enum PeerMessage {
         shard: ShardId,
         outcomes: Vec<(u64, Outcome)>,
     },
-    /// Shard `to` has missed a letter from `shard` and took none after it, or has missed its report of what it heard.
+    /// Shard `to` has missed a letter from `shard` and took none after it.
     LetterGap {
         shard: ShardId,
         to: ShardId,
         session: u64,
+    },
+    /// Asks the owner of `slot` what it has heard from shard `to`. The answer is an empty `Letters`, or `Retired`.
+    Remind {
+        slot: Slot,
+        to: ShardId,
+        session: u64,
+    },
+    /// The session is from before a split, and these slots have none of its letters left.
+    Retired {
+        to: ShardId,
+        session: u64,
+        slots: (Slot, Slot),
     },
 
     Prepare(Prepare),
@@ -197,6 +209,8 @@ pub struct Sender {
 pub struct Letters {
     pub session: u64,
     pub from: ShardId,
+    /// The session's letters all come from these slots.
+    pub from_slots: (Slot, Slot),
     pub to: ShardId,
     /// Where the sender's map says that shard ends. `heard` speaks for no slot beyond it.
     pub last_slot: Slot,

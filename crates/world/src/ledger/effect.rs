@@ -100,7 +100,7 @@ pub enum Effect {
         session: u64,
         heard: u64,
         expires_ms: u64,
-        sender: Option<ShardId>,
+        sender: Option<(Slot, Slot)>,
     },
     Outcome {
         session: u64,

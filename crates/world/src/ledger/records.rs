@@ -3,7 +3,7 @@
 use crate::TradeId;
 use bytes::Bytes;
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{Items, Name, Packed, ShardId, Slot};
+use lanternfall_model::{Items, Name, Packed, Slot};
 use lanternfall_script::{Answer, Invocation, Query, Ticket};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -136,8 +136,8 @@ pub struct SavedSession {
     pub heard: u64,
     /// After this, every request that the session has made here is too old to be taken again.
     pub expires_ms: u64,
-    /// The shard whose letters these are. They never expire, so it may have to be asked what it has heard.
-    pub sender: Option<ShardId>,
+    /// For letters, the slots that may send more. Letters never expire, so those may be asked what they have heard.
+    pub sender: Option<(Slot, Slot)>,
     /// In the order in which they finished.
     pub outcomes: VecDeque<(u64, Outcome)>,
 }

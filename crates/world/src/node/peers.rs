@@ -76,6 +76,14 @@ impl Node {
             PeerMessage::LetterGap { shard, to, session } => {
                 self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letter_gap(session, to, &self.cx));
             }
+            PeerMessage::Remind { slot, to, session } => {
+                if let Some(owner) = self.shards.owners.iter_mut().find(|owner| owner.saved.has_slot(slot)) {
+                    owner.handle_reminder(session, to, &mut self.cx);
+                }
+            }
+            PeerMessage::Retired { to, session, slots } => {
+                self.shards.owner(to).into_iter().for_each(|owner| owner.handle_retired(session, slots, &mut self.cx));
+            }
 
             PeerMessage::Prepare(prepare) => {
                 self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(prepare, cx));

@@ -10,7 +10,7 @@ use crate::context::{Context, FRAME_BYTES, Link};
 use crate::ledger::{Awaited, Effect};
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, limits, wire};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, limits, wire};
 use lanternfall_script::Answered;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -146,12 +146,23 @@ impl Owner {
 
     pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, cx: &Context) {
         self.outbox.rewind(session, to, cx.link.now);
-        // With nothing to send again, the receiver is owed a report. Not so for a session from before a split.
-        if cx.link.routes.knows(to)
-            && self.ahead.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session)
-        {
-            self.outbox.channels.entry((session, to)).or_default().reports_left = 1;
+    }
+
+    /// Shard `to` still keeps outcomes of this session.
+    pub fn handle_reminder(&mut self, session: u64, to: ShardId, cx: &mut Context) {
+        if !cx.link.routes.knows(to) {
+            return;
         }
+        cx.link.probe(to);
+        if self.ahead.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session) {
+            self.outbox.channels.entry((session, to)).or_default().reports_left = 1;
+        } else if self.ahead.outbox.iter().all(|(_, letter)| letter.session != session) {
+            self.emit(Gated::ToShard(to, PeerMessage::Retired { to, session, slots: self.slots() }));
+        }
+    }
+
+    fn slots(&self) -> (Slot, Slot) {
+        (self.saved.first_slot, self.saved.last_slot)
     }
 
     pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
@@ -208,13 +219,22 @@ impl Owner {
         if channel.sent.is_empty() {
             channel.oldest = (first, now);
         }
+        let from_slots = (self.saved.first_slot, self.saved.last_slot);
         let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
-        let mut batch =
-            Letters { session, from: self.shard, to, last_slot, heard: first, after: 0, letters: Vec::new() };
+        let mut batch = Letters {
+            session,
+            from: self.shard,
+            from_slots,
+            to,
+            last_slot,
+            heard: first,
+            after: 0,
+            letters: Vec::new(),
+        };
         // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
         // nothing behind it, and reports nothing as heard.
         if letter_at(first).session != session {
-            (batch.session, batch.heard) = (letter_at(first).session, 0);
+            (batch.session, batch.heard, batch.from_slots) = (letter_at(first).session, 0, (0, Slot::MAX));
             batch.letters.push((first, letter_at(first).clone()));
             return (channel.unsent.remove(&first) && channel.sent.insert(first)).then_some(batch);
         }
@@ -256,8 +276,10 @@ impl Owner {
         }
         // A report passes the gate too: a receipt counts as heard only once its turn is saved.
         for (session, to) in reports {
-            let (last_slot, heard) = (cx.link.routes.route(to).last_slot, self.ahead.revision);
-            let report = Letters { session, from: self.shard, to, last_slot, heard, after: 0, letters: Vec::new() };
+            let (from_slots, last_slot, heard) =
+                (self.slots(), cx.link.routes.route(to).last_slot, self.ahead.revision);
+            let report =
+                Letters { session, from: self.shard, from_slots, to, last_slot, heard, after: 0, letters: Vec::new() };
             self.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
         }
     }

@@ -12,7 +12,7 @@ use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Object, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
-use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, limits, wire};
+use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits, wire};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,8 +58,8 @@ struct Session {
     freed: usize,
     outcome_bytes: usize,
     answers: Vec<(u64, Outcome)>,
-    /// For a session of letters: their shard, and whether any have come since the last housekeeping.
-    sender: Option<ShardId>,
+    /// For letters: the slots that may still send some, and whether any have come since the last housekeeping.
+    sender: Option<(Slot, Slot)>,
     is_active: bool,
 }
 
@@ -196,6 +196,8 @@ impl Owner {
             return false;
         }
         let id = batch.session;
+        let sender = self.sessions.by_id.entry(id).or_default().sender.get_or_insert(batch.from_slots);
+        *sender = (sender.0.max(batch.from_slots.0), sender.1.min(batch.from_slots.1));
         if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
             cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
             return true;
@@ -223,9 +225,6 @@ impl Owner {
     fn open_batch(&mut self, id: u64, address: Address, heard: u64, expires_ms: u64, after: u64) -> bool {
         let session = self.sessions.by_id.entry(id).or_default();
         (session.address, session.is_active) = (address, true);
-        if let Address::Shard(_, shard) = address {
-            session.sender = Some(shard);
-        }
         session.expires_ms = session.expires_ms.max(expires_ms);
         session.hear(heard);
         after <= session.admitted || after < session.heard
@@ -370,15 +369,30 @@ impl Owner {
         }
     }
 
-    /// A shard's last report of what it has heard may be lost with a frame or with either owner.
+    /// A shard's last report of what it has heard may be lost with a frame, with either owner, or in a split.
     pub(super) fn remind_senders(&mut self, cx: &mut Context) {
         for (id, session) in &mut self.sessions.by_id {
             let is_quiet = !std::mem::take(&mut session.is_active) && !session.outcomes.is_empty();
-            if let Some(shard) = session.sender.filter(|shard| is_quiet && cx.link.routes.knows(*shard)) {
-                cx.link.send_to_shard(shard, PeerMessage::LetterGap { shard, to: self.shard, session: *id });
+            if let Some((slot, _)) = session.sender.filter(|_| is_quiet) {
+                let shard = cx.link.routes.map().shard_at(slot).id;
+                cx.link.send_to_shard(shard, PeerMessage::Remind { slot, to: self.shard, session: *id });
                 cx.link.probe(shard);
             }
         }
+    }
+
+    /// These slots will never send another letter in the session. Once none of its slots will, all has been heard.
+    pub fn handle_retired(&mut self, id: u64, slots: (Slot, Slot), cx: &mut Context) {
+        let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
+        let Some((_, last)) = session.sender.filter(|(first, _)| (slots.0..=slots.1).contains(first)) else { return };
+        if slots.1 >= last {
+            session.hear(u64::MAX);
+            return self.free_heard(id, cx);
+        }
+        let slot = slots.1 + 1;
+        session.sender = Some((slot, last));
+        let shard = cx.link.routes.map().shard_at(slot).id;
+        cx.link.send_to_shard(shard, PeerMessage::Remind { slot, to: self.shard, session: id });
     }
 
     pub(super) fn expire_sessions(&mut self, cx: &Context) {
