@@ -65,9 +65,11 @@ fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdic
 fn opening(history: &History, request: Tag) -> Option<Tag> {
     match history.plan.action(request) {
         Action::Write { coins: 0, .. } => Some(request),
-        Action::Handler(handler) => {
-            handler.steps.first().copied().filter(|tag| matches!(history.plan.action(*tag), Action::Mark | Action::Claim))
-        }
+        Action::Handler(handler) => handler
+            .steps
+            .first()
+            .copied()
+            .filter(|tag| matches!(history.plan.action(*tag), Action::Mark | Action::Claim)),
         _ => None,
     }
 }

@@ -84,8 +84,17 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     };
     let request_mix = {
         use RequestKind::*;
-        let changes =
-            [(Event, 20), (Purchase, 8), (Bump, 3), (Claim, 5), (Write, 5), (Supply, 2), (Transfer, 4), (Haunt, 6), (Deploy, 1)];
+        let changes = [
+            (Event, 20),
+            (Purchase, 8),
+            (Bump, 3),
+            (Claim, 5),
+            (Write, 5),
+            (Supply, 2),
+            (Transfer, 4),
+            (Haunt, 6),
+            (Deploy, 1),
+        ];
         Mix::draw(changes.into_iter().chain([(Get, 4), (Peek, 3), (Announce, 1)]), rng)
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
@@ -315,7 +324,7 @@ impl Generator<'_> {
         let anyone = if self.chance(0.1) { host.clone() } else { other.clone() };
         let action = match kind {
             StepKind::Claim => Action::Claim,
-            StepKind::Spin => Action::Spin { rounds: spread(self.rng, 20_000, 200_000) },
+            StepKind::Spin => Action::Spin { rounds: spread(self.rng, 20_000, 600_000) },
             StepKind::Emit => Action::Emit,
             StepKind::Sleep => Action::Sleep { ms: spread(self.rng, 1, 400) },
             StepKind::Read | StepKind::ReadItems if self.spend_views(1) => {

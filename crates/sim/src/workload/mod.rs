@@ -77,7 +77,9 @@ pub enum Action {
         ms: u64,
     },
     /// Computes for long enough to be preempted.
-    Spin { rounds: u64 },
+    Spin {
+        rounds: u64,
+    },
     Emit,
     Watch {
         id: Name,
