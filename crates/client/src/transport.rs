@@ -25,10 +25,11 @@ pub enum Hello {
         token: String,
     },
     /// `layout` is a hash of the founding map, so that nodes founded from different lists refuse each other.
+    /// A node that joined later has none.
     Peer {
         node: NodeId,
         token: String,
-        layout: u64,
+        layout: Option<u64>,
     },
 }
 

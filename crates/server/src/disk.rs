@@ -25,36 +25,42 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Creates the folder if need be. Refuses one that is in use, or was made for another `owner`.
-    pub fn open(path: &Path, owner: &str) -> Result<Folder> {
-        Folder::claim(path, owner).with_context(|| format!("data folder {}", path.display()))
+    /// Creates the folder if need be, and refuses one that is in use.
+    pub fn open(path: &Path) -> Result<Folder> {
+        let open = || -> Result<Folder> {
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let handle = File::open(path)?;
+            match lock(&handle) {
+                Err(TryLockError::WouldBlock) => bail!("a running node is using it"),
+                outcome => outcome?,
+            }
+            Ok(Folder { path: path.canonicalize()?, handle: handle.into(), open_files: Arc::default() })
+        };
+        open().with_context(|| format!("data folder {}", path.display()))
     }
 
-    fn claim(path: &Path, owner: &str) -> Result<Folder> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let handle = File::open(path)?;
-        match lock(&handle) {
-            Err(TryLockError::WouldBlock) => bail!("a running node is using it"),
-            outcome => outcome?,
+    pub fn owner(&self) -> io::Result<Option<String>> {
+        Ok(self.names()?.iter().find_map(|name| name.strip_prefix(OWNER_PREFIX)).map(Into::into))
+    }
+
+    /// Tags a new folder with its owner, and refuses one that has another.
+    pub fn claim(&self, owner: &str) -> Result<()> {
+        let path = self.path.display();
+        if let Some(found) = self.owner()? {
+            let advice = "check --id, --credentials, --hosts and --shards-per-node";
+            ensure!(found == owner, "data folder {path}: it belongs to {found}, and this is {owner}; {advice}");
+            return Ok(());
         }
-        let folder = Folder { path: path.canonicalize()?, handle: handle.into(), open_files: Arc::default() };
-        match folder.names()?.iter().find_map(|name| name.strip_prefix(OWNER_PREFIX)) {
-            Some(found) => ensure!(
-                found == owner,
-                "it belongs to {found}, and this is {owner}; check --id, --credentials, --hosts and --shards-per-node"
-            ),
-            None => {
-                File::create(path.join(format!("{OWNER_PREFIX}{owner}")))?;
-                // The folder and its parents may be new, and a power cut must not lose the way to saved data.
-                for ancestor in folder.path.ancestors().map_while(|ancestor| File::open(ancestor).ok()) {
-                    ancestor.sync_all().or_else(|error| match error.kind() {
-                        io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-                        _ => Err(error),
-                    })?;
-                }
-            }
+        File::create(self.path.join(format!("{OWNER_PREFIX}{owner}")))
+            .with_context(|| format!("data folder {path}"))?;
+        // The folder and its parents may be new, and a power cut must not lose the way to saved data.
+        for ancestor in self.path.ancestors().map_while(|ancestor| File::open(ancestor).ok()) {
+            ancestor.sync_all().or_else(|error| match error.kind() {
+                io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+                _ => Err(error),
+            })?;
         }
-        Ok(folder)
+        Ok(())
     }
 
     /// Whether a running node holds the folder at `path`.
@@ -181,7 +187,8 @@ mod tests {
     #[test]
     fn a_name_reused_after_a_rename_or_removal_is_a_new_file() {
         let dir = tempfile::tempdir().unwrap();
-        let mut one = Folder::open(dir.path(), "node-1").unwrap();
+        let mut one = Folder::open(dir.path()).unwrap();
+        one.claim("node-1").unwrap();
         let mut other = one.clone();
         one.write_at("a", 0, b"first").unwrap();
         other.rename("a", "b").unwrap();
@@ -195,11 +202,13 @@ mod tests {
     #[test]
     fn a_folder_has_one_user_and_one_owner() {
         let dir = tempfile::tempdir().unwrap();
-        let refusal = |owner| format!("{:#}", Folder::open(dir.path(), owner).err().unwrap());
-        let folder = Folder::open(dir.path(), "node-1").unwrap();
-        assert!(Folder::is_in_use(dir.path()) && refusal("node-1").contains("a running node"));
+        let folder = Folder::open(dir.path()).unwrap();
+        folder.claim("node-1").unwrap();
+        assert!(Folder::is_in_use(dir.path()));
+        assert!(format!("{:#}", Folder::open(dir.path()).err().unwrap()).contains("a running node"));
         drop(folder);
-        assert!(refusal("node-2").contains("belongs to node-1"));
-        Folder::open(dir.path(), "node-1").unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        assert!(folder.claim("node-2").unwrap_err().to_string().contains("belongs to node-1"));
+        folder.claim("node-1").unwrap();
     }
 }

@@ -4,10 +4,11 @@ use crate::mailbox::{Mail, Mailer};
 use crate::net::{Network, Receiver};
 use crate::{clock, compiler::Compiler, disk::Lanes, distance::Distance, pace::Pace};
 use lanternfall_gateway::LogRing;
-use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND};
-use lanternfall_world::{ClientId, Node, Output, Status};
+use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND, ShardMap};
+use lanternfall_world::{ClientId, Node, Output};
 use mio::{Events, Poll};
-use std::{io, io::Write, sync::Arc, thread, time::Duration};
+use std::sync::{Arc, mpsc};
+use std::{io, io::Write, thread, time::Duration};
 
 /// How often to ask the core whether it has started, or has handed everything over.
 const PHASE_CHECK: Micros = 20 * MS;
@@ -24,6 +25,7 @@ enum Phase {
 }
 
 pub struct EventLoop {
+    pub node: NodeId,
     pub core: Node,
     pub poll: Poll,
     pub network: Network,
@@ -32,6 +34,7 @@ pub struct EventLoop {
     pub lanes: Lanes,
     pub compiler: Compiler,
     pub logs: Arc<LogRing>,
+    pub map_keeper: mpsc::Sender<Arc<ShardMap>>,
     pub pace: Pace,
 }
 
@@ -54,6 +57,7 @@ impl EventLoop {
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
                     Mail::Resolved { peer, addresses } => self.network.note_resolved(now, peer, addresses),
                     Mail::WantStatus(asker) => drop(asker.send(self.core.status())),
+                    Mail::Retire if matches!(phase, Phase::Retiring { .. } | Phase::Lingering { .. }) => {}
                     Mail::Retire => {
                         tracing::info!("handing shards over");
                         self.core.retire();
@@ -103,7 +107,7 @@ impl EventLoop {
                 Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
                 Output::Log(line) => self.logs.push(line),
                 Output::Note(note) => tracing::warn!("{note}"),
-                Output::Map(map) => self.network.set_map(map),
+                Output::Map(map) => self.adopt_map(map),
             }
         }
         if let Some(distance) = &mut self.distance {
@@ -111,6 +115,16 @@ impl EventLoop {
         }
         self.network.flush(now);
         Ok(())
+    }
+
+    fn adopt_map(&mut self, map: Arc<ShardMap>) {
+        tracing::debug!(version = map.version, nodes = map.nodes.len(), shards = map.shards.len(), "new map");
+        if map.node(self.node).is_none() {
+            tracing::info!("this node has been drained");
+            self.mailer.send(Mail::Retire);
+        }
+        self.map_keeper.send(map.clone()).expect("the keeper outlives the core");
+        self.network.set_map(map);
     }
 
     /// The next phase, or none when it is time to stop.
@@ -124,8 +138,9 @@ impl EventLoop {
             }
             Phase::Retiring { until } => {
                 // A shard that this node has let go of may still need its vote to elect the next owner.
-                let Status { node, groups, .. } = self.core.status();
-                let shards_left = groups.iter().filter(|group| group.leader.is_none_or(|owner| owner == node)).count();
+                let groups = self.core.status().groups;
+                let shards_left =
+                    groups.iter().filter(|group| group.leader.is_none_or(|owner| owner == self.node)).count();
                 if shards_left > 0 && now < until {
                     return Some(phase);
                 }

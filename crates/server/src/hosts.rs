@@ -12,7 +12,7 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternfall_model::{NodeId, NodeInfo, ShardMap, VOTERS};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fs, path::Path};
+use std::{fmt, fs, path::Path, str::FromStr};
 
 pub const DEFAULT_HTTP_PORT: u16 = 7400;
 pub const DEFAULT_SHARDS_PER_NODE: u16 = 4;
@@ -30,7 +30,32 @@ pub struct Place {
     pub zone: String,
 }
 
-/// The founding nodes. The first has id 1.
+impl Place {
+    pub fn describe(&self, id: NodeId, tls: bool) -> NodeInfo {
+        let Place { host, port, http_port, machine, zone } = self.clone();
+        let http = format!("{}://{host}:{http_port}", if tls { "https" } else { "http" });
+        NodeInfo { id, address: format!("{host}:{port}"), http, machine, zone, cell: 0 }
+    }
+}
+
+/// A line of a hosts file, with one node.
+impl FromStr for Place {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> Result<Place> {
+        let [place] = parse_line(line)?.try_into().ok().context("expected one node")?;
+        Ok(place)
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Place { host, port, http_port, machine, zone } = self;
+        write!(f, "{host} http={http_port} port={port} machine={machine} zone={zone}")
+    }
+}
+
+/// The nodes of a hosts file. As founders, the first has id 1.
 #[derive(Clone, Debug)]
 pub struct Hosts(Vec<Place>);
 
@@ -52,7 +77,7 @@ impl Hosts {
                 places.push(place);
             }
         }
-        ensure!(places.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes, and this lists {}", places.len());
+        ensure!(!places.is_empty(), "it lists no host");
         Ok(Hosts(interleave(places)))
     }
 
@@ -70,16 +95,7 @@ impl Hosts {
         let count = self.0.len();
         let usual_size = if count <= ONE_CELL_NODES { count } else { (count as f64).sqrt().ceil() as usize };
         let cells = count.div_ceil(cell_size.map_or(usual_size, usize::from));
-        let scheme = if tls { "https" } else { "http" };
-        let describe = |(id, place): (NodeId, &Place)| NodeInfo {
-            id,
-            address: format!("{}:{}", place.host, place.port),
-            http: format!("{scheme}://{}:{}", place.host, place.http_port),
-            machine: place.machine.clone(),
-            zone: place.zone.clone(),
-            cell: 0,
-        };
-        let mut nodes: Vec<_> = self.places().map(describe).collect();
+        let mut nodes: Vec<_> = self.places().map(|(id, place)| place.describe(id, tls)).collect();
         // A cell's members should be close together, unlike a shard's.
         let mut by_zone: Vec<_> = nodes.iter_mut().collect();
         by_zone.sort_by(|a, b| a.zone.cmp(&b.zone));
@@ -89,8 +105,10 @@ impl Hosts {
         nodes
     }
 
-    pub fn founding(&self, shards_per_node: u16, cell_size: Option<u16>, tls: bool) -> ShardMap {
-        ShardMap::founding(self.nodes(cell_size, tls), shards_per_node.into())
+    pub fn founding(&self, shards_per_node: u16, cell_size: Option<u16>, tls: bool) -> Result<ShardMap> {
+        let count = self.0.len();
+        ensure!(count >= VOTERS, "a cluster needs at least {VOTERS} nodes, and the hosts file lists {count}");
+        Ok(ShardMap::founding(self.nodes(cell_size, tls), shards_per_node.into()))
     }
 }
 
@@ -132,7 +150,7 @@ fn interleave(places: Vec<Place>) -> Vec<Place> {
     // Machines of unequal size can still meet themselves, which swaps with nearby nodes mend.
     let count = ring.len();
     let clashes = |ring: &[Place], at: usize| {
-        let neighbours = (1..VOTERS).flat_map(|step| [(at + step) % count, (at + count - step) % count]);
+        let neighbours = (1..VOTERS).flat_map(|step| [(at + step) % count, (at + count * VOTERS - step) % count]);
         neighbours.filter(|other| ring[*other].machine == ring[at].machine).count()
     };
     for at in 0..count {
@@ -184,7 +202,7 @@ mod tests {
 
     /// The most voters of any one shard that share a value of `site`.
     fn worst_crowding(hosts: &Hosts, site: fn(&NodeInfo) -> &str) -> usize {
-        let map = hosts.founding(1, None, false);
+        let map = hosts.founding(1, None, false).unwrap();
         let crowding = |members: &[NodeId]| {
             let sites: Vec<_> = members.iter().map(|id| site(map.node(*id).unwrap())).collect();
             sites.iter().map(|one| sites.iter().filter(|other| one == *other).count()).max().unwrap()
@@ -249,7 +267,8 @@ mod tests {
             ("a\nb\na\n", "line 3: port 7400 of a is used twice"),
             ("a nodes=9 http=65530\n", "past 65535"),
         ] {
-            let error = format!("{:#}", Hosts::parse(text).unwrap_err());
+            let error =
+                format!("{:#}", Hosts::parse(text).and_then(|hosts| hosts.founding(1, None, false)).unwrap_err());
             assert!(error.contains(complaint), "{error}");
         }
     }

@@ -12,11 +12,13 @@ mod event_loop;
 pub mod files;
 pub mod hosts;
 mod mailbox;
+mod membership;
 mod net;
 mod node;
 mod pace;
 
 pub use disk::Folder;
+pub use membership::Origin;
 pub use net::listen;
 pub use node::{Config, run};
 

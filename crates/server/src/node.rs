@@ -3,12 +3,13 @@
 use crate::credentials::Credentials;
 use crate::disk::{Folder, Lanes};
 use crate::mailbox::{Mail, Mailer};
+use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
 use crate::net::{Identity, Network, Resolver, listen};
 use crate::{clock, compiler::Compiler, distance::Distance, event_loop::EventLoop, pace::Pace, spawn_essential};
 use anyhow::{Context, Result, ensure};
-use lanternfall_client::{ClusterFile, ClusterNode};
+use lanternfall_client::{ClusterFile, ClusterNode, Options};
 use lanternfall_gateway::{LocalNode, LogRing};
-use lanternfall_model::{Micros, NodeId, ShardMap, wire};
+use lanternfall_model::Micros;
 use lanternfall_world::{Node, Status};
 use mio::{Poll, Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -16,18 +17,16 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::{collections::BTreeMap, io, mem::ManuallyDrop, path::PathBuf, process::Command, sync::Arc};
 use tokio::{runtime, sync::oneshot};
-use xxhash_rust::xxh3::xxh3_64;
 
 const MAIL: Token = Token(0);
 const DISTANCE_TIMER: Token = Token(1);
 const LOOKUP_THREADS: usize = 8;
 
 pub struct Config {
-    pub node: NodeId,
+    pub origin: Origin,
     pub dir: PathBuf,
     pub credentials: Credentials,
     pub tls: bool,
-    pub founding: ShardMap,
     /// Where to listen for the binary protocol, and for HTTP. The map says what others dial.
     pub listen: SocketAddr,
     pub http: SocketAddr,
@@ -52,30 +51,32 @@ pub fn run(config: Config) -> Result<()> {
     let open_files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?;
 
-    let mut folder = Folder::open(&config.dir, &folder_owner(&config))?;
+    let mut folder = Folder::open(&config.dir)?;
     let bind = |address| listen(address).with_context(|| format!("cannot listen on {address}"));
     let (listener, http_listener) = (bind(config.listen)?, bind(config.http)?);
+    let Membership { node, first_map, newest_map, layout } = find_membership(&config, &mut folder)?;
     let poll = Poll::new()?;
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;
 
     let started = clock::now();
     let core_config = lanternfall_world::Config {
-        node: config.node,
+        node,
         boot: getrandom::u64()?,
-        founding: Arc::new(config.founding.clone()),
+        founding: first_map,
         snapshot_after_bytes: config.snapshot_after_bytes,
         watchdog: Some(clock::now),
     };
     let core = Node::open(core_config, &mut folder, started);
-    let core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
+    let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
+    core.handle_map(newest_map);
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, config.credentials.cluster_id());
-    tracing::info!(node = config.node, cluster, listen = %config.listen, http = %config.http, read_ms, "started");
+    tracing::info!(node, cluster, listen = %config.listen, http = %config.http, read_ms, "started");
 
     let logs = Arc::new(LogRing::default());
     let gateway = lanternfall_gateway::Config {
-        node: config.node,
-        cluster: way_to_self(&config, tokens.root())?,
+        node,
+        cluster: way_in(&config, [own_address(config.listen)])?,
         tokens: tokens.clone(),
         local: Arc::new(mailer.clone()),
         logs: logs.clone(),
@@ -83,12 +84,13 @@ pub fn run(config: Config) -> Result<()> {
         via: config.via.clone().into_iter().collect(),
     };
     let resolver = resolver(start_gateway(http_listener, gateway)?, mailer.clone());
-    let identity = Identity { node: config.node, layout: layout(&config.founding), tokens, tls };
+    let identity = Identity { node, layout, tokens, tls };
     let mut network = Network::new(listener, poll.registry(), identity, config.via, resolver)?;
     network.set_map(core.map().clone());
     let distance = (config.round_trip > 0).then(|| Distance::new(config.round_trip, poll.registry(), DISTANCE_TIMER));
     // Never dropped: freeing a large world piece by piece would only delay the exit.
     let mut event_loop = ManuallyDrop::new(EventLoop {
+        node,
         core,
         poll,
         network,
@@ -97,29 +99,35 @@ pub fn run(config: Config) -> Result<()> {
         compiler: Compiler::start(config.compiler, &mailer)?,
         mailer,
         logs,
+        map_keeper: start_map_keeper(folder)?,
         pace: Pace::new(config.gather),
     });
     Ok(event_loop.run()?)
 }
 
-/// Addresses are left out of this and `layout`, so that a node can move.
-fn folder_owner(config: &Config) -> String {
-    let (nodes, shards) = (config.founding.nodes.len(), config.founding.shards.len());
-    format!("node-{}-of-{nodes}.shards-{shards}.cluster-{}", config.node, config.credentials.cluster_id())
-}
-
-fn layout(founding: &ShardMap) -> u64 {
-    let cells: Vec<_> = founding.nodes.iter().map(|node| node.cell).collect();
-    xxh3_64(&wire::encode(&(&founding.shards, cells)))
-}
-
-fn way_to_self(config: &Config, token: String) -> Result<ClusterFile> {
-    let mut address = config.listen;
-    if address.ip().is_unspecified() {
-        address.set_ip(Ipv4Addr::LOCALHOST.into());
+fn find_membership(config: &Config, folder: &mut Folder) -> Result<Membership> {
+    let cluster = config.credentials.cluster_id();
+    match &config.origin {
+        Origin::Founder { node, founding } => Membership::of_founder(*node, founding.clone(), &cluster, folder),
+        Origin::Joiner { place, seeds } => {
+            let options = Options { via: config.via.clone().into_iter().collect(), ..Options::default() };
+            Membership::of_joiner(place, &Seeds { cluster: way_in(config, seeds.clone())?, options }, &cluster, folder)
+        }
     }
-    let node = ClusterNode { id: config.node, address: address.to_string(), ..ClusterNode::default() };
-    Ok(ClusterFile { token, nodes: vec![node], ca: config.tls.then(|| config.credentials.authority()).transpose()? })
+}
+
+/// What an operator's client needs to reach the cluster through these addresses.
+fn way_in(config: &Config, addresses: impl IntoIterator<Item = String>) -> Result<ClusterFile> {
+    let nodes = addresses.into_iter().map(|address| ClusterNode { address, ..ClusterNode::default() }).collect();
+    let ca = config.tls.then(|| config.credentials.authority()).transpose()?;
+    Ok(ClusterFile { token: config.credentials.tokens().root(), nodes, ca })
+}
+
+fn own_address(mut listen: SocketAddr) -> String {
+    if listen.ip().is_unspecified() {
+        listen.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    listen.to_string()
 }
 
 fn watch_signals(mailer: Mailer) -> io::Result<()> {

@@ -17,7 +17,7 @@ pub struct Config {
     pub node: NodeId,
     /// Random, and different at every start. It seeds all of the core's randomness.
     pub boot: u64,
-    /// The map that the cluster was founded with.
+    /// The map that the cluster was founded with, whose version is 1. A node that joined later may give any map.
     pub founding: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
     /// See `Engine::new`.

@@ -4,6 +4,7 @@
 //! what a node's gateway gathers (logs, status and tokens) is asked over HTTP.
 
 mod deploy;
+mod drain;
 pub mod http;
 pub mod load;
 mod logs;
@@ -53,6 +54,8 @@ pub enum Command {
     Status(With<status::Args>),
     /// Make a token for a creator, a game server or an operator
     Token(With<status::Token>),
+    /// Move a node's copies to other nodes, and take it out of the cluster
+    Drain(With<drain::Args>),
 }
 
 #[derive(clap::Args)]
@@ -157,5 +160,6 @@ pub fn run(command: Command) -> ExitCode {
         Command::Logs(with) => with.run(logs::run),
         Command::Status(with) => with.run(status::run),
         Command::Token(with) => with.run(status::token),
+        Command::Drain(with) => with.run(drain::run),
     }
 }

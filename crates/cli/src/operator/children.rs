@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, bail};
 use lanternfall_client::ClusterNode;
-use lanternfall_model::NodeId;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,14 +16,15 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
 const LOG_LINES_SHOWN: usize = 40;
 
+/// A node goes by the name of its folder.
 enum News {
-    Ready(NodeId),
-    Ended(NodeId),
+    Ready(String),
+    Ended(String),
     Interrupt,
 }
 
 pub struct Children {
-    running: BTreeMap<NodeId, Child>,
+    running: BTreeMap<String, Child>,
     news: mpsc::Receiver<News>,
     logs: PathBuf,
 }
@@ -41,37 +41,38 @@ impl Children {
         let (mut signals, interrupts) = (signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?, reporter.clone());
         thread::spawn(move || signals.forever().try_for_each(|_| interrupts.send(News::Interrupt)));
         for node in nodes {
-            let child = children.spawn(node, reporter.clone());
-            let child = child.with_context(|| format!("cannot start node {}", node.id))?;
+            let name = node.dir.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            let child = children.spawn(name.clone(), &node.command, reporter.clone());
+            let child = child.with_context(|| format!("cannot start {name}"))?;
             node.pid = child.id();
-            children.running.insert(node.id, child);
+            children.running.insert(name, child);
         }
         Ok(children)
     }
 
-    fn spawn(&self, node: &ClusterNode, reporter: mpsc::Sender<News>) -> Result<Child> {
-        let log = File::options().create(true).append(true).open(self.log(node.id))?;
-        let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+    fn spawn(&self, name: String, words: &[String], reporter: mpsc::Sender<News>) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.log(&name))?;
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
         let mut child = command.spawn()?;
-        let (id, output) = (node.id, BufReader::new(child.stdout.take().expect("it was piped")));
+        let output = BufReader::new(child.stdout.take().expect("it was piped"));
         thread::Builder::new().spawn(move || {
             for _ in output.lines().map_while(Result::ok).filter(|line| line == lanternfall_server::READY_LINE) {
-                let _ = reporter.send(News::Ready(id));
+                let _ = reporter.send(News::Ready(name.clone()));
             }
-            reporter.send(News::Ended(id)).ok()
+            reporter.send(News::Ended(name)).ok()
         })?;
         Ok(child)
     }
 
-    fn log(&self, node: NodeId) -> PathBuf {
-        self.logs.join(format!("node-{node}.log"))
+    fn log(&self, node: &str) -> PathBuf {
+        self.logs.join(format!("{node}.log"))
     }
 
     /// Says how the node ended, with the last of its log if it failed by itself.
-    fn reap(&mut self, node: NodeId) -> String {
-        let status = self.running.remove(&node).and_then(|mut child| child.wait().ok()).unwrap_or_default();
-        let mut report = format!("node {node} ended ({status}), and its log is {}", self.log(node).display());
+    fn reap(&mut self, node: &str) -> String {
+        let status = self.running.remove(node).and_then(|mut child| child.wait().ok()).unwrap_or_default();
+        let mut report = format!("{node} ended ({status}), and its log is {}", self.log(node).display());
         if status.code().is_some_and(|code| code != 0) {
             let log = String::from_utf8_lossy(&fs::read(self.log(node)).unwrap_or_default()).into_owned();
             let tail = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN));
@@ -82,13 +83,13 @@ impl Children {
 
     /// Returns false if interrupted first.
     pub fn wait_until_ready(&mut self) -> Result<bool> {
-        let mut starting: BTreeSet<_> = self.running.keys().copied().collect();
+        let mut starting: BTreeSet<_> = self.running.keys().cloned().collect();
         while !starting.is_empty() {
             match self.news.recv_timeout(PROGRESS_INTERVAL) {
                 Ok(News::Ready(node)) => drop(starting.remove(&node)),
-                Ok(News::Ended(node)) => bail!(self.reap(node)),
+                Ok(News::Ended(node)) => bail!(self.reap(&node)),
                 Ok(News::Interrupt) => return Ok(false),
-                Err(_) => eprintln!("Still waiting for nodes {starting:?}. Their logs are in {}.", self.logs.display()),
+                Err(_) => eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display()),
             }
         }
         Ok(true)
@@ -96,7 +97,7 @@ impl Children {
 
     pub fn wait_for_interrupt(&mut self) {
         while let Ok(News::Ended(node)) = self.news.recv() {
-            eprintln!("{}", self.reap(node));
+            eprintln!("{}", self.reap(&node));
         }
     }
 
@@ -109,7 +110,7 @@ impl Children {
             && let Ok(news) = self.news.recv_timeout(RETIRING_TIME_MAX)
         {
             if let News::Ended(node) = news {
-                self.reap(node);
+                self.reap(&node);
             }
         }
     }

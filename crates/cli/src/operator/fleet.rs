@@ -1,7 +1,7 @@
 //! `lanternfall host` and `lanternfall cluster-file`: a cluster on many machines, from one hosts file.
 
 use super::children::Children;
-use super::settings::{Founding, Tuning};
+use super::settings::{Founding, HOSTS_HELP, Tuning};
 use anyhow::{Result, ensure};
 use lanternfall_server::{files::write_private, hosts::Hosts};
 use std::{net::IpAddr, path::PathBuf};
@@ -13,8 +13,13 @@ pub struct HostArgs {
     /// The folder for the nodes' data and logs
     #[arg(long)]
     dir: PathBuf,
+    #[arg(long, value_name = "FILE", help = HOSTS_HELP)]
+    hosts: PathBuf,
     #[command(flatten)]
     founding: Founding,
+    /// Join a running cluster through any of these nodes. The hosts file then need only list the new hosts
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    join: Vec<String>,
     /// The address to listen on, such as 0.0.0.0. Needed unless the host is loopback
     #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
@@ -23,12 +28,20 @@ pub struct HostArgs {
 }
 
 pub fn run_host(args: HostArgs) -> Result<()> {
-    let hosts = Hosts::read(&args.founding.hosts)?;
+    let hosts = Hosts::read(&args.hosts)?;
     let mut nodes = args.founding.cluster_file(&hosts)?.nodes;
     nodes.retain(|node| hosts.place(node.id).is_ok_and(|place| place.host == args.host || place.machine == args.host));
-    ensure!(!nodes.is_empty(), "{} lists no host or machine {:?}", args.founding.hosts.display(), args.host);
+    ensure!(!nodes.is_empty(), "{} lists no host or machine {:?}", args.hosts.display(), args.host);
     for node in &mut nodes {
-        args.founding.plan(node, &args.dir, &args.tuning, args.bind)?;
+        if args.join.is_empty() {
+            args.founding.plan_founder(node, &args.hosts, &args.dir, &args.tuning)?;
+        } else {
+            // Its id is not known yet, so its folder and log go by its port.
+            let place = hosts.place(node.id)?;
+            let origin = ["--join".into(), args.join.join(","), "--at".into(), place.to_string()];
+            args.founding.plan(node, &origin, &args.dir.join(format!("port-{}", place.port)), &args.tuning)?;
+        }
+        node.command.extend(args.bind.map(|address| format!("--bind={address}")));
     }
     let mut children = Children::start(&mut nodes, &args.dir)?;
     if children.wait_until_ready()? {
@@ -41,6 +54,8 @@ pub fn run_host(args: HostArgs) -> Result<()> {
 
 #[derive(clap::Args)]
 pub struct ClusterFileArgs {
+    #[arg(long, value_name = "FILE", help = HOSTS_HELP)]
+    hosts: PathBuf,
     #[command(flatten)]
     founding: Founding,
     /// Write it here, readable only by you, and not to standard output
@@ -49,7 +64,7 @@ pub struct ClusterFileArgs {
 }
 
 pub fn run_cluster_file(args: ClusterFileArgs) -> Result<()> {
-    let cluster = args.founding.cluster_file(&Hosts::read(&args.founding.hosts)?)?;
+    let cluster = args.founding.cluster_file(&Hosts::read(&args.hosts)?)?;
     let text = serde_json::to_string_pretty(&cluster)? + "\n";
     match args.out {
         Some(path) => write_private(&path, &text),

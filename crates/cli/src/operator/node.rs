@@ -1,9 +1,10 @@
 //! `lanternfall node`: one node, on any machine.
 
-use super::settings::{Founding, Tuning};
+use super::settings::{Founding, HOSTS_HELP, Tuning};
 use anyhow::{Context, Result};
 use lanternfall_model::{MS, Micros, NodeId};
-use lanternfall_server::{Config, credentials::Credentials, hosts::Hosts};
+use lanternfall_server::hosts::{Hosts, Place};
+use lanternfall_server::{Config, Origin, credentials::Credentials};
 use std::io::{self, IsTerminal};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
@@ -15,8 +16,16 @@ const SNAPSHOT_KIB: u32 = 8 << 10;
 #[derive(clap::Args)]
 pub struct Args {
     /// Which node of the hosts file this is, from 1. `lanternfall cluster-file` lists them
-    #[arg(long)]
-    id: NodeId,
+    #[arg(long, requires = "hosts", required_unless_present = "join")]
+    id: Option<NodeId>,
+    #[arg(long, value_name = "FILE", help = HOSTS_HELP, requires = "id")]
+    hosts: Option<PathBuf>,
+    /// Instead of founding a cluster, join a running one through any of these nodes' binary addresses
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', requires = "at", conflicts_with = "id")]
+    join: Vec<String>,
+    /// Where others reach the joining node, as a line of a hosts file: "10.0.0.9 zone=east"
+    #[arg(long, value_name = "LINE", requires = "join")]
+    at: Option<Place>,
     /// The node's data. If it is lost, the node copies it back from the others
     #[arg(long)]
     dir: PathBuf,
@@ -70,8 +79,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let Args { founding, tuning, .. } = &args;
-    let hosts = Hosts::read(&founding.hosts)?;
-    let place = hosts.place(args.id)?;
+    let (place, origin) = origin(&args)?;
     let address = |chosen: Option<SocketAddr>, port| {
         let usual = args.bind.or(loopback(&place.host)).map(|ip| SocketAddr::new(ip, port));
         chosen.or(usual).with_context(|| {
@@ -80,11 +88,10 @@ pub fn run(args: Args) -> Result<()> {
     };
     let micros = |ms: f64| (ms * MS as f64) as Micros;
     lanternfall_server::run(Config {
-        node: args.id,
+        origin,
         dir: args.dir.clone(),
         credentials: Credentials::read(&founding.credentials)?,
         tls: !founding.plaintext,
-        founding: hosts.founding(founding.shards_per_node, founding.cell_size, !founding.plaintext),
         listen: address(args.listen, place.port)?,
         http: address(args.http, place.http_port)?,
         via: args.via.iter().cloned().collect(),
@@ -93,6 +100,17 @@ pub fn run(args: Args) -> Result<()> {
         snapshot_after_bytes: u64::from(tuning.snapshot_kib.unwrap_or(SNAPSHOT_KIB)) << 10,
         compiler,
     })
+}
+
+fn origin(args: &Args) -> Result<(Place, Origin)> {
+    let Founding { shards_per_node, cell_size, plaintext, .. } = args.founding;
+    let Some((node, hosts)) = args.id.zip(args.hosts.as_ref()) else {
+        let place = args.at.clone().expect("clap requires --id and --hosts, or --join and --at");
+        return Ok((place.clone(), Origin::Joiner { place: place.describe(0, !plaintext), seeds: args.join.clone() }));
+    };
+    let hosts = Hosts::read(hosts)?;
+    let founding = hosts.founding(shards_per_node, cell_size, !plaintext)?;
+    Ok((hosts.place(node)?.clone(), Origin::Founder { node, founding }))
 }
 
 fn loopback(host: &str) -> Option<IpAddr> {

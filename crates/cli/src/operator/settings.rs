@@ -6,15 +6,13 @@ use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_model::NodeId;
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+
+pub const HOSTS_HELP: &str = "The hosts, one a line: HOST [nodes=N] [zone=NAME] [machine=NAME] [http=PORT] [port=PORT]";
 
 /// What is the same for every node of a cluster, at every start.
 #[derive(clap::Args)]
 pub struct Founding {
-    /// The founding hosts, one a line: HOST [nodes=N] [zone=NAME] [machine=NAME] [http=PORT] [port=PORT]
-    #[arg(long, value_name = "FILE")]
-    pub hosts: PathBuf,
     /// The folder that `lanternfall credentials` made
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
@@ -62,18 +60,21 @@ impl Founding {
         Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), ca })
     }
 
-    /// Fills in a node's folder under `dir`, and a command that starts it from any working directory.
-    pub fn plan(&self, node: &mut ClusterNode, dir: &Path, tuning: &Tuning, bind: Option<IpAddr>) -> Result<()> {
-        node.dir = std::path::absolute(node_dir(dir, node.id))?;
-        node.command = vec![absolute(&std::env::current_exe()?)?, "node".into()];
+    /// Fills in a founder's folder under `dir`, and its command.
+    pub fn plan_founder(&self, node: &mut ClusterNode, hosts: &Path, dir: &Path, tuning: &Tuning) -> Result<()> {
+        let origin = ["--id".into(), node.id.to_string(), "--hosts".into(), absolute(hosts)?];
+        self.plan(node, &origin, &node_dir(dir, node.id), tuning)
+    }
+
+    /// Fills in a node's folder, and a command that starts it from any working directory.
+    pub fn plan(&self, node: &mut ClusterNode, origin: &[String], dir: &Path, tuning: &Tuning) -> Result<()> {
+        node.dir = std::path::absolute(dir)?;
+        node.command = [&[absolute(&std::env::current_exe()?)?, "node".into()], origin].concat();
         let options = [
-            ("--id", Some(node.id.to_string())),
             ("--dir", Some(absolute(&node.dir)?)),
-            ("--hosts", Some(absolute(&self.hosts)?)),
             ("--credentials", Some(absolute(&self.credentials)?)),
             ("--shards-per-node", Some(self.shards_per_node.to_string())),
             ("--cell-size", self.cell_size.map(|size| size.to_string())),
-            ("--bind", bind.map(|address| address.to_string())),
             ("--rtt-ms", tuning.rtt_ms.map(|ms| ms.to_string())),
             ("--gather-ms", tuning.gather_ms.map(|ms| ms.to_string())),
             ("--snapshot-kib", tuning.snapshot_kib.map(|kib| kib.to_string())),

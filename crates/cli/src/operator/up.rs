@@ -97,10 +97,11 @@ pub fn start(args: &Args) -> Result<Running> {
     }
 
     let ports = shape.claim_ports()?;
-    let founding = shape.save(dir)?;
-    let mut cluster = founding.cluster_file(&Hosts::read(&founding.hosts)?)?;
+    let hosts = dir.join("hosts");
+    let founding = shape.save(dir, &hosts)?;
+    let mut cluster = founding.cluster_file(&Hosts::read(&hosts)?)?;
     for node in &mut cluster.nodes {
-        founding.plan(node, dir, &args.tuning, None)?;
+        founding.plan_founder(node, &hosts, dir, &args.tuning)?;
     }
     let mut children = Children::start(&mut cluster.nodes, dir)?;
     ensure!(children.wait_until_ready()?, "interrupted before the nodes were ready");
@@ -161,8 +162,8 @@ impl Shape {
     }
 
     /// Writes all that the nodes need beside their data.
-    fn save(&self, dir: &Path) -> Result<Founding> {
-        let (hosts, credentials) = (dir.join("hosts"), dir.join("credentials"));
+    fn save(&self, dir: &Path, hosts: &Path) -> Result<Founding> {
+        let credentials = dir.join("credentials");
         if !Credentials::exist(&credentials) {
             Credentials::create(&credentials, &[])?;
         }
@@ -172,9 +173,9 @@ impl Shape {
             let (node, http) = (at + 1, self.port + at);
             format!("127.0.0.1 machine=local-{node} http={http} port={}\n", http + self.nodes)
         };
-        write_private(&hosts, &(0..self.nodes).map(line).collect::<String>())?;
+        write_private(hosts, &(0..self.nodes).map(line).collect::<String>())?;
         let Shape { shards_per_node, cell_size, .. } = *self;
-        Ok(Founding { hosts, credentials, plaintext: !self.tls, shards_per_node, cell_size })
+        Ok(Founding { credentials, plaintext: !self.tls, shards_per_node, cell_size })
     }
 }
 

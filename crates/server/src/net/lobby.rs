@@ -109,7 +109,7 @@ impl Lobby {
                 self.identity.tokens.check_peer(&token)?;
                 if stream.lacks_certificate() {
                     Err(Code::Denied.because("a node must show the cluster's certificate"))
-                } else if layout != self.identity.layout {
+                } else if layout.zip(self.identity.layout).is_some_and(|(theirs, ours)| theirs != ours) {
                     Err(Code::Invalid.because("the nodes disagree on the hosts file, --shards-per-node or --cell-size"))
                 } else if node == self.identity.node {
                     Err(Code::Invalid.because(format!("both sides are node {node}")))

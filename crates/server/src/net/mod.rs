@@ -36,7 +36,7 @@ const READ_BYTES: usize = 128 << 10;
 pub struct Identity {
     pub node: NodeId,
     /// A hash of what all founders must agree on.
-    pub layout: u64,
+    pub layout: Option<u64>,
     pub tokens: Arc<Tokens>,
     pub tls: Option<Tls>,
 }
@@ -67,6 +67,7 @@ impl Registrar {
 }
 
 pub struct Network {
+    identity: Arc<Identity>,
     registrar: Registrar,
     lobby: Lobby,
     peers: Peers,
@@ -91,7 +92,8 @@ impl Network {
             registrar: Registrar { registry: registry.try_clone()?, last: LISTENER.0 as StreamId },
             lobby: Lobby::new(listener, identity.clone()),
             peers: Peers::new(identity.clone(), resolver),
-            clients: Clients::new(identity),
+            clients: Clients::new(identity.clone()),
+            identity,
             map: Arc::default(),
             via,
             scratch: vec![0; READ_BYTES],
@@ -102,6 +104,7 @@ impl Network {
         for node in &map.nodes {
             self.peers.set_address(node.id, self.via.get(&node.address).unwrap_or(&node.address));
         }
+        self.identity.tokens.revoke(map.revoked.iter().copied());
         self.map = map;
     }
 

@@ -39,7 +39,7 @@ struct End {
 }
 
 fn identity(node: NodeId) -> Identity {
-    Identity { node, layout: 7, tokens: Tokens::new(b"ours").into(), tls: None }
+    Identity { node, layout: Some(7), tokens: Tokens::new(b"ours").into(), tls: None }
 }
 
 fn tls() -> Tls {
@@ -197,10 +197,10 @@ fn callers_are_told_why_they_are_refused() {
     let (ours, theirs) = (identity(0).tokens, Tokens::new(b"theirs"));
     for (bytes, reason) in [
         (hello(Hello::Client { token: theirs.root() }), "not one of this cluster's"),
-        (hello(Hello::Peer { node: 2, token: theirs.peer(), layout: 7 }), "not one of this cluster's"),
-        (hello(Hello::Peer { node: 2, token: ours.root(), layout: 7 }), "not a node's"),
-        (hello(Hello::Peer { node: 2, token: ours.peer(), layout: 8 }), "disagree on the hosts file"),
-        (hello(Hello::Peer { node: 1, token: ours.peer(), layout: 7 }), "both sides are node 1"),
+        (hello(Hello::Peer { node: 2, token: theirs.peer(), layout: Some(7) }), "not one of this cluster's"),
+        (hello(Hello::Peer { node: 2, token: ours.root(), layout: Some(7) }), "not a node's"),
+        (hello(Hello::Peer { node: 2, token: ours.peer(), layout: Some(8) }), "disagree on the hosts file"),
+        (hello(Hello::Peer { node: 1, token: ours.peer(), layout: Some(7) }), "both sides are node 1"),
         (b"GET / HTTP/1.1\r\n\r\n".into(), "larger than"),
         (b"\x02\0\0\0hi".into(), "does not speak"),
     ] {
@@ -269,12 +269,11 @@ fn a_client_is_closed_for_a_huge_frame_or_for_not_reading() {
 #[test]
 fn a_revoked_token_loses_its_idle_connection() {
     let identity = identity(1);
-    let tokens = identity.tokens.clone();
-    let (token, id) = tokens.issue(&Principal::operator()).unwrap();
+    let (token, id) = identity.tokens.issue(&Principal::operator()).unwrap();
     let mut node = End::new(identity);
     let _caller = node.call(&hello(Hello::Client { token }));
     node.run_until(|node| node.seen.clients.len() == 1);
-    tokens.revoke([id]);
+    node.network.set_map(ShardMap { revoked: vec![id], ..ShardMap::default() }.into());
     node.now += SECOND;
     node.run_until(|node| node.seen.clients.is_empty());
 }

@@ -11,7 +11,7 @@ use crate::ledger::Ledger;
 use crate::replica::{Feeds, Replicas, Waiter};
 use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
-use lanternfall_model::{Error, Micros, Routes, ShardId, ShardMap};
+use lanternfall_model::{Error, Micros, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
 use shards::{Leased, Shards};
 use std::{io, sync::Arc};
@@ -34,12 +34,14 @@ pub struct Node {
     cx: Context,
     engine: Engine,
     watchdog: Option<fn() -> Micros>,
+    first_map: Arc<ShardMap>,
 }
 
 impl Node {
     pub fn open(config: Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Node> {
         let map = config.founding;
-        let founding = map.shards.iter().filter(|shard| shard.members.contains(&config.node)).map(|shard| Founding {
+        let is_founded_here = |shard: &&ShardInfo| map.version == 1 && shard.members.contains(&config.node);
+        let founding = map.shards.iter().filter(is_founded_here).map(|shard| Founding {
             shard: shard.id,
             members: shard.members.clone(),
             machine: Box::new(Ledger::new(shard.id, shard.first_slot, map.last_slot(shard.first_slot))),
@@ -57,13 +59,14 @@ impl Node {
             redirected: Vec::new(),
             placement: Default::default(),
             cx: Context {
-                link: Link::new(config.node, config.boot, Routes::new(map), now),
+                link: Link::new(config.node, config.boot, Routes::new(map.clone()), now),
                 replicas: Replicas::default(),
                 usage: Usage::default(),
                 abandoned: Vec::new(),
             },
             engine: Engine::new(config.watchdog),
             watchdog: config.watchdog,
+            first_map: map,
         };
         node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
         node.take_log_events()?;

@@ -1,0 +1,38 @@
+//! `lanternfall drain`: takes a node out of the cluster.
+
+use super::Common;
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{Code, MAP_OBJECT, NodeId};
+use serde_json::json;
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's id. It may be dead
+    node: NodeId,
+    /// Return as soon as the drain has begun
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn run(Args { node, no_wait }: Args, common: &Common) -> anyhow::Result<()> {
+    let client = common.client().await?;
+    let drain = || client.request(Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node)))));
+    drain().await?;
+    if no_wait {
+        common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
+        return Ok(());
+    }
+    let spinner = indicatif::ProgressBar::new_spinner().with_message(format!("moving node {node}'s copies"));
+    // Asking again changes nothing, and only the directory knows for certain that the node has left.
+    while !drain().await.is_err_and(|error| error.code == Code::NotFound) {
+        spinner.tick();
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    spinner.finish_and_clear();
+    common.answer(json!({ "node": node, "left": true }), format_args!("node {node} has left the cluster"));
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! How a node learns its id and the cluster's map, and how it remembers the map.
+//!
+//! A founder works both out from the hosts file. A joiner asks the directory once, and after that needs no seed: its id
+//! is in its folder's name tag and the map in a file, so a whole cluster can restart with the directory down. If the
+//! folder is lost, the directory knows the node by its address.
+
+use crate::disk::Folder;
+use crate::spawn_essential;
+use anyhow::{Context, Result, bail, ensure};
+use lanternfall_client::{Call, Client, ClusterFile, Options};
+use lanternfall_log::Disk;
+use lanternfall_model::protocol::{Admin, Op, Reply};
+use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId, NodeInfo, ShardMap, wire};
+use std::sync::{Arc, mpsc};
+use std::{io, thread, time::Duration};
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAP_FILE: &str = "map";
+const MAP_DRAFT: &str = "map.draft";
+const JOIN_RETRY: Duration = Duration::from_millis(500);
+const MAP_POLL: Duration = Duration::from_millis(50);
+
+pub enum Origin {
+    Founder {
+        node: NodeId,
+        founding: ShardMap,
+    },
+    /// The directory chooses the id and the cell. Seeds are nodes' binary addresses.
+    Joiner {
+        place: NodeInfo,
+        seeds: Vec<String>,
+    },
+}
+
+pub struct Membership {
+    pub node: NodeId,
+    /// The founding map, or for a joiner the newest.
+    pub first_map: Arc<ShardMap>,
+    pub newest_map: Arc<ShardMap>,
+    /// A hash of what founders must agree on. Addresses are left out, so that they can change.
+    pub layout: Option<u64>,
+}
+
+impl Membership {
+    pub fn of_founder(node: NodeId, founding: ShardMap, cluster: &str, folder: &mut Folder) -> Result<Membership> {
+        let (nodes, shards) = (founding.nodes.len(), founding.shards.len());
+        folder.claim(&format!("node-{node}-of-{nodes}.shards-{shards}.cluster-{cluster}"))?;
+        let cells: Vec<_> = founding.nodes.iter().map(|node| node.cell).collect();
+        let layout = Some(xxh3_64(&wire::encode(&(&founding.shards, cells))));
+        let first_map = Arc::new(founding);
+        let newest_map = read_map(folder).unwrap_or_else(|| first_map.clone());
+        Membership { node, first_map, newest_map, layout }.still_listed()
+    }
+
+    pub fn of_joiner(place: &NodeInfo, seeds: &Seeds, cluster: &str, folder: &mut Folder) -> Result<Membership> {
+        let suffix = format!("-joined.cluster-{cluster}");
+        let node = match folder.owner()? {
+            Some(owner) => {
+                let id = owner.strip_prefix("node-").and_then(|rest| rest.strip_suffix(&suffix)?.parse().ok());
+                id.with_context(|| format!("the data folder belongs to {owner}, not a joiner of cluster {cluster}"))?
+            }
+            None => seeds.join(place)?,
+        };
+        folder.claim(&format!("node-{node}{suffix}"))?;
+        let map = read_map(folder).map_or_else(|| seeds.map_since_joining(node), Ok)?;
+        if let Some(known) = map.node(node) {
+            ensure!(known.address == place.address, "the data folder belongs to node {node}, at {}", known.address);
+        }
+        write_map(folder, &map)?;
+        Membership { node, first_map: map.clone(), newest_map: map, layout: None }.still_listed()
+    }
+
+    fn still_listed(self) -> Result<Membership> {
+        if self.newest_map.node(self.node).is_none() {
+            bail!("node {} has been drained; to use this machine again, join with an empty folder", self.node);
+        }
+        Ok(self)
+    }
+}
+
+/// The way into a running cluster. Its calls wait until the cluster answers.
+pub struct Seeds {
+    pub cluster: ClusterFile,
+    pub options: Options,
+}
+
+impl Seeds {
+    fn ask<T>(&self, question: impl AsyncFn(Client) -> Result<Option<T>, Error>) -> Result<T> {
+        loop {
+            // A runtime of its own ends the client's tasks and connections.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let connect = Client::connect_with(&self.cluster, self.options.clone());
+            match runtime.block_on(async { question(connect.await?).await }) {
+                Ok(Some(answer)) => return Ok(answer),
+                Ok(None) => thread::sleep(MAP_POLL),
+                Err(error) if matches!(error.code, Code::Refused | Code::Timeout | Code::Overloaded) => {
+                    tracing::warn!(%error, "cannot join yet");
+                    thread::sleep(JOIN_RETRY);
+                }
+                Err(error) => return Err(error).context("cannot join"),
+            }
+        }
+    }
+
+    fn join(&self, place: &NodeInfo) -> Result<NodeId> {
+        let join = Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(place.clone()))));
+        self.ask(async |client| match client.request(join.clone()).await? {
+            Reply::Administered { node, .. } => Ok(Some(node)),
+            other => Err(Code::Invalid.because(format!("the directory answered {other:?}"))),
+        })
+    }
+
+    fn map_since_joining(&self, node: NodeId) -> Result<Arc<ShardMap>> {
+        self.ask(async |client| Ok(Some(client.map()).filter(|map| map.plan.last_node >= node)))
+    }
+}
+
+/// A damaged map, or one in another version's encoding, is as good as none: the cluster has it too.
+fn read_map(folder: &mut Folder) -> Option<Arc<ShardMap>> {
+    let bytes = folder.list().ok()?.contains(&MAP_FILE.into()).then(|| folder.read(MAP_FILE).ok())??;
+    let (body, checksum) = bytes.split_last_chunk()?;
+    let encoded = body.strip_prefix(&wire::VERSION.to_le_bytes())?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?
+}
+
+fn write_map(folder: &mut Folder, map: &ShardMap) -> io::Result<()> {
+    let mut bytes = wire::VERSION.to_le_bytes().to_vec();
+    wire::put(&mut bytes, map);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    folder.remove(MAP_DRAFT)?;
+    folder.write_at(MAP_DRAFT, 0, &bytes)?;
+    folder.sync(MAP_DRAFT)?;
+    folder.rename(MAP_DRAFT, MAP_FILE)?;
+    folder.sync_folder()
+}
+
+/// Saves each map that it is sent, skipping to the newest when the disk is behind.
+pub fn start_map_keeper(mut folder: Folder) -> io::Result<mpsc::Sender<Arc<ShardMap>>> {
+    let (maps, queue) = mpsc::channel::<Arc<ShardMap>>();
+    let keep = move || {
+        while let Ok(map) = queue.recv() {
+            // The folder logs a failure, and an old map only slows the next start.
+            let _ = write_map(&mut folder, &queue.try_iter().last().unwrap_or(map));
+        }
+    };
+    spawn_essential("map-keeper", keep).map(|()| maps)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_map_comes_back_unless_it_is_damaged() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(dir.path()).unwrap();
+        assert_eq!(read_map(&mut folder), None);
+        let map = ShardMap { version: 7, revoked: vec![1, 2], ..ShardMap::default() };
+        write_map(&mut folder, &map).unwrap();
+        assert_eq!(read_map(&mut folder).as_deref(), Some(&map));
+        folder.write_at(MAP_FILE, 2, &[8]).unwrap();
+        assert_eq!(read_map(&mut folder), None);
+    }
+}
