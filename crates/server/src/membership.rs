@@ -6,7 +6,7 @@
 
 use crate::disk::Folder;
 use crate::spawn_essential;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
 use lanternfall_model::protocol::{Admin, Op, Reply};
@@ -49,7 +49,7 @@ impl Membership {
         let layout = Some(xxh3_64(&wire::encode(&(&founding.shards, cells))));
         let first_map = Arc::new(founding);
         let newest_map = read_map(folder).unwrap_or_else(|| first_map.clone());
-        Membership { node, first_map, newest_map, layout }.still_listed()
+        Ok(Membership { node, first_map, newest_map, layout })
     }
 
     pub fn of_joiner(place: &NodeInfo, seeds: &Seeds, cluster: &str, folder: &mut Folder) -> Result<Membership> {
@@ -67,14 +67,7 @@ impl Membership {
             ensure!(known.address == place.address, "the data folder belongs to node {node}, at {}", known.address);
         }
         write_map(folder, &map)?;
-        Membership { node, first_map: map.clone(), newest_map: map, layout: None }.still_listed()
-    }
-
-    fn still_listed(self) -> Result<Membership> {
-        if self.newest_map.node(self.node).is_none() {
-            bail!("node {} has been drained; to use this machine again, join with an empty folder", self.node);
-        }
-        Ok(self)
+        Ok(Membership { node, first_map: map.clone(), newest_map: map, layout: None })
     }
 }
 

@@ -53,8 +53,16 @@ pub fn run(config: Config) -> Result<()> {
 
     let mut folder = Folder::open(&config.dir)?;
     let bind = |address| listen(address).with_context(|| format!("cannot listen on {address}"));
-    let (listener, http_listener) = (bind(config.listen)?, bind(config.http)?);
+    if matches!(config.origin, Origin::Joiner { .. }) {
+        // A busy port must not leave a node in the map that never runs.
+        drop((bind(config.listen)?, bind(config.http)?));
+    }
     let Membership { node, first_map, newest_map, layout } = find_membership(&config, &mut folder)?;
+    if newest_map.node(node).is_none() {
+        tracing::warn!(node, "this node has been drained; to use its machine again, join with an empty folder");
+        return Ok(());
+    }
+    let (listener, http_listener) = (bind(config.listen)?, bind(config.http)?);
     let poll = Poll::new()?;
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;

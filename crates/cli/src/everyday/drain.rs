@@ -28,8 +28,12 @@ pub async fn run(Args { node, no_wait }: Args, common: &Common) -> anyhow::Resul
     }
     let spinner = indicatif::ProgressBar::new_spinner().with_message(format!("moving node {node}'s copies"));
     // Asking again changes nothing, and only the directory knows for certain that the node has left.
-    while !drain().await.is_err_and(|error| error.code == Code::NotFound) {
-        spinner.tick();
+    loop {
+        match drain().await {
+            Err(error) if error.code == Code::NotFound => break,
+            Err(error) if !matches!(error.code, Code::Timeout | Code::Refused) => return Err(error.into()),
+            _ => spinner.tick(),
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     spinner.finish_and_clear();

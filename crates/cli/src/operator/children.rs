@@ -69,8 +69,8 @@ impl Children {
         self.logs.join(format!("{node}.log"))
     }
 
-    /// Says how the node ended, with the last of its log if it failed by itself.
-    fn reap(&mut self, node: &str) -> String {
+    /// Says how the node ended: as an error, with the last of its log, unless it stopped cleanly.
+    fn reap(&mut self, node: &str) -> Result<String> {
         let status = self.running.remove(node).and_then(|mut child| child.wait().ok()).unwrap_or_default();
         let mut report = format!("{node} ended ({status}), and its log is {}", self.log(node).display());
         if status.code().is_some_and(|code| code != 0) {
@@ -78,7 +78,7 @@ impl Children {
             let tail = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN));
             report.extend(tail.flat_map(|line| ["\n  ", line]));
         }
-        report
+        if status.success() { Ok(report) } else { bail!(report) }
     }
 
     /// Returns false if interrupted first.
@@ -87,7 +87,11 @@ impl Children {
         while !starting.is_empty() {
             match self.news.recv_timeout(PROGRESS_INTERVAL) {
                 Ok(News::Ready(node)) => drop(starting.remove(&node)),
-                Ok(News::Ended(node)) => bail!(self.reap(&node)),
+                Ok(News::Ended(node)) => {
+                    // As one that has been drained does.
+                    eprintln!("{}", self.reap(&node)?);
+                    starting.remove(&node);
+                }
                 Ok(News::Interrupt) => return Ok(false),
                 Err(_) => eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display()),
             }
@@ -95,9 +99,13 @@ impl Children {
         Ok(true)
     }
 
+    pub fn is_running(&self, pid: u32) -> bool {
+        self.running.values().any(|child| child.id() == pid)
+    }
+
     pub fn wait_for_interrupt(&mut self) {
         while let Ok(News::Ended(node)) = self.news.recv() {
-            eprintln!("{}", self.reap(&node));
+            eprintln!("{}", self.reap(&node).unwrap_or_else(|failure| failure.to_string()));
         }
     }
 
@@ -110,7 +118,7 @@ impl Children {
             && let Ok(news) = self.news.recv_timeout(RETIRING_TIME_MAX)
         {
             if let News::Ended(node) = news {
-                self.reap(&node);
+                let _ = self.reap(&node);
             }
         }
     }

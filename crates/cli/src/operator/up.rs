@@ -105,6 +105,8 @@ pub fn start(args: &Args) -> Result<Running> {
     }
     let mut children = Children::start(&mut cluster.nodes, dir)?;
     ensure!(children.wait_until_ready()?, "interrupted before the nodes were ready");
+    cluster.nodes.retain(|node| children.is_running(node.pid));
+    ensure!(!cluster.nodes.is_empty(), "every node has been drained");
     write_private(&path, &(serde_json::to_string_pretty(&cluster)? + "\n"))?;
     Ok(Running { cluster, path, children, _ports: ports })
 }

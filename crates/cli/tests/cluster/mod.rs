@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     pub fn node(&self, id: NodeId) -> &ClusterNode {
-        &self.file.nodes[id as usize - 1]
+        self.file.nodes.iter().find(|node| node.id == id).unwrap()
     }
 
     pub fn log(&self, id: NodeId) -> String {
@@ -141,24 +141,52 @@ impl Cluster {
 
     /// Starts an ended node again, and waits until it is ready.
     pub fn restart(&mut self, id: NodeId) {
-        let readies = |cluster: &Cluster| cluster.log(id).lines().filter(|line| *line == "ready").count();
-        let before = readies(self);
-        let log = || File::options().append(true).open(self.log_path(id)).unwrap();
-        let child =
-            self.command(id).arg("--tethered").stdin(Stdio::piped()).stdout(log()).stderr(log()).spawn().unwrap();
-        self.file.nodes[id as usize - 1].pid = child.id();
-        self.restarted.insert(id, child);
-        wait_for("the node to be ready", || (readies(self) > before).then_some(()));
+        self.restart_all(&[id]);
     }
 
-    /// Kills every node and `up`, as a power cut would, and runs `up` again.
+    pub fn restart_all(&mut self, ids: &[NodeId]) {
+        let readies = |cluster: &Cluster, id| cluster.log(id).lines().filter(|line| *line == "ready").count();
+        let before: Vec<_> = ids.iter().map(|id| (*id, readies(self, *id))).collect();
+        for &id in ids {
+            let log = || File::options().create(true).append(true).open(self.log_path(id)).unwrap();
+            let mut command = self.command(id);
+            let child = command.arg("--tethered").stdin(Stdio::piped()).stdout(log()).stderr(log()).spawn().unwrap();
+            self.file.nodes.iter_mut().find(|node| node.id == id).unwrap().pid = child.id();
+            self.restarted.insert(id, child);
+        }
+        wait_for("the nodes to be ready", || {
+            before.iter().all(|(id, count)| readies(self, *id) > *count).then_some(())
+        });
+    }
+
+    /// Adds a node to a plaintext cluster, on node 1's ports of another loopback address, and returns its id.
+    pub fn join(&mut self) -> NodeId {
+        let (id, seed) = (self.file.nodes.last().unwrap().id + 1, self.file.nodes[0].clone());
+        let (host, dir) = (format!("127.0.0.{id}"), self.dir().join(format!("node-{id}")));
+        let port = |address: &str| address.rsplit_once(':').unwrap().1.to_owned();
+        let at = format!("{host} http={} port={}", port(&seed.http), port(&seed.address));
+        let credentials = self.dir().join("credentials");
+        let (data, keys) = (dir.to_str().unwrap(), credentials.to_str().unwrap());
+        let origin = [&seed.command[0], "node", "--join", &seed.address, "--at", &at];
+        let command = origin.into_iter().chain(["--dir", data, "--credentials", keys, "--plaintext"]).map(Into::into);
+        let [http, address] = [&seed.http, &seed.address].map(|text| text.replace("127.0.0.1", &host));
+        self.file.nodes.push(ClusterNode { id, pid: 0, http, address, command: command.collect(), dir: dir.clone() });
+        self.restart(id);
+        id
+    }
+
+    /// Kills every node and `up`, as a power cut would, and runs `up` again. Joiners stay down.
     pub fn kill_all_and_restart(&mut self) {
+        self.kill_all_and_restart_with(&[]);
+    }
+
+    pub fn kill_all_and_restart_with(&mut self, options: &[&str]) {
         let running: Vec<_> = self.ids().into_iter().filter(|id| !has_ended(self.node(*id).pid)).collect();
         running.iter().for_each(|id| self.pause(*id));
         running.iter().for_each(|id| self.kill(*id));
         self.up.kill().unwrap();
         self.up.wait().unwrap();
-        self.up = spawn_up(self.dir(), &[]);
+        self.up = spawn_up(self.dir(), options);
         self.wait_until_up();
     }
 
