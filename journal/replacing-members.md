@@ -29,7 +29,7 @@ disk and is not one of those. Then it cannot have said anything in that seat bef
 
 ## Stalls that the simulator found
 
-None lost data. Each left a group without an owner, or a stale copy in place, for good.
+None lost data. Each left a group stalled or a member short, or a stale copy in place, for good.
 
 1. A restarted member listened only to the voters that it knew. If it had missed two replacements, it could never hear
    out two of them. It now listens to any member.
@@ -42,5 +42,7 @@ None lost data. Each left a group without an owner, or a stale copy in place, fo
 6. A founder's only copy was damaged before anyone else had it, and it never founded again.
 7. A stale member's three peers had all left before it did, so none knew of its removal. It now follows their last
    memberships to the group's new home.
+8. A founder was wiped before anyone had its group, founded it again, and then got its first disk back. Both attempts
+   had given it seat 1. Every message now names its sender's disk, and the seat must match.
 
-The first showed within 300 seeds. Numbers 3, 4, 5 and 7 showed in only 10 of 15,000.
+The first showed within 300 seeds. Numbers 3, 4, 5 and 7 showed in only 10 of 15,000, and number 8 in one of 25,000.

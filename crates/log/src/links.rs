@@ -4,7 +4,10 @@
 //! accepted only when it answers our challenge, which changes with each acceptance. A boot that had ended before its
 //! successor was accepted never saw the new challenge.
 
-use crate::message::{Health, Item, Message};
+use crate::{
+    membership::DiskId,
+    message::{Health, Item, Message},
+};
 use lanternfall_model::{Map, NodeId};
 use std::collections::VecDeque;
 
@@ -97,13 +100,13 @@ impl Links {
     }
 
     /// Packs what was sent since the last call.
-    pub fn seal(&mut self, health: Health) {
+    pub fn seal(&mut self, disk: DiskId, health: Health) {
         for to in self.queued.drain(..) {
             let link = self.links.get_mut(&to).expect("a queued link exists");
             link.is_queued = false;
             let (boot, meetings) = (self.boot, link.meetings);
             let mut pack =
-                |answer, items| self.sealed.push_back((to, Message { boot, meetings, answer, health, items }));
+                |answer, items| self.sealed.push_back((to, Message { boot, meetings, answer, disk, health, items }));
             if let Some(challenge) = link.stranger.take() {
                 pack(challenge, Vec::new());
                 if link.items.is_empty() {

@@ -13,6 +13,7 @@ pub struct Message {
     pub(crate) meetings: u32,
     /// The receiver's challenge, as the sender last saw it.
     pub(crate) answer: u64,
+    pub(crate) disk: DiskId,
     pub(crate) health: Health,
     pub(crate) items: Vec<Item>,
 }

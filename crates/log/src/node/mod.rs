@@ -10,8 +10,8 @@ use crate::{
     disk::{self, Job, Recovered, RecoveredLog},
     group::{Delivery, Group},
     links::Verdict,
-    membership::{Replica, Tombstone},
-    message::{Body, EntryKind, Item},
+    membership::{DiskId, Replica, Tombstone},
+    message::{Body, EntryKind, Item, Standing},
     timing::TICK,
     transfer::Receiving,
 };
@@ -134,11 +134,11 @@ impl<M: Machine> Log<M> {
             }
         }
         for item in message.items {
-            self.route(from, item);
+            self.route(from, message.disk, item);
         }
     }
 
-    fn route(&mut self, node: NodeId, item: Item) {
+    fn route(&mut self, node: NodeId, disk: DiskId, item: Item) {
         let Item { shard, from, to, body } = item;
         let from = Replica { node, seat: from };
         if !self.orphans.is_empty() && (self.orphans.contains_key(&shard) || matches!(body, Body::Removed(_))) {
@@ -160,6 +160,9 @@ impl<M: Machine> Log<M> {
             (body, Some(group)) if group.replica().seat == to => {
                 if group.membership().has_removed(from) && !matches!(body, Body::Removed(_)) {
                     self.send_removal(shard, from);
+                } else if group.membership().contains(from) && !group.membership().seats(from, disk) {
+                    // A founder's earlier disk has come back, with a first attempt at this group that no one joined.
+                    group.on_standing(&mut self.cx, node, Standing { disk, held: 0, dropped: 0, moved_on: false });
                 } else {
                     group.receive(&mut self.cx, from, body);
                 }
@@ -209,7 +212,7 @@ impl<M: Machine> Log<M> {
         }
         if self.cx.links.has_unsealed() {
             let health = self.cx.health();
-            self.cx.links.seal(health);
+            self.cx.links.seal(self.cx.wal.disk(), health);
         }
     }
 

@@ -48,6 +48,19 @@ fn an_empty_disk_does_not_make_up_a_quorum() {
 }
 
 #[test]
+fn a_founders_abandoned_first_attempt_is_not_taken_for_a_member() {
+    let mut sim = Sim::new(1, Setup::default());
+    sim.wait(SECOND, 100, |sim| sim.nodes[0].disk.names().iter().any(|name| name.ends_with(".snapshot")));
+    let first_attempt = sim.node(0).disk.clone();
+    sim.replace_disk(0, MemoryDisk::default());
+    sim.settle();
+    assert_eq!(files(&mut sim, 0, ".snapshot"), ["shard-0-1.snapshot"]);
+    sim.replace_disk(0, first_attempt);
+    sim.settle();
+    assert_eq!(files(&mut sim, 0, ".snapshot"), ["shard-0-5.snapshot"]);
+}
+
+#[test]
 fn a_torn_tail_is_not_damage() {
     let mut sim = busy();
     let segment = fresh_segment(&mut sim);
