@@ -127,7 +127,7 @@ fn time_crowd(script_count: usize, host: &mut Idle) {
     println!("{script_count} scripts compiled in a child process in {:.2?}", start.elapsed());
 
     let (mut engine, mut random) = (Engine::new(Some(now_us)), fastrand::Rng::with_seed(1));
-    let (mut waiting, mut times, mut peak_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut waiting, mut times, mut peak_bytes) = (Vec::with_capacity(100_001), Vec::new(), 0);
     for number in 0..1_000_000 {
         let (event, start) = (event("purchase", number), cpu_time());
         let turn = engine.start(&scripts[random.usize(..script_count)], &event, host);

@@ -3,7 +3,7 @@
 use crate::budget::{FREE_HELD_BYTES, SLICE_COST};
 use crate::context::Context;
 use crate::heap::THREAD_BYTES;
-use crate::meter::{Mode, Stop};
+use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
@@ -41,7 +41,7 @@ struct Parts {
 impl Handler {
     /// The most that it can be keeping alive.
     pub fn heap_bytes(&self) -> usize {
-        THREAD_BYTES + self.0.run.usage.bytes
+        THREAD_BYTES + self.0.run.held_bytes()
     }
 }
 
@@ -148,11 +148,13 @@ impl Engine {
         let is_live = !run.notes.replaying();
         heap.vm.meter().begin_slice(run.usage, module.bytes, if is_live { Mode::Live } else { Mode::Replay });
 
+        heap.vm.main().records().swap_lent(&mut run.records);
         let mut context = Context { run, host: host.filter(|_| is_live).map(|host| host as &mut dyn Host) };
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event));
         let mut end = begun.and_then(|()| context.run_slice(heap));
         let (Context { run, host }, meter) = (context, heap.vm.meter());
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
+        heap.vm.main().records().swap_lent(&mut run.records);
         run.usage = meter.usage();
         if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. })) {
             run.usage.turn_cost = 0;
@@ -162,7 +164,8 @@ impl Engine {
 
         if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Preempted) = end {
             let creator = host.as_deref().map(Host::creator);
-            end = self.store.hold(*module_id, holding, run.usage, creator).and(end);
+            let held = Usage { bytes: run.held_bytes(), ..run.usage };
+            end = self.store.hold(*module_id, holding, held, creator).and(end);
         }
         let end = match end {
             Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },

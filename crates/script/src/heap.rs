@@ -10,8 +10,8 @@ use crate::meter::Meter;
 /// A new coroutine, with its stack.
 pub const THREAD_BYTES: usize = 1_300;
 const SPARE_THREADS: usize = 256;
-/// A cycle starts when the heap has doubled and grown by this much more.
-const GROWTH_BYTES: usize = 256 << 10;
+/// A cycle starts when the heap has doubled, and grown by at least this much.
+const GROWTH_BYTES: usize = 128 << 10;
 const STEP_BYTES: usize = 16 << 10;
 const STEP_BYTES_MAX: usize = 2 << 20;
 /// Collector work for each allocated byte, while a cycle is under way.
@@ -112,6 +112,6 @@ impl Heap {
         }
         self.in_cycle = !self.vm.collect(bytes);
         let size = self.vm.heap_bytes();
-        self.next_step_at_bytes = if self.in_cycle { size + STEP_BYTES } else { 2 * size + GROWTH_BYTES };
+        self.next_step_at_bytes = if self.in_cycle { size + STEP_BYTES } else { size + size.max(GROWTH_BYTES) };
     }
 }

@@ -23,6 +23,7 @@ mod module;
 mod notes;
 mod order;
 mod prefetch;
+mod records;
 mod run;
 mod state;
 mod store;

@@ -10,7 +10,7 @@ use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
-use crate::{Answer, Invocation, Ticket, budget, failure, value, world};
+use crate::{Answer, Invocation, Ticket, budget, failure, records, value, world};
 use lanternfall_model::{Code, Error, Name, Packed};
 
 const TURN_COST: usize = 150;
@@ -45,6 +45,7 @@ pub struct Run {
     pub state: State,
     pub notes: Notes,
     pub prefetch: Prefetch,
+    pub records: Vec<Ref>,
     /// An answer that has come, and starts the next turn.
     pub arrived: Option<(Ticket, Answer)>,
     branches: Vec<Branch>,
@@ -68,7 +69,7 @@ pub enum SliceEnd {
 fn push_event(stack: Stack, event: &Invocation) -> Result<(), Stop> {
     let present = [!event.args.is_nil(), event.avatar.is_some(), event.offer.is_some(), event.view.is_some()];
     let count = 1 + present.into_iter().filter(|present| *present).count() + 2 * usize::from(event.from.is_some());
-    stack.push_table(0, count);
+    records::push(stack, count);
     stack.push_known(Known::Name);
     stack.push_copy(1);
     stack.set(-3);
@@ -84,7 +85,7 @@ fn push_event(stack: Stack, event: &Invocation) -> Result<(), Stop> {
     }
     if let Some(offer) = &event.offer {
         stack.push_known(Known::Offer);
-        stack.push_table(0, 2);
+        records::push(stack, 2);
         for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
             stack.push_known(key);
             world::push_map(stack, &items.0)?;
@@ -108,6 +109,11 @@ fn push_event(stack: Stack, event: &Invocation) -> Result<(), Stop> {
 impl Run {
     pub fn branch_id(&self) -> u32 {
         self.current as u32
+    }
+
+    /// At most.
+    pub fn held_bytes(&self) -> usize {
+        self.usage.bytes + self.records.len() * records::RECORD_BYTES
     }
 
     pub fn wait_for(&mut self, ticket: Ticket) {
@@ -147,10 +153,11 @@ impl Run {
 
     /// Gives back all that the handler holds in the VM, and makes `self` fit for another.
     pub fn end(&mut self, heap: &mut Heap, returned: bool) {
-        let is_plain = returned && self.usage.bytes < budget::FREE_HELD_BYTES;
+        let is_small = self.usage.bytes < budget::FREE_HELD_BYTES;
+        records::take_back(heap.vm.main(), &mut self.records, self.usage.bytes);
         for branch in self.branches.drain(..) {
             if let Some(thread) = branch.thread {
-                heap.return_thread(thread, is_plain);
+                heap.return_thread(thread, returned && is_small);
             }
             if let Some(join) = branch.join {
                 heap.vm.main().release(join.list);

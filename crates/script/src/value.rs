@@ -2,6 +2,7 @@
 
 use crate::luau::{Kind, Known, Slot, Stack};
 use crate::meter::Stop;
+use crate::records;
 use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
 use lanternfall_model::packed::Writer;
 use lanternfall_model::{Code, Error, Packed, Value};
@@ -38,7 +39,7 @@ pub fn push(stack: Stack, bytes: &[u8]) -> Result<(), Stop> {
             let count = fields.count();
             stack.meter().work(TABLE_COST + count * 3 * VALUE_COST)?;
             stack.reserve(4);
-            stack.push_table(0, count);
+            records::push(stack, count);
             for (key, value) in fields {
                 stack.push_text(key);
                 push(stack, value)?;

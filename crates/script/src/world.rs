@@ -6,7 +6,7 @@ use crate::library::{define, names_in};
 use crate::luau::{Flow, Kind, Known, Slot, Stack};
 use crate::meter::Stop;
 use crate::notes::Tag;
-use crate::{Answered, Call, Query, View, budget, lint, prefetch, value};
+use crate::{Answered, Call, Query, View, budget, lint, prefetch, records, value};
 use lanternfall_model::limits::{COUNT_END, READ_ALL_IDS, TIMER_PERIOD_MS_MIN};
 use lanternfall_model::protocol::Write;
 use lanternfall_model::{Code, Error, Items, Packed, Value};
@@ -46,7 +46,7 @@ fn perform(stack: Stack, context: &mut Context, call: Call) -> Called {
 
 pub fn push_view(stack: Stack, view: &View) -> Result<(), Stop> {
     stack.reserve(4);
-    stack.push_table(0, 4);
+    records::push(stack, 4);
     stack.push_known(Known::Id);
     stack.push_text(view.id.as_str());
     stack.set(-3);

@@ -16,7 +16,7 @@ mod vm;
 pub use stack::{Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
-use crate::meter::Meter;
+use crate::{meter::Meter, records::Records};
 use std::{cell::Cell, ffi::c_void};
 
 /// Values that every handler needs, kept ready in the registry.
@@ -49,6 +49,7 @@ const KNOWN_COUNT: usize = Known::Next as usize + 1;
 /// What the callbacks of one VM share.
 struct Shared {
     meter: Meter,
+    records: Records,
     known: [Cell<(i32, *const c_void)>; KNOWN_COUNT],
     /// The running handler's `Context`, or null outside `Vm::resume`.
     context: Cell<*mut c_void>,

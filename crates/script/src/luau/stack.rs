@@ -1,7 +1,7 @@
 //! The values of one call frame.
 
 use super::{Known, Shared};
-use crate::meter::Meter;
+use crate::{meter::Meter, records::Records};
 use mlua::ffi;
 use std::ffi::{CStr, c_int};
 use std::{mem, slice};
@@ -55,6 +55,10 @@ pub struct Stack<'a> {
 impl<'a> Stack<'a> {
     pub fn meter(self) -> &'a Meter {
         &self.shared.meter
+    }
+
+    pub fn records(self) -> &'a Records {
+        &self.shared.records
     }
 
     pub fn top(self) -> Slot {
@@ -216,6 +220,20 @@ impl<'a> Stack<'a> {
 
     pub fn freeze(self, table: Slot) {
         unsafe { ffi::lua_setreadonly(self.raw, table, 1) }
+    }
+
+    /// Makes a table like new, but for its capacity.
+    pub fn wipe(self, table: &Ref) {
+        self.push_ref(table);
+        unsafe {
+            ffi::lua_setreadonly(self.raw, -1, 0);
+            ffi::lua_cleartable(self.raw, -1);
+            if !ffi::lua_getmetatablepointer(self.raw, -1).is_null() {
+                self.push_nil();
+                self.set_metatable(-2);
+            }
+        }
+        self.pop(1);
     }
 
     pub fn is_frozen(self, table: Slot) -> bool {

@@ -191,7 +191,7 @@ impl Vm {
     /// Its globals are Luau's pure libraries, not yet guarded.
     pub fn new(meter: Meter) -> Vm {
         let (known, context, yielded) = (Default::default(), Default::default(), Resumed::Waiting.into());
-        let shared = Box::into_raw(Box::new(Shared { meter, known, context, yielded }));
+        let shared = Box::into_raw(Box::new(Shared { meter, records: Default::default(), known, context, yielded }));
         unsafe {
             let main = ffi::lua_newstate(allocate, shared.cast());
             assert!(!main.is_null(), "out of memory");

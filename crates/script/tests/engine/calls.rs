@@ -47,6 +47,22 @@ fn the_event_and_self_have_every_field() {
 }
 
 #[test]
+fn a_handler_sees_nothing_of_the_one_before() {
+    let body = "local seen = { event = table.clone(event), view = table.clone(world.read('a').state) }
+        for _, t in { event, world.read('a'), world.read('a').state } do
+            assert(not getmetatable(t) and not table.isfrozen(t) and #t == 0)
+            t.secret, t[1] = 1, 1
+            table.freeze(setmetatable(t, { __index = t }))
+        end
+        return seen";
+    let mut rig = Rig::new(body, json!({}));
+    for cold in [false, true, false, true] {
+        rig.host.cold = cold;
+        assert_eq!(rig.run().unwrap(), json!({"event": {"name": "go"}, "view": {"me": "a"}}));
+    }
+}
+
+#[test]
 fn every_call_reaches_the_host() {
     let mut rig = Rig::new(
         r#"world.send("a", "hi", { 1 }); world.watch("a", "_w", { max_hz = 5 }); world.unwatch("a")
