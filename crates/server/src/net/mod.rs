@@ -4,9 +4,11 @@
 //! are apart so that the clock can be read between them: the core's leases need a time that is later than its input.
 
 mod clients;
+mod datagrams;
 mod lobby;
 mod peers;
 mod pool;
+mod shared;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -25,6 +27,7 @@ use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 
 /// Lower tokens are the event loop's.
 const LISTENER: Token = Token(16);
+const DATAGRAMS: Token = Token(15);
 
 /// How much one turn reads. Peers come first and get more, because leases and commits ride on them.
 const PEER_BYTES_PER_TURN: usize = 4 << 20;
@@ -76,6 +79,9 @@ pub struct Network {
     /// Addresses to dial in place of those in the map.
     via: BTreeMap<String, String>,
     scratch: Vec<u8>,
+    shared: Option<shared::Shared>,
+    datagrams: Option<datagrams::Datagrams>,
+    now: Micros,
 }
 
 impl Network {
@@ -88,7 +94,19 @@ impl Network {
     ) -> io::Result<Network> {
         let (mut listener, identity) = (TcpListener::from_std(listener), Arc::new(identity));
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        // The trials: `shared-MS`, `udp` or `udp-far`. Every node must be given the same.
+        let trial = std::env::var("LANTERNFALL_LINKS").unwrap_or_default();
+        let hold_ms = trial.strip_prefix("shared-").and_then(|ms| ms.parse::<Micros>().ok());
+        let mut datagrams = None;
+        if trial.starts_with("udp") {
+            let made =
+                datagrams.insert(datagrams::Datagrams::new(listener.local_addr()?, &identity, trial == "udp-far")?);
+            registry.register(&mut made.socket, DATAGRAMS, Interest::READABLE)?;
+        }
         Ok(Network {
+            shared: hold_ms.map(|ms| shared::Shared::new(identity.node, ms * 1_000)),
+            datagrams,
+            now: 0,
             registrar: Registrar { registry: registry.try_clone()?, last: LISTENER.0 as StreamId },
             lobby: Lobby::new(listener, identity.clone()),
             peers: Peers::new(identity.clone(), resolver),
@@ -105,6 +123,8 @@ impl Network {
             self.peers.set_address(node.id, self.via.get(&node.address).unwrap_or(&node.address));
         }
         self.identity.tokens.revoke(map.revoked.iter().copied());
+        self.shared.iter_mut().for_each(|shared| shared.set_map(&map));
+        self.datagrams.iter_mut().for_each(|datagrams| datagrams.set_map(&map, &self.via));
         self.map = map;
     }
 
@@ -115,12 +135,15 @@ impl Network {
     pub fn note(&mut self, event: &Event) {
         if event.token() == LISTENER {
             self.lobby.note_caller();
+        } else if event.token() == DATAGRAMS {
+            self.datagrams.iter_mut().for_each(|datagrams| datagrams.is_readable = true);
         } else if !self.peers.pool.note(event) && !self.clients.pool.note(event) {
             self.lobby.pool.note(event);
         }
     }
 
     pub fn read(&mut self) {
+        self.datagrams.iter_mut().for_each(|datagrams| datagrams.read(&mut self.scratch));
         self.peers.pool.read(&mut self.scratch, PEER_BYTES_PER_TURN);
         self.clients.pool.read(&mut self.scratch, CLIENT_BYTES_PER_TURN);
         self.lobby.pool.read(&mut self.scratch, LOBBY_BYTES_PER_TURN);
@@ -139,13 +162,24 @@ impl Network {
                 },
             }
         }
-        self.peers.deliver(now, receiver);
+        self.now = now;
+        for (from, frame) in self.datagrams.iter_mut().flat_map(|datagrams| datagrams.take_arrived()) {
+            let _ = receiver.peer_frame(from, &frame);
+        }
+        self.peers.deliver(now, |from, frame| {
+            let ours = self.shared.as_mut().map_or(Some((from, frame)), |shared| shared.receive(now, from, frame));
+            ours.map_or(Ok(()), |(from, frame)| receiver.peer_frame(from, frame))
+        });
         self.clients.deliver(receiver);
     }
 
     /// Drops the frame if the link has no room for it.
     pub fn send_to_peer(&mut self, to: NodeId, frame: Vec<u8>) {
-        self.peers.send(to, frame);
+        match (&mut self.shared, &mut self.datagrams) {
+            (Some(shared), _) => shared.send(self.now, to, frame),
+            (_, Some(datagrams)) => datagrams.send(to, frame).into_iter().for_each(|frame| self.peers.send(to, frame)),
+            _ => self.peers.send(to, frame),
+        }
     }
 
     /// Closes the connection if it has no room for the frame.
@@ -154,6 +188,10 @@ impl Network {
     }
 
     pub fn flush(&mut self, now: Micros) {
+        if let Some(shared) = &mut self.shared {
+            shared.release_due(now);
+            shared.outgoing.drain(..).for_each(|(to, frame)| self.peers.send(to, frame));
+        }
         self.peers.pool.flush();
         self.clients.flush(now);
         self.lobby.pool.flush();
@@ -164,7 +202,9 @@ impl Network {
     /// When the next turn is needed if the poller reports nothing.
     pub fn deadline(&self) -> Micros {
         let has_work = self.peers.pool.has_work() || self.clients.pool.has_work() || self.lobby.pool.has_work();
-        if has_work { 0 } else { self.peers.deadline().min(self.lobby.deadline()) }
+        let has_work = has_work || self.datagrams.as_ref().is_some_and(|datagrams| datagrams.is_readable);
+        let held = self.shared.as_ref().map_or(Micros::MAX, shared::Shared::deadline);
+        if has_work { 0 } else { self.peers.deadline().min(held).min(self.lobby.deadline()) }
     }
 }
 
