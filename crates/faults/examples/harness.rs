@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use lanternfall_client::ClusterFile;
 use lanternfall_faults::run::{self, Faults, Load, Verdict};
-use lanternfall_faults::timed::{Background, outage, overload};
+use lanternfall_faults::timed::{Background, growth, outage, overload};
 use lanternfall_faults::{Layout, record};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -49,6 +49,15 @@ enum Command {
         #[command(flatten)]
         background: Background,
     },
+    /// Under load, add nodes and then restart each in turn. Counts the errors, and checks the record
+    Grow {
+        #[command(flatten)]
+        layout: Layout,
+        #[command(flatten)]
+        background: Background,
+        #[command(flatten)]
+        growth: growth::Growth,
+    },
     /// Check a saved record
     Check { record: PathBuf },
 }
@@ -62,6 +71,7 @@ async fn main() -> Result<()> {
         }
         Command::Outage { layout, background, faults } => return outage::run(layout, background, faults).await,
         Command::Overload { layout, background } => return overload::run(layout, background).await,
+        Command::Grow { layout, background, growth } => growth::run(layout, background, growth).await?,
         Command::Check { record } => Verdict::of(&record::load(&record)?),
     };
     print!("{}\n{}", verdict.summary, verdict.report);

@@ -45,6 +45,10 @@ pub enum Kind {
     Rolling,
     /// Kill an owner while it has a handler suspended in each kind of call
     Ambush,
+    /// Add a node. Shards then split and move during the faults that follow
+    Join,
+    /// Drain a node that has joined
+    Drain,
 }
 
 pub struct Nemesis<'a> {
@@ -132,6 +136,8 @@ impl Nemesis<'_> {
                     }
                 }
             }
+            Kind::Join => fault.nodes = vec![cluster.join()?],
+            Kind::Drain => fault.nodes = Vec::from_iter(cluster.drain().await?),
             Kind::Ambush => self.ambush(fault).await?,
         }
         Ok(())
@@ -179,7 +185,7 @@ impl Nemesis<'_> {
         let (driver, asked) = (self.lane.driver.clone(), fault.nodes[0]);
         let (errand, victim, callee) = loop {
             let (errand, depot) = load::errand_objects(&mut self.lane).await?;
-            match (driver.http.owner(asked, &errand).await, driver.http.owner(asked, &depot).await) {
+            match (self.cluster.http.owner(asked, &errand).await, self.cluster.http.owner(asked, &depot).await) {
                 (Some(victim), Some(callee)) if victim != callee => break (errand, victim, callee),
                 _ => {}
             }

@@ -54,13 +54,14 @@ impl Verdict {
 
 /// Starts a cluster on this machine and breaks it. The record goes to `record.jsonl` in its directory.
 pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults) -> Result<Verdict> {
-    let mut cluster = Local::start(layout, true).await?;
+    let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
+    let joiners = faults.rounds * kinds.iter().filter(|kind| **kind == Kind::Join).count();
+    let mut cluster = Local::start(layout, true, joiners).await?;
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
     let mut nemesis = Nemesis { cluster: &mut cluster, lane: lane.fork() };
     lane.start(load.mix).await?;
 
-    let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
     let (objects, mut rng) = (driver.objects.lock().unwrap().clone(), lane.rng.fork());
     'rounds: for _ in 0..faults.rounds {
         rng.shuffle(&mut kinds);
@@ -95,7 +96,7 @@ pub async fn on_given_cluster(cluster: &ClusterFile, load: Load, time: Duration,
     conclude(&driver, record)
 }
 
-fn conclude(driver: &Driver, path: &Path) -> Result<Verdict> {
+pub(crate) fn conclude(driver: &Driver, path: &Path) -> Result<Verdict> {
     let entries = driver.record.entries();
     record::save(&entries, path)?;
     Ok(Verdict::of(&entries))
@@ -103,7 +104,7 @@ fn conclude(driver: &Driver, path: &Path) -> Result<Verdict> {
 
 /// Stops the load, and reads every object until the world has come to rest or has had long enough. Every reading
 /// stays in the record, so reading again can hide no wrong answer.
-async fn settle(lane: &mut Lane, mix: Mix) {
+pub(crate) async fn settle(lane: &mut Lane, mix: Mix) {
     let driver = lane.driver.clone();
     driver.finish().await;
     if mix == Mix::Everything {

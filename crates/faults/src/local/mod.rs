@@ -12,8 +12,8 @@ use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_model::{Map, NodeId};
 use links::{CLIENTS, Links};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 use tokio::process::{Child, Command};
@@ -51,6 +51,7 @@ pub struct Local {
     pub links: Links,
     /// Where the harness's clients should dial.
     pub via: Map<String, String>,
+    joiners: VecDeque<ClusterNode>,
     running: BTreeMap<NodeId, Child>,
     /// While it lives, no other cluster picks the ports of a node that is down.
     _up: Child,
@@ -93,25 +94,75 @@ async fn found(layout: &Layout) -> Result<(ClusterFile, Child)> {
     Ok((file, up))
 }
 
+/// A node that can join later. It has a loopback address of its own, so it can use the first node's ports.
+fn joiner(file: &ClusterFile, id: NodeId, dir: &Path) -> ClusterNode {
+    let (first, host, dir) = (&file.nodes[0], format!("127.0.0.{id}"), dir.join(format!("node-{id}")));
+    let [http, address] = [&first.http, &first.address].map(|text| text.replace("127.0.0.1", &host));
+    let [http_port, port] = [&http, &address].map(|text| text.rsplit(':').next().unwrap_or_default());
+    let seeds = file.nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(",");
+    let mut command = first.command.clone();
+    for (option, replacement) in [
+        ("--id", ["--join".into(), seeds]),
+        ("--hosts", ["--at".into(), format!("{host} http={http_port} port={port}")]),
+        ("--dir", ["--dir".into(), dir.display().to_string()]),
+    ] {
+        let at = command.iter().position(|word| word == option).expect("a founder's command has this option");
+        command.splice(at..at + 2, replacement);
+    }
+    ClusterNode { id, pid: 0, http, address, dir, command }
+}
+
 impl Local {
-    /// Without proxies, links are as fast as they can be, and cannot be cut.
-    pub async fn start(layout: Layout, proxied: bool) -> Result<Local> {
+    /// Without proxies, links are as fast as they can be, and cannot be cut. `joiners` nodes may join later.
+    pub async fn start(layout: Layout, proxied: bool, joiners: usize) -> Result<Local> {
         let (mut file, up) = found(&layout).await?;
+        ensure!(
+            joiners == 0 || file.ca.is_none(),
+            "joiners' addresses are not in the certificate: leave out join or --tls"
+        );
+        let ids = (1..).skip(layout.nodes).take(joiners);
+        let mut joiners: VecDeque<_> = ids.map(|id| joiner(&file, id, &layout.dir)).collect();
         let (mut links, mut via) = (Links::default(), Map::default());
-        let addresses: Vec<_> = file.nodes.iter().map(|node| (node.id, node.address.clone())).collect();
+        let addresses: Vec<_> = file.nodes.iter().chain(&joiners).map(|node| (node.id, node.address.clone())).collect();
         for (to, address) in addresses.into_iter().filter(|_| proxied) {
             via.insert(address.clone(), links.open(CLIENTS, to, address.clone()).await?);
-            for node in file.nodes.iter_mut().filter(|node| node.id != to) {
+            for node in file.nodes.iter_mut().chain(&mut joiners).filter(|node| node.id != to) {
                 let proxy = links.open(node.id, to, address.clone()).await?;
                 node.command.extend(["--via".into(), format!("{address}={proxy}")]);
             }
         }
-        let mut local = Local { http: Http::new(&file)?, layout, file, links, via, running: BTreeMap::new(), _up: up };
+        let (http, running) = (Http::new(&file)?, BTreeMap::new());
+        let mut local = Local { layout, file, http, links, via, joiners, running, _up: up };
         local.start_stopped()?;
         if let Some((node, why)) = local.await_ready().await {
             bail!("node {node} {why}");
         }
         Ok(local)
+    }
+
+    /// Starts the next joiner. Nodes get their ids in order, so it must be ready before another joins.
+    pub fn join(&mut self) -> Result<NodeId> {
+        let node = self.joiners.pop_front().context("no more nodes were planned")?;
+        let id = node.id;
+        self.file.nodes.push(node);
+        self.http = Http::new(&self.file)?;
+        self.start_stopped()?;
+        Ok(id)
+    }
+
+    /// Drains the oldest joiner, if there is one, and waits for it to leave. The founders stay, for the load's HTTP.
+    pub async fn drain(&mut self) -> Result<Option<NodeId>> {
+        let Some(id) = self.file.nodes.get(self.layout.nodes).map(|node| node.id) else { return Ok(None) };
+        let mut drain = Command::new(&self.layout.program);
+        drain.args(["drain", &id.to_string(), "--cluster"]).arg(self.layout.dir.join("cluster.json"));
+        let mut child = self.running.remove(&id).context("the node was running")?;
+        let leaving = async { tokio::try_join!(drain.stdout(Stdio::null()).kill_on_drop(true).status(), child.wait()) };
+        let (drained, ended) =
+            timeout(2 * PATIENCE, leaving).await.with_context(|| format!("node {id} did not leave"))??;
+        ensure!(drained.success() && ended.success(), "draining gave {drained}, and node {id} {ended}");
+        self.file.nodes.remove(self.layout.nodes);
+        self.http = Http::new(&self.file)?;
+        Ok(Some(id))
     }
 
     pub fn node(&self, id: NodeId) -> &ClusterNode {

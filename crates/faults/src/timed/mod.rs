@@ -1,8 +1,9 @@
-//! Runs that measure time: how long a failure is felt and by whom, and what overload does.
+//! Runs that measure time: how long a failure is felt and by whom, and what overload and growth do.
 //!
 //! `lanternfall bench` supplies the load. Beside it, probes go out on a fixed schedule, whatever became of earlier
 //! ones. Each is a door's work: a bounded read of another object, and then a saved write.
 
+pub mod growth;
 pub mod outage;
 pub mod overload;
 

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 const SECONDS: u64 = 30;
 
 pub async fn run(layout: Layout, background: Background) -> Result<()> {
-    let cluster = Local::start(layout, false).await?;
+    let cluster = Local::start(layout, false, 0).await?;
     let peak = background.peak(&cluster).await?;
     let total = async |metric| anyhow::Ok(cluster.http.metric(metric).await?.iter().sum::<f64>());
     let memory_mb = async || anyhow::Ok((total("process_resident_memory_bytes").await? / 1e6).round());
