@@ -50,7 +50,7 @@ fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientInde
             cluster.tell(format!("node {node} is being drained"));
             switch_off_once_drained(faults, cluster, node);
         }
-        (Some(Err(error)), _) if matches!(error.code, Code::Timeout | Code::Overloaded) => {
+        (Some(Err(error)), _) if matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
             faults.soon(cluster, move |faults, cluster| order(faults, cluster, operator, admin));
         }
         (Some(outcome), _) => cluster.tell(format!("{admin:?} gets {outcome:?}")),

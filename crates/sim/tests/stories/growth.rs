@@ -80,3 +80,39 @@ fn a_dead_nodes_copies_are_rebuilt_and_it_gets_them_back() {
     cluster.start(dead);
     assert!(cluster.poll_until(120 * SECOND, |cluster| is_even(cluster, &[1, 2, 3, 4, 5], 4)), "{:#?}", cluster.map());
 }
+
+#[test]
+fn a_node_that_joins_and_never_starts_holds_up_no_other_move() {
+    let mut cluster = filled(5, 2);
+    administer(&mut cluster, Admin::Join(node_info(6)));
+    administer(&mut cluster, Admin::Join(node_info(7)));
+    cluster.add_node(7);
+    write_until(&mut cluster, 120, |cluster| {
+        let started = [1, 2, 3, 4, 5, 7];
+        let keeps = |node: &NodeId| cluster.host(*node).status().unwrap().groups.len();
+        cluster.map().plan.down == [6]
+            && cluster.map().shards.iter().all(|shard| !shard.members.contains(&6))
+            && started.iter().map(keeps).sum::<usize>() == 4 * cluster.map().shards.len()
+            && cluster.is_ready()
+    });
+}
+
+#[test]
+fn events_and_failover_go_on_with_the_directory_down() {
+    let mut cluster = filled(12, 1);
+    let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    keepers.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    let is_apart = |id: &String| cluster.map().shard_of(id).members.iter().all(|node| !keepers.contains(node));
+    let apart: Vec<String> = (0..OBJECTS).map(|index| format!("o{index}")).filter(is_apart).collect();
+    cluster.run_for(40 * SECOND);
+    assert_eq!(cluster.owner_of(MAP_OBJECT), None);
+
+    let (owner, killed_at) = (cluster.owner_of(&apart[0]).unwrap(), cluster.now());
+    cluster.crash(owner, Crash::PowerLoss);
+    let add = Op::Write(Write { add: Packed::from_json(&json!({ "n": 1 })), ..Write::default() });
+    for id in &apart {
+        cluster.call(id, add.clone()).unwrap();
+        assert_eq!(cluster.get(id).unwrap().state.to_json()["n"], 1);
+    }
+    assert!(cluster.now() - killed_at < SECOND);
+}

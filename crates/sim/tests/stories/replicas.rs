@@ -8,6 +8,8 @@ use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::{Address, Fate, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
+use std::cell::Cell;
+use std::rc::Rc;
 
 /// With the reader fed by the owner, and by a relay.
 fn direct_and_relayed() -> [Setup; 2] {
@@ -134,5 +136,45 @@ fn history_12_an_owner_that_pauses_past_its_lease_answers_and_vouches_for_nothin
         let answer = cluster.wait(get);
         assert!(!matches!(answer, Ok(Reply::Object(_))), "{answer:?}");
         cluster.wait(read).unwrap_err();
+    }
+}
+
+#[test]
+fn a_paused_relay_costs_its_cell_no_error_and_no_wait_beyond_one_round_trip() {
+    const ROUND_TRIP: u64 = 40 * MS;
+    let mut cluster = world_of(Setup::new(16, 1).in_cells(8));
+    cluster.network.delay = ROUND_TRIP / 2;
+    let target = cluster.object_on(1, "target", &[]);
+    let readers: Vec<_> = (9..=16).map(|node| (node, cluster.object_on(node, "reader", &[]))).collect();
+    for _ in 0..2 {
+        readers.iter().for_each(|(_, reader)| cluster.warm(reader, &target));
+    }
+    let (fed, seen) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    cluster.intercept({
+        let (fed, seen) = (fed.clone(), seen.clone());
+        move |packet| {
+            if let (Address::Node(1), Address::Node(to @ 9..), Some(PeerMessage::Feed(feed))) =
+                (packet.from, packet.to, packet.peer_message())
+                && !feed.news.is_empty()
+            {
+                fed.set(to);
+                seen.set(seen.get() + 1);
+            }
+            Fate::Pass
+        }
+    });
+    cluster.set_n(&target, 1);
+    cluster.run_for(300 * MS);
+    assert_eq!(seen.get(), 1, "the owner sends a change once to each cell");
+
+    cluster.pause(fed.get(), 60 * SECOND);
+    for n in 2..12 {
+        cluster.set_n(&target, n);
+        for (_, reader) in readers.iter().filter(|(node, _)| *node != fed.get()) {
+            let began = cluster.now();
+            assert!(cluster.read_n(reader, &target, json!({})).unwrap().as_u64() >= Some(n.saturating_sub(2)));
+            assert!(cluster.now() - began < ROUND_TRIP + 5 * MS);
+        }
+        cluster.run_for(100 * MS);
     }
 }

@@ -81,10 +81,14 @@ impl Node {
             let Some(owner) = self.shards.owner(group.shard) else { continue };
             let (first_slot, last_slot, reign) = (owner.saved.first_slot, owner.saved.last_slot, owner.reign);
             let since = |node: &NodeId| (*node, self.placement.silent_since.get(node).copied().unwrap_or(now));
-            silent.extend(group.silent.iter().map(since));
-            let lost = group.silent.iter().copied().filter(|node| now >= silent[node] + LOST_AFTER).collect();
-            let is_changing = !group.learners.is_empty();
             let wanted = map.shard_at(first_slot);
+            // A node that never answers is never made a learner, so the group does not miss it.
+            let absent =
+                wanted.members.iter().filter(|node| !group.voters.contains(node) && !group.learners.contains(node));
+            let missed = group.silent.iter().chain(absent);
+            silent.extend(missed.clone().map(since));
+            let lost = missed.copied().filter(|node| now >= silent[node] + LOST_AFTER).collect();
+            let is_changing = !group.learners.is_empty();
             // This node's map may be older than the shard.
             if wanted.id == group.shard && map.last_slot(first_slot) <= last_slot {
                 if map.last_slot(first_slot) < last_slot {
