@@ -6,6 +6,7 @@ mod demo;
 mod everyday;
 mod operator;
 mod sim;
+mod sim_scale;
 mod terminal;
 
 use clap::{Parser, Subcommand};
@@ -47,6 +48,8 @@ enum Command {
     Bench(bench::Args),
     /// Run the fault simulator, and exit with 0 if every promise held
     Sim(sim::Args),
+    /// Count the packets of a large simulated cluster
+    SimScale(sim_scale::Args),
     /// The child process in which a node compiles scripts
     #[command(hide = true)]
     CompileScripts,
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         Command::ClusterFile(args) => operator::fleet::run_cluster_file(args),
         Command::Bench(args) => bench::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::SimScale(args) => sim_scale::run(args),
         Command::CompileScripts => lanternfall_script::serve_compiles().map_err(Into::into),
     };
     match outcome {

@@ -11,6 +11,7 @@ mod history;
 mod report;
 mod reshaping;
 mod run;
+pub mod scale;
 mod scenario;
 mod workload;
 

@@ -112,6 +112,7 @@ pub enum Fate {
 }
 
 type Hook = Box<dyn FnMut(&Packet) -> Fate>;
+type Observer = Box<dyn FnMut(&Packet)>;
 
 pub struct Cluster {
     pub setup: Setup,
@@ -134,6 +135,7 @@ pub struct Cluster {
     /// The newest map that any node has announced.
     map: Arc<ShardMap>,
     hook: Option<Hook>,
+    observer: Option<Observer>,
     held: Vec<Packet>,
     digest: u64,
 }
@@ -156,6 +158,7 @@ impl Cluster {
             connections: Vec::new(),
             map: setup.map.clone(),
             hook: None,
+            observer: None,
             held: Vec::new(),
             digest: 0,
             setup,
@@ -223,6 +226,11 @@ impl Cluster {
         self.hook = Some(Box::new(hook));
     }
 
+    /// Shows `observer` every whole frame that is sent from now on.
+    pub fn observe(&mut self, observer: impl FnMut(&Packet) + 'static) {
+        self.observer = Some(Box::new(observer));
+    }
+
     pub fn stop_intercepting(&mut self) {
         self.hook = None;
     }
@@ -284,6 +292,7 @@ impl Cluster {
 
     fn send(&mut self, packet: Packet) {
         self.digest = xxh3_64_with_seed(&packet.frame, self.digest ^ self.now);
+        self.observer.iter_mut().for_each(|observer| observer(&packet));
         let Some(mut hook) = self.hook.take() else { return self.transmit(packet) };
         for packet in packet.into_single_messages() {
             let fate = hook(&packet);
