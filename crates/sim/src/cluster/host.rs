@@ -10,9 +10,6 @@ use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-/// The least time between two steps of a core that has work left.
-const BUSY_STEP: Micros = 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {
     /// The process dies. Its unsynced writes stay in the cache, and its connections close.
@@ -50,6 +47,7 @@ struct Process {
     node: Node,
     inbox: Vec<Input>,
     wake_at: Micros,
+    rests_until: Micros,
     /// The first job of each lane is running.
     lanes: [VecDeque<DiskJob>; 2],
     paused_until: Micros,
@@ -153,6 +151,7 @@ impl Cluster {
             node,
             inbox: Vec::new(),
             wake_at: Micros::MAX,
+            rests_until: 0,
             lanes: Default::default(),
             paused_until: 0,
             pause_in_step: None,
@@ -247,7 +246,9 @@ impl Cluster {
     }
 
     fn wake_at(&mut self, node: NodeId, time: Micros) {
-        if let Some(process) = self.process(node).filter(|process| time < process.wake_at) {
+        let Some(process) = self.process(node) else { return };
+        let time = time.max(process.rests_until);
+        if time < process.wake_at {
             process.wake_at = time;
             self.schedule(time, Event::Wake(Address::Node(node)));
         }
@@ -272,6 +273,7 @@ impl Cluster {
         if process.paused_until > now || !process.unsent.is_empty() {
             return;
         }
+        process.rests_until = now + self.setup.step_gap;
         let node = &mut process.node;
         node.set_time(clock.monotonic(now), clock.unix_ms(now));
         for input in process.inbox.drain(..) {
@@ -288,7 +290,7 @@ impl Cluster {
         }
         node.step();
         let mut outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
-        let next_step = clock.when(node.deadline()).max(now + BUSY_STEP);
+        let next_step = clock.when(node.deadline());
         if let Some(span) = process.pause_in_step.take_if(|_| !outputs.is_empty()) {
             process.unsent = outputs.split_off(if self.rng.bool() { 0 } else { self.rng.usize(..outputs.len()) });
             self.pause(id, span);

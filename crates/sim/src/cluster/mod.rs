@@ -37,6 +37,8 @@ pub struct Setup {
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
     pub step_delay: Micros,
+    /// The least time between two steps of a node, as when a busy server lets input gather.
+    pub step_gap: Micros,
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
 }
@@ -60,6 +62,7 @@ impl Setup {
             snapshot_after_bytes: 64 << 10,
             disk_delay: 300,
             step_delay: 50,
+            step_gap: 20,
             trace: false,
         }
     }

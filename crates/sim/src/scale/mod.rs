@@ -12,7 +12,7 @@ use lanternfall_world::Counters;
 use serde::Serialize;
 use traffic::{PerNode, Traffic};
 
-/// As a server has by default.
+/// As a server has by default. Only a busy one lets input gather.
 const SHARDS_PER_NODE: usize = 4;
 const GATHERING: Micros = 2 * MS;
 const NODES_PER_CLIENT: u32 = 16;
@@ -70,7 +70,8 @@ fn counters(cluster: &Cluster, node: NodeId) -> Counters {
 
 pub fn measure(settings: Settings) -> Figures {
     let founding = Setup::new(settings.nodes, SHARDS_PER_NODE).in_cells(settings.cell_size);
-    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, step_delay: GATHERING, ..founding };
+    let step_gap = if matches!(settings.load, Load::Mix(_)) { GATHERING } else { founding.step_gap };
+    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, step_gap, ..founding };
     let mut cluster = Cluster::new(setup);
     cluster.network.delay = (settings.rtt_ms * MS / 2).max(100);
     while !cluster.is_ready() {
