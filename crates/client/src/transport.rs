@@ -4,7 +4,7 @@
 //! many bytes. The caller's first frame is a [`Hello`]. The node's first frame is a [`Welcome`], or an error after
 //! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
 
-use lanternfall_model::{Code, Error, NodeId, Principal, ShardMap, wire};
+use lanternfall_model::{Code, Error, NodeId, Principal, wire};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, sync::Arc};
@@ -35,7 +35,7 @@ pub enum Hello {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Welcome {
-    Client { node: NodeId, holder: Principal, map: Arc<ShardMap> },
+    Client { node: NodeId, holder: Principal },
     Peer { node: NodeId },
 }
 

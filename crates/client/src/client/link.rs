@@ -3,7 +3,7 @@
 use super::driver::{Command, Mailbox};
 use crate::ClusterNode;
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
-use lanternfall_model::protocol::ToNode;
+use lanternfall_model::protocol::{ToClient, ToNode};
 use lanternfall_model::{Code, Error, Map, NodeId, Principal, ShardMap, wire};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -29,42 +29,44 @@ pub struct Network {
 pub struct Opened {
     pub node: NodeId,
     pub holder: Principal,
-    pub map: Arc<ShardMap>,
     stream: Box<dyn Stream>,
     unread: Vec<u8>,
 }
 
+impl Opened {
+    /// Only a client's first connection asks: a large cluster's map is far too big to send on each.
+    async fn with_map(mut self) -> io::Result<(Opened, Arc<ShardMap>)> {
+        let answer = exchange(&mut self.stream, &wire::encode(&ToNode::WantMap), &mut self.unread).await?;
+        match wire::decode(&answer).map_err(io::Error::other)? {
+            ToClient::Map(map) => Ok((self, map)),
+            _ => Err(io::Error::other("it sent something other than its map")),
+        }
+    }
+}
+
 impl Network {
-    /// A node that cannot be reached gives `refused`. Any other error is the node's own answer.
     async fn open(&self, address: &str) -> Result<Opened, Error> {
         let address = self.via.get(address).map_or(address, String::as_str);
-        let opened = timeout(OPEN_TIMEOUT, self.shake_hands(address)).await.unwrap_or_else(|late| Err(late.into()));
-        opened.map_err(|cause| Code::Refused.because(format!("cannot reach the node at {address}: {cause}")))?
+        in_time(address, self.shake_hands(address)).await?
     }
 
     async fn shake_hands(&self, address: &str) -> io::Result<Result<Opened, Error>> {
-        let mut stream = self.dialer.dial(address).await?;
-        let (mut hello, mut received) = (Vec::new(), Vec::new());
-        transport::put_frame(&mut hello, &transport::encode_opening(&Hello::Client { token: self.token.clone() }));
-        stream.write_all(&hello).await?;
-        stream.flush().await?;
-        loop {
-            read_more(&mut stream, &mut received).await?;
-            let mut rest = &received[..];
-            if let Some(frame) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
-                return Ok(match transport::decode_opening::<Result<Welcome, Error>>(frame).flatten() {
-                    Ok(Welcome::Client { node, holder, map }) => {
-                        Ok(Opened { node, holder, map, stream, unread: rest.to_vec() })
-                    }
-                    Ok(Welcome::Peer { .. }) => Err(Code::Invalid.because("the node took this client for a node")),
-                    Err(refusal) => Err(refusal),
-                });
-            }
-        }
+        let (mut stream, mut unread) = (self.dialer.dial(address).await?, Vec::new());
+        let hello = transport::encode_opening(&Hello::Client { token: self.token.clone() });
+        let welcome = exchange(&mut stream, &hello, &mut unread).await?;
+        Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
+            Ok(Welcome::Client { node, holder }) => Ok(Opened { node, holder, stream, unread }),
+            Ok(Welcome::Peer { .. }) => Err(Code::Invalid.because("the node took this client for a node")),
+            Err(refusal) => Err(refusal),
+        })
     }
 
     /// Opens whichever of `nodes` answers first. `seed` picks the one to start with, to spread clients out.
-    pub async fn open_any(self: &Arc<Self>, nodes: &[ClusterNode], seed: u64) -> Result<Opened, Error> {
+    pub async fn open_any(
+        self: &Arc<Self>,
+        nodes: &[ClusterNode],
+        seed: u64,
+    ) -> Result<(Opened, Arc<ShardMap>), Error> {
         let mut failure = Code::Invalid.because("the cluster file names no node");
         let (before, after) = nodes.split_at(seed as usize % nodes.len().max(1));
         let mut untried = after.iter().chain(before);
@@ -72,7 +74,7 @@ impl Network {
         loop {
             if let Some(node) = untried.next() {
                 let (network, address) = (self.clone(), node.address.clone());
-                attempts.spawn(async move { network.open(&address).await });
+                attempts.spawn(async move { in_time(&address, network.open(&address).await?.with_map()).await });
             }
             match timeout(OPEN_STAGGER, attempts.join_next()).await {
                 Ok(None) => return Err(failure),
@@ -80,6 +82,29 @@ impl Network {
                 Ok(Some(Ok(answer))) => return answer,
                 Ok(Some(Err(_))) | Err(_) => {}
             }
+        }
+    }
+}
+
+/// A node that cannot be reached gives `refused`. Any other error of opening is the node's own answer.
+async fn in_time<T>(address: &str, step: impl Future<Output = io::Result<T>>) -> Result<T, Error> {
+    let outcome = timeout(OPEN_TIMEOUT, step).await.unwrap_or_else(|late| Err(late.into()));
+    outcome.map_err(|cause| Code::Refused.because(format!("cannot reach the node at {address}: {cause}")))
+}
+
+/// Sends one frame and takes one. Whatever came behind it stays in `received`.
+async fn exchange(stream: &mut Box<dyn Stream>, frame: &[u8], received: &mut Vec<u8>) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    transport::put_frame(&mut bytes, frame);
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    loop {
+        read_more(stream, received).await?;
+        let mut rest = &received[..];
+        if let Some(frame) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
+            let frame = frame.to_vec();
+            *received = rest.to_vec();
+            return Ok(frame);
         }
     }
 }

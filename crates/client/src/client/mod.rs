@@ -124,10 +124,10 @@ impl Client {
         let network =
             Arc::new(Network { dialer: Dialer::new(cluster.ca.as_deref())?, token: cluster.token.clone(), via });
         let id = getrandom::u64().expect("the system has randomness");
-        let first = network.open_any(&cluster.nodes, id).await?;
-        let session = Session::new(id, first.map.clone(), session::Options { in_flight_per_shard, lossy: false, home });
+        let (first, map) = network.open_any(&cluster.nodes, id).await?;
+        let session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, lossy: false, home });
         let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
-        let (map_sender, map) = watch::channel(first.map.clone());
+        let (map_sender, map) = watch::channel(map);
         tokio::spawn(Driver::new(session, network, mailbox.clone(), map_sender, linger).run(first));
         Ok(Client { shared: Arc::new(Shared { mailbox, holder, map }), timeout_ms: limits::DEFAULT_TIMEOUT_MS })
     }

@@ -5,7 +5,7 @@ use super::stream::Stream;
 use super::{Identity, Receiver};
 use lanternfall_client::transport::{Welcome, encode_opening};
 use lanternfall_gateway::Grant;
-use lanternfall_model::{Code, Error, Micros, Role, SECOND, ShardMap, limits};
+use lanternfall_model::{Code, Error, Micros, Role, SECOND, limits};
 use socket2::TcpKeepalive;
 use std::{sync::Arc, time::Duration};
 
@@ -41,13 +41,13 @@ impl Clients {
         }
     }
 
-    pub fn adopt(&mut self, id: StreamId, mut stream: Stream, grant: Grant, map: Arc<ShardMap>) {
+    pub fn adopt(&mut self, id: StreamId, mut stream: Stream, grant: Grant) {
         let keepalive = TcpKeepalive::new().with_time(SILENCE_MAX * 2).with_interval(SILENCE_MAX);
         let watched = stream.socket().set_tcp_keepalive(&keepalive);
         if let Err(error) = watched.and_then(|()| stream.socket().set_tcp_user_timeout(Some(SILENCE_MAX))) {
             stream.fail(error);
         }
-        let welcome = Welcome::Client { node: self.identity.node, holder: grant.holder.clone(), map };
+        let welcome = Welcome::Client { node: self.identity.node, holder: grant.holder.clone() };
         stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
         self.pool.insert(id, stream, grant);
     }

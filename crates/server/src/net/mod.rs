@@ -75,7 +75,6 @@ pub struct Network {
     lobby: Lobby,
     peers: Peers,
     clients: Clients,
-    map: Arc<ShardMap>,
     /// Addresses to dial in place of those in the map.
     via: BTreeMap<String, String>,
     scratch: Vec<u8>,
@@ -112,7 +111,6 @@ impl Network {
             peers: Peers::new(identity.clone(), resolver),
             clients: Clients::new(identity.clone()),
             identity,
-            map: Arc::default(),
             via,
             scratch: vec![0; READ_BYTES],
         })
@@ -125,7 +123,6 @@ impl Network {
         self.identity.tokens.revoke(map.revoked.iter().copied());
         self.shared.iter_mut().for_each(|shared| shared.set_map(&map));
         self.datagrams.iter_mut().for_each(|datagrams| datagrams.set_map(&map, &self.via));
-        self.map = map;
     }
 
     pub fn note_resolved(&mut self, now: Micros, peer: NodeId, addresses: io::Result<Vec<SocketAddr>>) {
@@ -156,7 +153,7 @@ impl Network {
                 Caller::Client(grant) => match self.clients.check_room(&grant) {
                     Ok(()) => {
                         receiver.client_opened(id, grant.holder.clone());
-                        self.clients.adopt(id, stream, grant, self.map.clone());
+                        self.clients.adopt(id, stream, grant);
                     }
                     Err(error) => self.lobby.refuse(now, stream, error),
                 },
