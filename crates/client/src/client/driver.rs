@@ -201,7 +201,10 @@ impl Driver {
                 }
             }
             Command::Closed(node, failure) => self.handle_closed(now, node, failure),
-            Command::Finish => self.is_finishing = true,
+            Command::Finish => {
+                self.is_finishing = true;
+                self.session.report_all();
+            }
         }
     }
 

@@ -26,6 +26,9 @@ const RESTART_INTERVAL: Micros = 100 * MS;
 const SWEEP_INTERVAL: Micros = 100 * MS;
 const RESENDS_PER_SWEEP: usize = 256;
 const REPORT_DELAY: Micros = 200 * MS;
+/// A client of a large cluster uses each shard seldom, and a prompt report would cost a packet for every request.
+/// So reports wait this long for each shard in the map, and most ride on the next request instead.
+const REPORT_DELAY_PER_SHARD: Micros = 10 * MS;
 /// Reports of `heard` get no answer, so where frames can be lost they are repeated, at growing intervals.
 const REPORT_TRIES: u32 = 6;
 
@@ -45,9 +48,9 @@ pub struct Lane {
     shard: ShardId,
     pub queue: Queue,
     pub follows: Follows,
-    /// Whether the session has this lane on its list of those to serve now, and of those with timers.
+    /// Whether the session has this lane on its list of those to serve now, and when it will next serve it.
     pub is_dirty: bool,
-    pub is_active: bool,
+    pub timer: Option<Micros>,
     confirmed: bool,
     quiet_since: Micros,
     /// When the oldest unanswered `Locate` was sent.
@@ -60,8 +63,9 @@ pub struct Lane {
     next_restart: Micros,
     next_sweep: Micros,
     next_expiry: Micros,
-    /// When to report `heard` next, and how many tries came before.
+    /// Since when a report of `heard` has waited, and how many tries came before.
     report: Option<(Micros, u32)>,
+    is_report_urgent: bool,
 }
 
 impl Lane {
@@ -127,7 +131,13 @@ impl Lane {
     }
 
     pub fn report_soon(&mut self, now: Micros) {
-        self.report = Some((now + REPORT_DELAY, 0));
+        self.report = Some((now, 0));
+    }
+
+    /// Says whether there is anything to report.
+    pub fn hasten_report(&mut self) -> bool {
+        self.is_report_urgent = true;
+        self.report.is_some()
     }
 
     /// Removes the requests whose deadline has passed.
@@ -264,9 +274,11 @@ impl Lane {
     }
 
     fn report(&mut self, context: &mut Context) -> Micros {
-        if let Some((at, tries)) = self.report
-            && context.now >= at
-        {
+        let shards = if self.is_report_urgent { 0 } else { context.routes.map().shards.len() as u64 };
+        let due = |(since, tries): (Micros, u32)| {
+            since + (REPORT_DELAY << tries.saturating_sub(1)).max(shards * REPORT_DELAY_PER_SHARD)
+        };
+        if let Some((_, tries)) = self.report.filter(|report| context.now >= due(*report)) {
             if self.confirmed {
                 let batch = ToNode::Batch(self.batch(context, 0));
                 context.outbox.put(context.routes.route(self.shard).node, &batch);
@@ -274,8 +286,8 @@ impl Lane {
                 self.probe(context);
             }
             let goes_on = tries + 1 < REPORT_TRIES && (context.lossy || !self.confirmed);
-            self.report = goes_on.then_some((context.now + (REPORT_DELAY << tries), tries + 1));
+            self.report = goes_on.then_some((context.now, tries + 1));
         }
-        self.report.map_or(NEVER, |(at, _)| at)
+        self.report.map_or(NEVER, due)
     }
 }

@@ -19,7 +19,8 @@ use outbox::{IDS_PER_MESSAGE, Outbox, REQUEST_BYTES};
 use peeks::Peeks;
 use queue::Pending;
 use reads::{Marks, Overlaps, Wanted};
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::{BinaryHeap, VecDeque};
+use std::{cmp::Reverse, sync::Arc};
 
 const UNSTAMPED: u64 = u64::MAX;
 const IN_FLIGHT_BYTES_PER_SHARD: usize = 32 << 20;
@@ -79,10 +80,9 @@ pub struct Session {
     routes: Routes,
     /// By shard id.
     lanes: Vec<Lane>,
-    /// The lanes that the next step must serve, and those with timers.
+    /// The lanes that the next step must serve, and when others must be. A lane ignores all its timers but the soonest.
     dirty: Vec<ShardId>,
-    active: Vec<ShardId>,
-    next_timer: Micros,
+    timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
     moved: Vec<Moved>,
     next_want_map: Micros,
     follow_count: usize,
@@ -105,8 +105,7 @@ impl Session {
             routes: Routes::new(map),
             lanes: Vec::new(),
             dirty: Vec::new(),
-            active: Vec::new(),
-            next_timer: Micros::MAX,
+            timers: BinaryHeap::new(),
             moved: Vec::new(),
             next_want_map: 0,
             follow_count: 0,
@@ -216,20 +215,30 @@ impl Session {
             let error = Code::Timeout.because(format!("no replica of {} answered in time", asked.peek.id));
             self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, Err(error));
         }
-        if now >= self.next_timer {
-            self.next_timer = Micros::MAX;
-            for shard in std::mem::take(&mut self.active) {
-                self.touch(shard).is_active = false;
+        while let Some(&Reverse((due, shard))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if self.lanes[shard as usize].timer.take_if(|soonest| *soonest == due).is_some() {
+                self.touch(shard);
             }
         }
         while let Some(shard) = self.dirty.pop() {
             let next = self.serve(now, shard);
             let lane = &mut self.lanes[shard as usize];
             lane.is_dirty = false;
-            if next != Micros::MAX && !std::mem::replace(&mut lane.is_active, true) {
-                self.active.push(shard);
+            let due = next.max(now + 1).checked_next_multiple_of(TIMER_GRAIN);
+            if let Some(due) = due.filter(|due| lane.timer.is_none_or(|soonest| *due < soonest)) {
+                lane.timer = Some(due);
+                self.timers.push(Reverse((due, shard)));
             }
-            self.next_timer = self.next_timer.min(next.max(now + TIMER_GRAIN));
+        }
+    }
+
+    /// Makes haste to tell every owner what has been heard from it. For a client that is about to end.
+    pub fn report_all(&mut self) {
+        for shard in 0..self.lanes.len() as ShardId {
+            if self.lanes[shard as usize].hasten_report() {
+                self.touch(shard);
+            }
         }
     }
 
@@ -243,7 +252,8 @@ impl Session {
 
     /// When `step` is next needed if nothing arrives; `Micros::MAX` at rest.
     pub fn deadline(&self) -> Micros {
-        if self.dirty.is_empty() { self.next_timer.min(self.peeks.deadline()) } else { 0 }
+        let timer = self.timers.peek().map_or(Micros::MAX, |timer| timer.0.0);
+        if self.dirty.is_empty() { timer.min(self.peeks.deadline()) } else { 0 }
     }
 
     fn add_lanes(&mut self) {
