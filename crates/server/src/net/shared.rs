@@ -43,9 +43,10 @@ impl Shared {
         map.nodes.iter().for_each(|node| cells.entry(node.cell).or_default().push(node.id));
         let groups = map.shards.iter().filter(|shard| shard.members.contains(&self.me));
         let neighbours: Set<_> = groups.flat_map(|shard| &shard.members).collect();
+        let rank = cells.values().find_map(|members| members.iter().position(|node| *node == self.me)).unwrap_or(0);
         self.relays.clear();
         for members in cells.values().filter(|members| !members.contains(&self.me)) {
-            let relay = members[self.me as usize % members.len()];
+            let relay = members[rank % members.len()];
             let distant = members.iter().filter(|node| **node != relay && !neighbours.contains(node));
             self.relays.extend(distant.map(|node| (*node, relay)));
         }

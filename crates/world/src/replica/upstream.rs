@@ -44,6 +44,8 @@ pub struct Upstream {
     shunned: Map<NodeId, Micros>,
     /// This node's cell, as of this map version.
     cell: (u64, Vec<NodeId>),
+    /// Each node's place among the members of its cell.
+    ranks: Map<NodeId, usize>,
     next_check: Micros,
     is_broken: bool,
 }
@@ -76,6 +78,12 @@ impl Upstream {
             let cell = map.node(link.me).map(|node| node.cell);
             let members = map.nodes.iter().filter(|node| Some(node.cell) == cell).map(|node| node.id);
             self.cell = (map.version, members.collect());
+            let mut sizes = Map::<u32, usize>::default();
+            for node in &map.nodes {
+                let size = sizes.entry(node.cell).or_default();
+                self.ranks.insert(node.id, *size);
+                *size += 1;
+            }
         }
         let members = &self.cell.1;
         if members.is_empty() || members.binary_search(&owner).is_ok() {
@@ -83,8 +91,9 @@ impl Upstream {
         }
         // Every member tries relays in the same order, and goes to the owner when its own turn comes, so none loop.
         // The order rests on the map, because members may disagree on who the owner is.
-        let preferred_owner = link.routes.route(shard).members[0];
-        let mut order = members.iter().cycle().skip(preferred_owner as usize % members.len());
+        // An owner's relays have its own rank in their cells, so it is their relay too, and one connection feeds both.
+        let rank = self.ranks.get(&link.routes.route(shard).members[0]).copied().unwrap_or(0);
+        let mut order = members.iter().cycle().skip(rank % members.len());
         match order.find(|node| **node == link.me || self.shunned.get(node).is_none_or(|until| link.now >= *until)) {
             Some(&relay) if relay != link.me => (relay, true),
             _ => (owner, false),
