@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub type Sums = BTreeMap<String, f64>;
 
 const POLL: Duration = Duration::from_millis(20);
+/// All the parts poll one node, so many parts each poll less often.
+const POLL_PER_PART: Duration = Duration::from_millis(1);
 const PATIENCE_TO_ARRIVE: Duration = Duration::from_secs(120);
 /// Long enough for the slowest part to fill or audit its share.
 const PATIENCE_TO_CATCH_UP: Duration = Duration::from_secs(900);
@@ -72,7 +74,7 @@ impl Meeting {
                     allow(Code::NotFound, self.client.write(lobby, write).await)?;
                 }
             }
-            tokio::time::sleep(POLL).await;
+            self.pause().await;
         }
     }
 
@@ -92,6 +94,10 @@ impl Meeting {
         Ok(numbers)
     }
 
+    async fn pause(&self) {
+        tokio::time::sleep(POLL.max(POLL_PER_PART * self.part.count as u32)).await;
+    }
+
     async fn wait_for(&self, id: &str, is_ready: impl Fn(&Sums) -> bool) -> Result<Sums> {
         loop {
             let state = self.client.get(id).await?.state;
@@ -99,7 +105,7 @@ impl Meeting {
             if is_ready(&sums) {
                 return Ok(sums);
             }
-            tokio::time::sleep(POLL).await;
+            self.pause().await;
         }
     }
 }

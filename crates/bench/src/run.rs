@@ -14,7 +14,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lanternfall_client::{Client, ClusterFile};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{path::PathBuf, str::FromStr};
 
 const DEFAULT_WARM_UP_S: f64 = 2.0;
@@ -112,6 +112,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let nodes = map.nodes.iter().skip(part.index).step_by(part.count).map(|node| node.http.as_str());
     let scraper = Scraper::new(cluster, nodes)?;
     let schedule = settings.schedule(&outline);
+    let began_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + schedule.warm_ms as u64;
     let driving = lanes.each(async move |lane| drive(lane, schedule).await);
     let (tallies, (mut servers, client_cpu_s)) = tokio::try_join!(driving, observe(&scraper, schedule))?;
     let mut tally = Tally::new(outline.streams.len(), settings.seconds);
@@ -130,6 +131,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         objects,
         reused_objects: filled["reused"] as u64,
         fill_s,
+        began_unix_ms,
         rate: *rate,
         seconds: settings.seconds,
         nodes: map.nodes.len(),
