@@ -4,6 +4,7 @@
 export type Context = {
     n: number,
     rate: number,
+    variant: string?,
     t_ms: number,
     lane: number,
     lanes: number,

@@ -26,14 +26,38 @@ function crowd.regions_of(n: number): number
     return math.max(1, math.floor(n * (1 - AVATAR_SHARE) / crowd.REGION_OBJECTS))
 end
 
+-- In the variant "near", the only regions that this lane's avatars visit.
+local is_hosted: { boolean }? = nil
+
 -- One region in a hundred draws ten times the mean, nine draw three times, and the rest 0.7 times.
-local function draw_region(): number
+local function draw_any_region(): number
     local draw = math.random()
     local quantile = if draw < 0.1
         then draw / 10
         elseif draw < 0.37 then 0.01 + (draw - 0.1) / 3
         else 0.1 + (draw - 0.37) / 0.7
     return math.min(math.floor(quantile * #region_homes) + 1, #region_homes)
+end
+
+local function draw_region(): number
+    local region = draw_any_region()
+    while is_hosted and not is_hosted[region] do
+        region = draw_any_region()
+    end
+    return region
+end
+
+-- Deals the nodes out to the lanes, and gives this lane the regions of its own.
+local function host_regions(ctx: common.Context): { boolean }
+    local hosted, nodes, count = {}, {}, 0
+    for region, home in region_homes do
+        hosted[region] = home % ctx.lanes == ctx.lane - 1
+        if hosted[region] and not nodes[home] then
+            nodes[home], count = true, count + 1
+        end
+    end
+    assert(count >= 4, "avatars would hardly move between nodes: use at most one lane for every four nodes")
+    return hosted
 end
 
 function crowd.setup(ctx: common.Context)
@@ -49,6 +73,7 @@ function crowd.setup(ctx: common.Context)
     end
     crowd.ids, homes = common.place(ctx, "walker-", crowd.badges)
     crowd.regions, region_homes = common.place(ctx, "w", common.up_to(regions), ":")
+    is_hosted = if ctx.variant == "near" then host_regions(ctx) else nil
     for group = 1, #crowd.ids // GROUP do
         group_region[group] = draw_region()
         group_leaves_ms[group] = math.random() * STAY_MS

@@ -38,6 +38,7 @@ function purchases.workload(prefix: string, objects: number, stalls_of: (n: numb
 
     return {
         objects = objects,
+        variants = { "even" },
         object = function(i: number, n: number): common.Object
             if i <= stalls_of(n) then
                 return purchases.stall(prefix .. i .. ":stall")
@@ -57,7 +58,7 @@ function purchases.workload(prefix: string, objects: number, stalls_of: (n: numb
                 share = 1,
                 counted_in = "sold",
                 request = function(ctx: common.Context): common.Request
-                    local stall = ctx.zipf(#stalls, 0.99)
+                    local stall = if ctx.variant == "even" then ctx.random(#stalls) else ctx.zipf(#stalls, 0.99)
                     return {
                         to = stalls[stall],
                         event = "buy",

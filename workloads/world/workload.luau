@@ -221,4 +221,12 @@ local function audit(found: { [string]: any }): boolean
     return not (state.sold or state.badge) or purchases.audit(found)
 end
 
-return { objects = 1_000_000, warm_up_s = 5, object = object, setup = setup, streams = streams, audit = audit }
+return {
+    objects = 1_000_000,
+    warm_up_s = 5,
+    variants = { "near" },
+    object = object,
+    setup = setup,
+    streams = streams,
+    audit = audit,
+}

@@ -49,6 +49,7 @@ impl FromStr for Part {
 pub struct Settings {
     pub folder: PathBuf,
     pub cluster: ClusterFile,
+    pub variant: Option<String>,
     pub objects: Option<u64>,
     /// Of all parts together.
     pub rate: f64,
@@ -81,9 +82,13 @@ pub fn run(settings: &Settings) -> Result<Report> {
 }
 
 async fn conduct(settings: &Settings) -> Result<Report> {
-    let Settings { folder, cluster, rate, part, seed, .. } = settings;
+    let Settings { folder, cluster, variant, rate, part, seed, .. } = settings;
     let outline = Outline::read(folder)?;
-    let name = folder.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let mut name = folder.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    if let Some(variant) = variant {
+        ensure!(outline.variants.contains(variant), "{name} has no variant {variant:?}, only {:?}", outline.variants);
+        name = format!("{name} ({variant})");
+    }
     let objects = settings.objects.or(outline.objects).context("this workload needs --objects")?;
     let client = Client::connect(cluster).await?;
     let map = client.map();
@@ -92,7 +97,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let threads = settings.threads();
     let places = (0..threads).map(|thread| {
         let (lane, lanes) = (part.index + part.count * thread, part.count * threads);
-        Place { objects, rate: *rate, seed: *seed, lane, lanes, map: map.clone() }
+        Place { objects, rate: *rate, seed: *seed, variant: variant.clone(), lane, lanes, map: map.clone() }
     });
     let lanes = Lanes::start(folder, cluster, places).await?;
     lanes.each(async |lane| lane.workload.setup()).await?;

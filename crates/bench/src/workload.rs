@@ -38,6 +38,7 @@ pub struct Outline {
     pub streams: Vec<Stream>,
     pub objects: Option<u64>,
     pub warm_up_s: Option<f64>,
+    pub variants: Vec<String>,
     has_audit: bool,
 }
 
@@ -47,6 +48,7 @@ pub struct Place {
     pub objects: u64,
     pub rate: f64,
     pub seed: u64,
+    pub variant: Option<String>,
     /// From 0.
     pub lane: usize,
     pub lanes: usize,
@@ -138,7 +140,14 @@ impl Outline {
             ensure!(streams[..at].iter().all(|other| other.name != stream.name), "two streams are {:?}", stream.name);
         }
         let has_audit = workload.contains_key("audit")?;
-        Ok(Outline { streams, objects: workload.get("objects")?, warm_up_s: workload.get("warm_up_s")?, has_audit })
+        let variants = workload.get::<Option<_>>("variants")?.unwrap_or_default();
+        Ok(Outline {
+            streams,
+            variants,
+            objects: workload.get("objects")?,
+            warm_up_s: workload.get("warm_up_s")?,
+            has_audit,
+        })
     }
 }
 
@@ -146,6 +155,7 @@ fn context(lua: &Lua, place: Place, seed: u64) -> mlua::Result<Table> {
     let ctx = lua.create_table()?;
     ctx.set("n", place.objects)?;
     ctx.set("rate", place.rate)?;
+    ctx.set("variant", place.variant)?;
     ctx.set("t_ms", 0)?;
     ctx.set("lane", place.lane + 1)?;
     ctx.set("lanes", place.lanes)?;

@@ -17,6 +17,9 @@ pub struct Args {
     /// The cluster.json that `up` wrote, with an operator's token
     #[arg(long, value_name = "FILE", env = "LANTERNFALL_CLUSTER", default_value = ".lanternfall/cluster.json")]
     cluster: PathBuf,
+    /// Run one of the workload's variants instead. Its report says so
+    #[arg(long, value_name = "NAME")]
+    variant: Option<String>,
     /// How many objects the world has [default: the workload's own]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     objects: Option<u64>,
@@ -73,6 +76,7 @@ pub fn run(args: Args) -> Result<()> {
         None => lanternfall_bench::run(&Settings {
             folder: args.workload.expect("it is required without a subcommand"),
             cluster: ClusterFile::read(args.cluster)?,
+            variant: args.variant,
             objects: args.objects,
             rate: args.rate,
             seconds: args.seconds,

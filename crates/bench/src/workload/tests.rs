@@ -14,7 +14,8 @@ fn load(name: &str, objects: u64, rate: f64) -> (Workload, Arc<ShardMap>) {
     };
     let map = Arc::new(ShardMap::founding((1..=5).map(node).collect(), 3));
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name);
-    let workload = Workload::load(&folder, Place { objects, rate, seed: 1, lane: 0, lanes: 1, map: map.clone() });
+    let workload =
+        Workload::load(&folder, Place { objects, rate, seed: 1, variant: None, lane: 0, lanes: 1, map: map.clone() });
     let workload = workload.unwrap();
     workload.setup().unwrap();
     (workload, map)
