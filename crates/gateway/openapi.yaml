@@ -340,6 +340,16 @@ paths:
             application/json:
               schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token on every node, and end its connections. Operators only.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{16}$" } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/whoami:
     get:
       operationId: whoAmI
@@ -367,6 +377,16 @@ paths:
                   nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
                   shards: { type: integer }
                   map_version: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Start moving a node's copies elsewhere. It leaves /v1/cluster when it has none. Operators only.
+      parameters:
+        - { name: node, in: path, required: true, schema: { type: integer } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
   /metrics:
     get:
@@ -479,10 +499,12 @@ components:
     Node:
       type: object
       description: Counts are totals since the node started.
-      required: [id, up, http, address, machine, zone, cell]
+      required: [id, up, draining, replaced, http, address, machine, zone, cell]
       properties:
         id: { type: integer }
         up: { type: boolean }
+        draining: { type: boolean }
+        replaced: { type: boolean, description: It has been down so long that its copies are rebuilt elsewhere. }
         http: { type: string }
         address: { type: string }
         machine: { type: string }

@@ -1,7 +1,7 @@
 //! What a caller asks for.
 
 use lanternfall_model::protocol::{Extra, Key, Op, Write};
-use lanternfall_model::{Name, limits};
+use lanternfall_model::{Name, limits, wire};
 
 /// One request to an object's owner.
 #[derive(Clone, Debug)]
@@ -46,6 +46,7 @@ impl Call {
             Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
             Op::Deploy { source } => source.len(),
             Op::List { after, .. } => after.len(),
+            Op::Admin(_) | Op::Backup(_) => wire::encode(&self.op).len(),
             _ => 0,
         };
         let extra = self.extra.as_ref().map_or(0, |extra| {

@@ -5,8 +5,9 @@ use crate::failure::Answer;
 use crate::gather::{NODES_ASKED_DIRECTLY, Question};
 use crate::{Gateway, Shared, metrics};
 use axum::Json;
-use axum::extract::State;
-use lanternfall_model::{Code, Error, Map, NodeId, Role};
+use axum::extract::{Path, State};
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role};
 use lanternfall_world::Status;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -64,7 +65,7 @@ pub struct Overview(tokio::sync::Mutex<Option<(Instant, Value)>>);
 pub async fn overview(caller: Caller) -> Answer<Json<Value>> {
     caller.require(Role::Operator, "see the cluster")?;
     let gateway = &caller.gateway;
-    if gateway.client.map().nodes.len() <= NODES_ASKED_DIRECTLY {
+    if gateway.map().await?.nodes.len() <= NODES_ASKED_DIRECTLY {
         return Ok(Json(survey(gateway).await?));
     }
     let mut kept = gateway.overview.0.lock().await;
@@ -77,18 +78,30 @@ pub async fn overview(caller: Caller) -> Answer<Json<Value>> {
 }
 
 async fn survey(gateway: &Gateway) -> Result<Value, Error> {
-    let map = gateway.client.map();
+    let map = gateway.map().await?;
     let gathered = gateway.gather(&Question::Load).await?;
     let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
     let nodes = map.nodes.iter().map(|info| {
         let mut node = json!(info);
         node["up"] = loads.contains_key(&info.id).into();
+        node["draining"] = map.plan.draining.contains(&info.id).into();
+        node["replaced"] = map.plan.down.contains(&info.id).into();
         if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
             fields.extend(load);
         }
         node
     });
     Ok(json!({ "nodes": nodes.collect::<Vec<_>>(), "shards": map.shards.len(), "map_version": map.version }))
+}
+
+/// Safe to repeat, as all of the directory's changes are.
+pub async fn administer(caller: &Caller, admin: Admin) -> Answer<Json<Value>> {
+    caller.read(MAP_OBJECT, Op::Admin(Box::new(admin))).await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn drain(caller: Caller, Path(node): Path<NodeId>) -> Answer<Json<Value>> {
+    administer(&caller, Admin::Drain(node)).await
 }
 
 pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use lanternfall_client::{ClusterFile, transport::Dialer};
-use lanternfall_model::{Code, Error, Name, NodeId, Role};
+use lanternfall_model::{Code, Error, Name, NodeId, Role, ShardMap};
 use lanternfall_world::ScriptUse;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -94,35 +94,36 @@ impl Gatherer {
 pub async fn answer_peer(caller: Caller, body: Body) -> Answer<Json<Gathered>> {
     caller.require(Role::Operator, "ask nodes about themselves")?;
     let Errand { question, nodes } = read_json(body).await?;
-    Ok(Json(caller.gateway.ask_each(&question, &nodes).await))
+    Ok(Json(caller.gateway.ask_each(&*caller.gateway.map().await?, &question, &nodes).await))
 }
 
 impl Gateway {
     pub async fn gather(&self, question: &Question) -> Result<Gathered, Error> {
         let busy = |_| Code::Overloaded.because("this node is already asking the cluster too many questions");
         let _place = self.gatherer.places.try_acquire().map_err(busy)?;
-        let nodes: Vec<NodeId> = self.client.map().nodes.iter().map(|node| node.id).collect();
+        let map = &*self.map().await?;
+        let nodes: Vec<NodeId> = map.nodes.iter().map(|node| node.id).collect();
         if nodes.len() <= NODES_ASKED_DIRECTLY {
-            return Ok(self.ask_each(question, &nodes).await);
+            return Ok(self.ask_each(map, question, &nodes).await);
         }
-        let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(question, group));
+        let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(map, question, group));
         Ok(Gathered::merge(join_all(groups).await, question))
     }
 
-    async fn ask_group(&self, question: &Question, group: &[NodeId]) -> Gathered {
+    async fn ask_group(&self, map: &ShardMap, question: &Question, group: &[NodeId]) -> Gathered {
         let delegate = group[self.config.node as usize % group.len()];
-        match timeout(GROUP_TIMEOUT, self.send_errand(delegate, question, group)).await {
+        match timeout(GROUP_TIMEOUT, self.send_errand(map, delegate, question, group)).await {
             Ok(Some(gathered)) => gathered,
-            _ => self.ask_each(question, group).await,
+            _ => self.ask_each(map, question, group).await,
         }
     }
 
-    async fn ask_each(&self, question: &Question, nodes: &[NodeId]) -> Gathered {
+    async fn ask_each(&self, map: &ShardMap, question: &Question, nodes: &[NodeId]) -> Gathered {
         let answers = nodes.iter().map(|&node| async move {
             let answer = async {
                 match node == self.config.node {
                     true => self.answer(question).await.ok(),
-                    false => self.send_errand(node, question, &[node]).await,
+                    false => self.send_errand(map, node, question, &[node]).await,
                 }
             };
             let answer = timeout(NODE_TIMEOUT, answer).await.ok().flatten();
@@ -148,8 +149,7 @@ impl Gateway {
         Ok(own)
     }
 
-    async fn send_errand(&self, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
-        let map = self.client.map();
+    async fn send_errand(&self, map: &ShardMap, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
         let host = map.node(to)?.http.split_once("://")?.1.trim_end_matches('/');
         let mut question = question.clone();
         if let Question::Logs { after: Some(after), .. } = &mut question {

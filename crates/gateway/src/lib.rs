@@ -23,7 +23,7 @@ pub use log_ring::LogRing;
 pub use tokens::{Grant, Tokens};
 
 use lanternfall_client::{Client, ClusterFile, Options};
-use lanternfall_model::{Code, Error, Map, NodeId};
+use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
 use lanternfall_world::Status;
 use std::{io, sync::Arc, time::Duration};
 
@@ -63,6 +63,11 @@ struct Gateway {
 type Shared = axum::extract::State<Arc<Gateway>>;
 
 impl Gateway {
+    /// The client's map is renewed only when its own routes need it.
+    async fn map(&self) -> Result<Arc<ShardMap>, Error> {
+        Ok(self.status().await?.map)
+    }
+
     async fn status(&self) -> Result<Status, Error> {
         let status = tokio::time::timeout(STATUS_TIMEOUT, self.config.local.status()).await;
         status.ok().and_then(Result::ok).ok_or_else(|| Code::Refused.because("the node's core is not running"))

@@ -166,7 +166,7 @@ pub async fn transfer(caller: Caller, body: Body) -> Answer {
 pub async fn owner(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
     let (id, client) = (id.checked()?, caller.gateway.client.with_timeout(caller.timeout()));
     let node = client.owner(id).await?;
-    let mut followers = client.map().shard_of(id).members.clone();
+    let mut followers = caller.gateway.map().await?.shard_of(id).members.clone();
     followers.retain(|member| *member != node);
     Ok(Json(json!({ "node": node, "followers": followers })))
 }

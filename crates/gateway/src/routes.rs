@@ -2,14 +2,15 @@
 
 use crate::caller::{Caller, read_json};
 use crate::failure::{Answer, Failure};
-use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, scripts, watch};
+use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, scripts, tokens, watch};
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
+use lanternfall_model::protocol::Admin;
 use lanternfall_model::{Code, Name, Principal, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -36,8 +37,10 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))
         .route("/v1/tokens", post(issue_token))
+        .route("/v1/tokens/{id}", delete(revoke_token))
         .route("/v1/whoami", get(whoami))
         .route("/v1/cluster", get(cluster::overview))
+        .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route(gather::PATH, post(gather::answer_peer))
         .route("/metrics", get(metrics::scrape))
         .route("/healthz", get(cluster::health))
@@ -89,6 +92,15 @@ async fn issue_token(caller: Caller, body: Body) -> Answer<Json<Value>> {
     let NewToken { role, name } = read_json(body).await?;
     let (token, id) = caller.gateway.config.tokens.issue(&Principal { role, name })?;
     Ok(Json(json!({ "token": token, "id": format!("{id:016x}") })))
+}
+
+/// Other nodes refuse the token as soon as the new map reaches them.
+async fn revoke_token(caller: Caller, Path(id): Path<String>) -> Answer<Json<Value>> {
+    caller.require(Role::Operator, "revoke tokens")?;
+    let id = tokens::revocable_id(&id)?;
+    let answer = cluster::administer(&caller, Admin::Revoke(id)).await?;
+    caller.gateway.config.tokens.revoke([id]);
+    Ok(answer)
 }
 
 async fn whoami(caller: Caller) -> Json<Value> {

@@ -82,6 +82,15 @@ impl Tokens {
     }
 }
 
+/// Reads a token's id, as `POST /v1/tokens` gave it.
+pub fn revocable_id(text: &str) -> Result<u64, Error> {
+    match u64::from_str_radix(text, 16) {
+        Ok(ROOT_ID) => Err(Code::Invalid.because("the cluster's own token changes only with its credentials")),
+        Ok(id) if text.len() == 16 => Ok(id),
+        _ => Err(Code::Invalid.because("a token's id is the 16 hex digits before its last dot")),
+    }
+}
+
 fn parse(claims: &str) -> Option<Grant> {
     let (role, rest) = claims.split_once('.')?;
     let (name, id) = rest.rsplit_once('.')?;

@@ -1,5 +1,6 @@
 //! What every part of Lanternfall agrees on: ids, values, errors, limits, the shard map and the client protocol.
 
+pub mod backup;
 mod error;
 mod id;
 mod items;

@@ -11,7 +11,7 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
-use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap};
+use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap, backup};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -173,6 +173,7 @@ pub enum Op {
     },
     /// The object is `MAP_OBJECT`. Answered with `Reply::Administered`.
     Admin(Box<Admin>),
+    Backup(Box<backup::Backup>),
 }
 
 impl Op {
@@ -248,6 +249,8 @@ pub enum Reply {
         node: NodeId,
         map_version: u64,
     },
+    Captured(Box<backup::Captured>),
+    Page(Box<backup::Page>),
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

@@ -65,6 +65,7 @@ pub struct Status {
     pub node: NodeId,
     /// Whether every group that this node belongs to has an owner, and this node's copies have caught up.
     pub ready: bool,
+    pub map: Arc<ShardMap>,
     pub groups: Vec<GroupStatus>,
     pub owned: Vec<OwnedShard>,
     pub counters: Counters,

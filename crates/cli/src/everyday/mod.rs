@@ -3,6 +3,7 @@
 //! Whatever concerns an object goes through the client library, which already finds owners and resends safely. Only
 //! what a node's gateway gathers (logs, status and tokens) is asked over HTTP.
 
+mod backup;
 mod deploy;
 mod drain;
 pub mod http;
@@ -56,6 +57,10 @@ pub enum Command {
     Token(With<status::Token>),
     /// Move a node's copies to other nodes, and take it out of the cluster
     Drain(With<drain::Args>),
+    /// Save a running world to a file, with no transfer in half
+    Backup(With<backup::take::Args>),
+    /// Fill an empty cluster, of any size, from a backup
+    Restore(With<backup::restore::Args>),
 }
 
 #[derive(clap::Args)]
@@ -159,6 +164,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Load(with) => with.run(load::run),
         Command::Logs(with) => with.run(logs::run),
         Command::Status(with) => with.run(status::run),
+        Command::Backup(with) => with.run(backup::take::run),
+        Command::Restore(with) => with.run(backup::restore::run),
         Command::Token(with) => with.run(status::token),
         Command::Drain(with) => with.run(drain::run),
     }

@@ -52,6 +52,8 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),
         ("get", "/readyz", "", ""),
+        ("delete", "/v1/tokens/{id}", "/v1/tokens/00000000000000ff", ""),
+        ("post", "/v1/cluster/nodes/{node}/drain", "/v1/cluster/nodes/5/drain", ""),
     ];
     for (method, template, path, body) in examples {
         let operation = format!("/paths/{}/{method}", template.replace('/', "~1"));

@@ -1,11 +1,12 @@
 //! Every role against every operation, over both protocols. docs/http-api.md has the same table.
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, wait_for};
 use crate::library::connect;
 use crate::world::{self, DOOR, Visitor, token};
-use lanternfall_client::{Call, Peek, Update};
+use lanternfall_client::{Call, Client, Peek, Update};
+use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::*;
-use lanternfall_model::{Code, Items, Offer, Packed, Principal, script_object_id};
+use lanternfall_model::{Code, Items, MAP_OBJECT, Offer, Packed, Principal, script_object_id};
 use serde_json::{Value, json};
 
 /// The operator, a game server, Cleo who made `r:door`, and Dora who did not. Their initials name them below.
@@ -104,6 +105,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("oc", "GET /v1/usage?creator=cleo", json!({}), None);
     row("og", "POST /v1/regions/r/announce", json!({ "ids": ["ann"] }), None);
     row("o", "POST /v1/tokens", json!({ "role": "game", "name": "south" }), None);
+    row("o", "DELETE /v1/tokens/00000000000000ff", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(255)))));
     row("o", "GET /v1/cluster", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
     row("o", "POST /internal/gather", json!({ "question": "Load", "nodes": [] }), None);
@@ -147,6 +149,9 @@ fn over_http_each_role_can_do_just_what_the_table_says() {
         ];
         assert_eq!(views.map(|view| view["state"]["_code"] == 7), ["oc".contains(initial); 4], "{name}");
     }
+    let drain =
+        Visitor::holding(&cluster, 2, &token(&cluster, "game", "north")).send("POST /v1/cluster/nodes/5/drain", "");
+    assert_eq!(drain.failure(), (403, "denied"));
     let creator = |name| Visitor::holding(&cluster, 3, &token(&cluster, "creator", name));
     creator("cleo").wait_for_log("", 1);
     assert_eq!(creator("dora").get("/v1/logs")["lines"], json!([]));
@@ -169,6 +174,7 @@ async fn over_the_binary_protocol_each_role_can_do_just_what_the_table_says() {
             );
         }
         if initial != 'o' {
+            assert_eq!(refusal(Call::new("r", Op::Backup(Box::new(Backup::Count)))).await, Some(Code::Denied));
             let expected = (initial != 'c').then_some(Code::Denied);
             for op in [Op::Deploy { source: format!("{DOOR} -- again") }, Op::Source, Op::Rollback] {
                 assert_eq!(refusal(Call::new(script_object_id("cleo", "latch"), op)).await, expected, "{name}");
@@ -181,4 +187,30 @@ async fn over_the_binary_protocol_each_role_can_do_just_what_the_table_says() {
         let views = [client.get("r:door").await.unwrap(), peeked, (*followed).clone()];
         assert_eq!(views.map(|view| view.state.to_json()["_code"] == 7), ["oc".contains(initial); 3], "{name}");
     }
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
+    let mut cluster = start();
+    let issued = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": "north" }));
+    let (revoked, kept) = (issued["token"].as_str().unwrap(), token(&cluster, "game", "north"));
+    let client = connect(&cluster.file.with_token(revoked)).await.with_timeout(std::time::Duration::from_millis(500));
+    cluster.ok(2, "DELETE", &format!("/v1/tokens/{}", issued["id"].as_str().unwrap()), "");
+    let status =
+        |cluster: &Cluster, node, token| Visitor::holding(cluster, node, token).send("GET /v1/whoami", "").status;
+    for node in cluster.ids() {
+        wait_for("the token to be refused", || (status(&cluster, node, revoked) == 401).then_some(()));
+    }
+    let deadline = std::time::Instant::now() + crate::cluster::PATIENCE;
+    while client.get("ann").await.err().is_none_or(|error| error.code != Code::Denied) {
+        assert!(std::time::Instant::now() < deadline, "the open connection still works");
+    }
+
+    cluster.kill_all_and_restart();
+    for node in cluster.ids() {
+        assert_eq!((status(&cluster, node, revoked), status(&cluster, node, &kept)), (401, 200));
+    }
+    assert_eq!(Client::connect(&cluster.file.with_token(revoked)).await.err().unwrap().code, Code::Denied);
+    let root = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000000", "");
+    assert_eq!(root.failure(), (400, "invalid"));
 }

@@ -120,6 +120,10 @@ pub enum Effect {
         child: ShardId,
         first_slot: Slot,
     },
+    /// Makes a restored object's version later than the one in its backup.
+    SkipTo {
+        revision: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -288,6 +292,7 @@ impl Ledger {
 
             Effect::MapVersion(version) => self.map_version = version,
             Effect::Split { .. } => {}
+            Effect::SkipTo { revision: least } => self.revision = revision.max(least),
         }
     }
 
@@ -359,6 +364,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         Ok(Reply::Transfers(rows)) => {
             rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum()
         }
+        Ok(Reply::Page(page)) => page.bytes,
         Ok(_) => 0,
         Err(error) => error.message.len(),
     }

@@ -281,6 +281,7 @@ impl Node {
         Status {
             node,
             ready,
+            map: self.map().clone(),
             groups,
             owned,
             counters: self.cx.link.counters.clone(),

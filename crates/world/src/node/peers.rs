@@ -89,18 +89,24 @@ impl Node {
                 self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(prepare, cx));
             }
             PeerMessage::Vote { trade, coordinator, participant, vote } => {
-                self.deliver(from, &coordinator, |owner, cx| owner.handle_vote(trade, participant, vote, cx));
+                self.deliver(from, &coordinator, |owner, cx| {
+                    owner.unless_frozen(cx, move |owner, cx| owner.handle_vote(trade, participant, vote, cx))
+                });
             }
             PeerMessage::Commit { trade, coordinator, participant, hold } => {
                 self.deliver(from, &participant.clone(), |owner, cx| {
-                    owner.handle_commit(trade, coordinator, participant, hold, cx)
+                    owner.unless_frozen(cx, move |owner, cx| {
+                        owner.handle_commit(trade, coordinator, participant, hold, cx)
+                    })
                 });
             }
             PeerMessage::Abort { trade, participant, hold } => {
                 self.deliver(from, &participant.clone(), |owner, cx| owner.handle_abort(trade, participant, hold, cx));
             }
             PeerMessage::Settled { trade, coordinator, version } => {
-                self.deliver(from, &coordinator, |owner, cx| owner.handle_settled(trade, version, cx));
+                self.deliver(from, &coordinator, |owner, cx| {
+                    owner.unless_frozen(cx, move |owner, cx| owner.handle_settled(trade, version, cx))
+                });
             }
         }
     }

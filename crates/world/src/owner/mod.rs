@@ -8,6 +8,7 @@
 //! `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
 
 mod access;
+mod backup;
 mod directing;
 mod gate;
 mod handlers;
@@ -72,6 +73,7 @@ pub struct Owner {
     outbox: outbox::Outbox,
     trades: trades::Trades,
     readers: readers::Readers,
+    backups: backup::Backups,
 }
 
 impl Owner {
@@ -104,6 +106,7 @@ impl Owner {
             outbox: Default::default(),
             trades: Default::default(),
             readers: Default::default(),
+            backups: Default::default(),
         };
         owner.restore_scripts(cx);
         owner.restore_outbox(cx);
@@ -199,6 +202,7 @@ impl Owner {
         self.expire_waits(cx);
         self.check_watches(cx);
         self.check_scripts(cx);
+        self.check_backups(cx);
         self.retry_trades(cx);
         self.wake_settled(cx);
         if cx.link.now >= self.next_housekeeping {
@@ -230,8 +234,13 @@ impl Owner {
             return 0;
         }
         let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];
-        let on_node_clock =
-            [self.trades.deadline(), self.outbox.deadline(), self.scripts.deadline(), self.watches.deadline()];
+        let on_node_clock = [
+            self.trades.deadline(),
+            self.outbox.deadline(),
+            self.scripts.deadline(),
+            self.watches.deadline(),
+            self.backups.deadline(),
+        ];
         let times = on_shard_clock.into_iter().flatten().map(|due| self.time_of(due));
         times
             .chain(on_node_clock.into_iter().flatten())

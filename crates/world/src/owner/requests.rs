@@ -116,6 +116,7 @@ impl Owner {
         let needs = object.map_or(self.ahead.revision, |object| object.revision);
         let allowed = match (&job.op, object) {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
+            (Op::Backup(_), _) => Ok(()),
             (Op::Create(_) | Op::Admin(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => {
                 Ok(())
             }
@@ -175,6 +176,7 @@ impl Owner {
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
             Op::Deploy { .. } => return self.begin_deploy(job, cx),
+            Op::Backup(_) => return self.perform_backup(job, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
             Op::Admin(admin) => self.administer(admin, cx),

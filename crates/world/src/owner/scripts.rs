@@ -20,8 +20,8 @@ pub const SPREAD: Micros = 100 * MS;
 const CHECK_INTERVAL: Micros = 50 * MS;
 const LOOKUP_TIME: Micros = 2 * SECOND;
 const COMPILES: usize = 1_000;
-const CURRENT: &str = "_current";
-const PREVIOUS: &str = "_previous";
+pub const CURRENT: &str = "_current";
+pub const PREVIOUS: &str = "_previous";
 
 /// What the owner keeps beside each of the ledger's kinds.
 pub struct KindInUse {
@@ -66,7 +66,7 @@ fn homes(creator: &str, script: &str) -> impl Iterator<Item = (Name, bool)> + us
     [(script_object_id(creator, script), true)].into_iter().chain(fallback)
 }
 
-fn stored(state: &Packed, field: &str) -> Option<Script> {
+pub fn stored(state: &Packed, field: &str) -> Option<Script> {
     match Value::read(state.field(field.as_bytes())) {
         Value::Text(bytes) => wire::decode(bytes).ok(),
         _ => None,

@@ -170,7 +170,7 @@ impl Owner {
                     since: self.since,
                     is_new: false,
                 };
-                let alarm_ms = group.max_age_ms - group.max_age_ms * 3 / 10;
+                let alarm_ms = group.max_age_ms - group.max_age_ms / 10 * 3;
                 let is_live = match cx.replicas.look(target, need(alarm_ms), &mut cx.link) {
                     Ok((_, age_ms)) => {
                         (group.lost_at, group.next_check) = (None, now + u64::from(alarm_ms - age_ms) * MS * 3 / 4);

@@ -1,0 +1,123 @@
+//! A backup on disk: JSON Lines, from a header to a summary with a checksum of all that came before it.
+
+use anyhow::{Context, bail};
+use lanternfall_model::{Name, backup};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::Xxh3;
+
+pub const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Line {
+    LanternfallBackup {
+        format: u32,
+        unix_ms: i64,
+        revoked_tokens: Vec<u64>,
+    },
+    Script(backup::Script),
+    Object {
+        id: Name,
+        contents: backup::Object,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        plans: Option<backup::Plans>,
+    },
+    End {
+        summary: Summary,
+        checksum: String,
+    },
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub objects: u64,
+    pub scripts: u64,
+    /// Each item's total.
+    pub items: BTreeMap<String, u128>,
+    pub suspended_handlers_left_out: u64,
+    pub undelivered_messages_left_out: u64,
+}
+
+/// Writes beside the file and renames at the end, so that a failed backup spares an earlier one.
+pub struct Writer {
+    path: PathBuf,
+    /// Only its owner can read it, which private fields need.
+    partial: BufWriter<NamedTempFile>,
+    hash: Xxh3,
+    pub summary: Summary,
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+impl Writer {
+    pub fn create(path: &Path) -> anyhow::Result<Writer> {
+        let partial = tempfile::Builder::new().suffix(".partial").tempfile_in(folder_of(path));
+        let partial = BufWriter::new(partial.with_context(|| format!("cannot write {}", path.display()))?);
+        Ok(Writer { path: path.into(), partial, hash: Xxh3::new(), summary: Summary::default() })
+    }
+
+    pub fn write(&mut self, line: &Line) -> anyhow::Result<()> {
+        self.summary.scripts += u64::from(matches!(line, Line::Script(_)));
+        if let Line::Object { contents, .. } = line {
+            self.summary.objects += 1;
+            for (item, count) in contents.items.iter() {
+                *self.summary.items.entry(String::from_utf8_lossy(item).into()).or_default() += u128::from(count);
+            }
+        }
+        let text = serde_json::to_string(line)?;
+        self.hash.update(text.as_bytes());
+        writeln!(self.partial, "{text}").with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    pub fn finish(mut self) -> anyhow::Result<Summary> {
+        self.write(&Line::End { summary: self.summary.clone(), checksum: format!("{:016x}", self.hash.digest()) })?;
+        let save = || -> std::io::Result<()> {
+            let partial = self.partial.into_inner()?;
+            partial.as_file().sync_all()?;
+            partial.persist(&self.path)?;
+            File::open(folder_of(&self.path))?.sync_all()
+        };
+        save().with_context(|| format!("cannot write {}", self.path.display()))?;
+        Ok(self.summary)
+    }
+}
+
+/// The file's lines. The last is its `End`, or an error.
+pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + use<>> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut texts = (1..).zip(BufReader::new(file).lines());
+    let (mut hash, mut has_begun, mut has_ended) = (Xxh3::new(), false, false);
+    let mut next = move || loop {
+        let Some((number, text)) = texts.next() else {
+            return if has_ended { Ok(None) } else { bail!("the backup is cut short: it has no end line") };
+        };
+        let text = text.with_context(|| format!("line {number} of the backup cannot be read"))?;
+        let text = text.trim_start_matches('\u{feff}').trim();
+        if text.is_empty() {
+            continue;
+        }
+        let line = serde_json::from_str(text);
+        match (&line, std::mem::replace(&mut has_begun, true)) {
+            _ if has_ended => bail!("line {number} comes after the backup's end"),
+            (Ok(Line::LanternfallBackup { format: FORMAT, .. }), false) => {}
+            (Ok(Line::LanternfallBackup { format, .. }), false) => {
+                bail!("the backup has format {format}, and this version reads format {FORMAT}")
+            }
+            (_, false) => bail!("the file is not one that `lanternfall backup` wrote"),
+            (Ok(Line::End { checksum, .. }), _) if *checksum != format!("{:016x}", hash.digest()) => {
+                bail!("the backup is damaged: its checksum does not match")
+            }
+            (line, _) => has_ended = matches!(line, Ok(Line::End { .. })),
+        }
+        hash.update(text.as_bytes());
+        return line.map(Some).with_context(|| format!("line {number} of the backup is damaged"));
+    };
+    Ok(std::iter::from_fn(move || next().transpose()))
+}

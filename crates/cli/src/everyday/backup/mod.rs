@@ -1,0 +1,40 @@
+//! `lanternfall backup` and `lanternfall restore`. `lanternfall_model::backup` has the protocol.
+
+mod file;
+pub mod restore;
+pub mod take;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use lanternfall_client::{Call, Client};
+use lanternfall_model::backup::{Backup, shard_addresses};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, Name};
+
+fn call(id: &Name, request: Backup, timeout_ms: u32) -> Call {
+    Call::new(id.clone(), Op::Backup(Box::new(request))).timeout_ms(timeout_ms)
+}
+
+/// Asks all the shards at once.
+async fn ask_all(client: &Client, shards: &[Name], request: Backup, timeout_ms: u32) -> Result<Vec<Reply>, Error> {
+    let answers: Vec<_> = shards.iter().map(|id| client.request(call(id, request.clone(), timeout_ms))).collect();
+    let mut outcomes: Vec<Outcome> = Vec::new();
+    for answer in answers {
+        outcomes.push(answer.await);
+    }
+    outcomes.into_iter().collect()
+}
+
+/// Counts the world's objects and scripts. This also finds every owner, and the newest map.
+async fn count(client: &Client, timeout_ms: u32) -> Result<u64, Error> {
+    let replies = ask_all(client, &shard_addresses(&client.map()), Backup::Count, timeout_ms).await?;
+    replies.into_iter().map(|reply| if let Reply::Version(count) = reply { Ok(count) } else { Err(unexpected()) }).sum()
+}
+
+fn unexpected() -> Error {
+    Code::Invalid.because("an owner answered with another kind of reply")
+}
+
+fn progress(total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len}, {eta} left");
+    ProgressBar::new(total).with_style(style.expect("the template is valid"))
+}

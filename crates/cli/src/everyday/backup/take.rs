@@ -1,0 +1,114 @@
+//! Taking a backup: freeze every shard, capture each, and then read the captures at leisure.
+
+use super::file::{FORMAT, Line, Summary, Writer};
+use super::{ask_all, call, count, progress, unexpected};
+use crate::everyday::Common;
+use lanternfall_client::Client;
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Row, cover_the_world, shard_addresses};
+use lanternfall_model::protocol::Reply;
+use lanternfall_model::{Code, Error, Name, Set};
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const TRIES: u32 = 8;
+const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
+/// The longest that trades wait in the first try. Each further try allows this much more.
+const FREEZE_STEP_MS: u32 = 250;
+const PAGES_IN_FLIGHT: usize = 16;
+
+#[derive(clap::Args)]
+#[command(after_help = "Kept: objects, items, scripts, timers, watches and revocations.
+Not kept: suspended handlers, undelivered sends, idempotency keys, transfer history and logs.")]
+pub struct Args {
+    /// Where to write it. An existing file is replaced only by a complete backup
+    file: PathBuf,
+}
+
+struct Attempt<'a> {
+    client: &'a Client,
+    shards: Vec<Name>,
+    take: u64,
+    timeout_ms: u32,
+}
+
+pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
+    let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
+    let mut tries = 0;
+    let summary = loop {
+        tries += 1;
+        count(&client, timeout_ms).await?;
+        let take = getrandom::u64().expect("the system has randomness");
+        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms };
+        let failure = match attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)).await {
+            Ok(summary) => break summary,
+            Err(failure) => failure,
+        };
+        // What this does not reach lapses by itself.
+        _ = ask_all(&client, &attempt.shards, Backup::Abandon { take }, FREEZE_MS).await;
+        let may_pass =
+            |error: &Error| matches!(error.code, Code::Conflict | Code::Overloaded | Code::Refused | Code::Timeout);
+        if tries == TRIES || !failure.downcast_ref().is_some_and(may_pass) {
+            return Err(failure.context("no backup was written"));
+        }
+        eprintln!("{failure}; starting again");
+        tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
+    };
+    let Summary {
+        objects,
+        scripts,
+        suspended_handlers_left_out: handlers,
+        undelivered_messages_left_out: messages,
+        ..
+    } = summary;
+    let text = format!(
+        "saved {objects} objects and {scripts} scripts; left out {handlers} suspended handlers and {messages} undelivered messages"
+    );
+    common.answer(&summary, text);
+    Ok(())
+}
+
+impl Attempt<'_> {
+    async fn capture(&self, ms: u32) -> Result<Vec<Captured>, Error> {
+        ask_all(self.client, &self.shards, Backup::Freeze { take: self.take, ms }, ms).await?;
+        let replies = ask_all(self.client, &self.shards, Backup::Capture { take: self.take }, self.timeout_ms).await?;
+        let captured = |reply| if let Reply::Captured(captured) = reply { Ok(*captured) } else { Err(unexpected()) };
+        let captures = replies.into_iter().map(captured).collect::<Result<Vec<_>, _>>()?;
+        if cover_the_world(&captures) { Ok(captures) } else { Err(Code::Conflict.because("a shard was being split")) }
+    }
+
+    async fn save(&self, path: &Path, freeze_ms: u32) -> anyhow::Result<Summary> {
+        let mut writer = Writer::create(path)?;
+        let captures = self.capture(freeze_ms).await?;
+        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), self.client.map().revoked.clone());
+        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens })?;
+        writer.summary.suspended_handlers_left_out = captures.iter().map(|it| it.suspended_handlers).sum();
+        writer.summary.undelivered_messages_left_out = captures.iter().map(|it| it.undelivered_messages).sum();
+        let total = captures.iter().map(|it| it.objects).sum();
+        let verdicts: Set<_> = captures.into_iter().flat_map(|it| it.verdicts).collect();
+
+        // The shards take turns, so that no capture lies unread for long enough to be freed.
+        let mut waiting: VecDeque<_> = self.shards.iter().map(|shard| (shard, 0)).collect();
+        let (mut asked, progress) = (VecDeque::new(), progress(total));
+        loop {
+            for (shard, at) in waiting.drain(..waiting.len().min(PAGES_IN_FLIGHT - asked.len())) {
+                let page = call(shard, Backup::Page { take: self.take, at }, self.timeout_ms);
+                asked.push_back((shard, self.client.request(page)));
+            }
+            let Some((shard, answer)) = asked.pop_front() else { break };
+            let Reply::Page(page) = answer.await? else { return Err(unexpected().into()) };
+            waiting.extend(page.next.map(|at| (shard, at)));
+            page.scripts.into_iter().try_for_each(|script| writer.write(&Line::Script(script)))?;
+            for mut row in page.rows {
+                row.settle(&verdicts);
+                let Row { id, object, plans, .. } = row;
+                writer.write(&Line::Object { id, contents: object, plans })?;
+            }
+            progress.set_position(writer.summary.objects + writer.summary.scripts);
+        }
+        progress.finish_and_clear();
+        let written = writer.summary.objects + writer.summary.scripts;
+        anyhow::ensure!(written == total, "the owners captured {total} objects and scripts, and sent {written}");
+        writer.finish()
+    }
+}

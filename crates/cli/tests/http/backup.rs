@@ -1,0 +1,113 @@
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
+use crate::library::connect;
+use crate::world::{self, PURCHASE, Visitor};
+use lanternfall_client::{Client, Event};
+use lanternfall_model::Items;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{fs, path::Path, process::Command};
+
+const CLOCK: &str = r#"
+local clock = {}
+function clock._init(self)
+    self.state.inits = (self.state.inits or 0) + 1
+    world.every(50, "_tick", { by = 1 })
+    world.watch("town:door", "_saw")
+end
+function clock._tick(self, event)
+    self.state.ticks = (self.state.ticks or 0) + event.args.by
+end
+function clock._saw(self, event)
+    self.state.colour = event.view.state.colour
+end
+return clock
+"#;
+
+const BUYERS: usize = 5_000;
+const STALLS: usize = 20;
+
+fn command(name: &str, cluster: &Cluster, file: &Path) -> Command {
+    let mut command = lanternfall();
+    command.arg(name).arg(file).args(["--timeout-ms", "60000", "--cluster"]).arg(cluster.path());
+    command
+}
+
+fn succeed(mut command: Command) -> Value {
+    let output = command.arg("--json").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+async fn shop(client: Client, first: usize, is_over: Arc<AtomicBool>) {
+    for turn in (first..).step_by(31).take_while(|_| !is_over.load(Relaxed)) {
+        let purchase = Event::by(&format!("b{}", turn % BUYERS)).offer(Items::of([("coins", 10)]), Items::NONE);
+        // A busy machine may time one out. The totals must hold whatever came of it.
+        _ = client.event(&format!("s{}:stall", turn % STALLS), "buy", purchase).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_taken_during_purchases_restores_whole_into_a_larger_cluster() {
+    let old = world::start();
+    let buyers = (0..BUYERS).map(
+        |n| json!({ "id": format!("b{n}"), "state": { "bio": "x".repeat(1_500) }, "items": { "coins": 100_000 } }),
+    );
+    let stalls = (0..STALLS).map(|n| json!({ "id": format!("s{n}:stall"), "script": "stall", "state": { "sold": 0 }, "items": { "apple": 1_000_000 } }));
+    old.ok(1, "POST", "/v1/objects", buyers.chain(stalls).map(|line| format!("{line}\n")).collect::<String>());
+    old.ok(1, "PUT", "/v1/scripts/clock?creator=cleo", "return {}");
+    old.ok(1, "PUT", "/v1/scripts/clock?creator=cleo", CLOCK);
+    let state = json!({ "_kept": [0.1, {}, [], "é\n"] });
+    old.ok(1, "PUT", "/v1/objects/tower:clock", json!({ "script": "clock", "creator": "cleo", "state": state }));
+    let clock_of = |cluster: &Cluster| cluster.ok(1, "GET", "/v1/objects/tower:clock", "");
+    let before = wait_for("a tick", || Some(clock_of(&old)).filter(|clock| clock["state"]["ticks"].is_number()));
+
+    let (client, is_over) = (connect(&old.file).await, Arc::new(AtomicBool::new(false)));
+    (0..30).for_each(|first| drop(tokio::spawn(shop(client.clone(), first, is_over.clone()))));
+    while client.get("s0:stall").await.unwrap().items.count(b"coins") == 0 {}
+    let file = old.dir().join("world.jsonl");
+    let backup = command("backup", &old, &file);
+    let saved = tokio::task::spawn_blocking(|| succeed(backup)).await.unwrap();
+    is_over.store(true, Relaxed);
+    let totals = json!({ "coins": 100_000 * BUYERS + 1_000, "apple": 1_000_000 * STALLS + 1_000, "key": 1 });
+    assert_eq!((&saved["items"], &saved["scripts"]), (&totals, &json!(3)));
+    assert!(refusal(&mut command("restore", &old, &file)).contains("needs an empty cluster"));
+
+    let (new, text) = (Cluster::start(7), fs::read_to_string(&file).unwrap());
+    drop(old);
+    let file = new.dir().join("world.jsonl");
+    let cut = &text[..text.trim_end().rfind('\n').unwrap()];
+    for (bad, cause) in [(cut, "cut short"), (&text.replace(r#""key":1"#, r#""key":2"#), "checksum"), ("{}", "not one")]
+    {
+        fs::write(&file, bad).unwrap();
+        assert!(refusal(&mut command("restore", &new, &file)).contains(cause), "{cause}");
+    }
+    fs::write(&file, format!("\u{feff}{}", text.replace('\n', "\r\n\r\n"))).unwrap();
+    succeed(command("restore", &new, &file));
+
+    let client = connect(&new.file).await;
+    let (mut bought, mut sold) = (0, 0);
+    for buyer in (0..BUYERS).map(|n| client.get(&format!("b{n}"))).collect::<Vec<_>>() {
+        let items = buyer.await.unwrap().items;
+        assert_eq!(items.count(b"coins") + 10 * items.count(b"apple"), 100_000);
+        bought += items.count(b"apple");
+    }
+    for stall in 0..STALLS {
+        let items = client.get(&format!("s{stall}:stall")).await.unwrap().items;
+        assert_eq!(items.count(b"coins") + 10 * items.count(b"apple"), 10_000_000);
+        sold += items.count(b"coins") / 10;
+    }
+    assert!(sold > 0 && sold == bought, "{sold} sold, {bought} bought");
+
+    let operator = Visitor::operator(&new, 7);
+    assert_eq!(operator.send("POST /v1/objects/market:stall/events/buy", PURCHASE).ok()["result"], 1);
+    operator.send("PATCH /v1/objects/town:door", json!({ "set": { "colour": "red" } })).ok();
+    let restored = clock_of(&new);
+    assert!(restored["version"].as_u64() > before["version"].as_u64());
+    assert_eq!((&restored["creator"], &restored["state"]["_kept"]), (&json!("cleo"), &state["_kept"]));
+    let has_gone_on =
+        |clock: &Value| clock["state"]["ticks"] != restored["state"]["ticks"] && clock["state"]["colour"] == "red";
+    assert_eq!(wait_for("the timer and the watch", || Some(clock_of(&new)).filter(has_gone_on))["state"]["inits"], 1);
+    operator.send("POST /v1/scripts/clock/rollback?creator=cleo", "").ok();
+    assert_eq!(operator.get("/v1/scripts/clock?creator=cleo")["source"], "return {}");
+}
