@@ -39,6 +39,8 @@ pub struct Summary {
     pub scripts: u64,
     /// Each item's total.
     pub items: BTreeMap<String, u128>,
+    /// From the first freeze to the last capture.
+    pub trades_paused_ms: u64,
     pub suspended_handlers_left_out: u64,
     pub undelivered_messages_left_out: u64,
 }

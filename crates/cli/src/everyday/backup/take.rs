@@ -9,7 +9,7 @@ use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Set};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const TRIES: u32 = 8;
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
@@ -79,7 +79,9 @@ impl Attempt<'_> {
 
     async fn save(&self, path: &Path, freeze_ms: u32) -> anyhow::Result<Summary> {
         let mut writer = Writer::create(path)?;
+        let started = Instant::now();
         let captures = self.capture(freeze_ms).await?;
+        writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
         let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), self.client.map().revoked.clone());
         writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens })?;
         writer.summary.suspended_handlers_left_out = captures.iter().map(|it| it.suspended_handlers).sum();
