@@ -4,6 +4,7 @@
 //! was seen is closed at the first sighting, and one that nobody saw is left out.
 
 use super::history::list;
+use super::reads::sightings;
 use super::{Fate, Findings, History, Request};
 use crate::cast::{OBSERVER, REGISTER, kind_of};
 use lanternfall_model::protocol::{Op, Reply};
@@ -145,13 +146,22 @@ fn by_script(request: &Request) -> Vec<(Name, Action, bool)> {
     actions
 }
 
-fn close_open_writes(steps: &mut Vec<Step>) {
+/// When each value was first seen. Replica reads count: they take no place in the order, but they prove that a write
+/// happened, and a client may go on to use its version as a condition.
+fn first_sightings(history: &History, steps: &BTreeMap<Name, Vec<Step>>) -> Map<u64, Micros> {
+    let read = sightings(history).into_iter().filter_map(|seen| Some((seen.value?, seen.request.done)));
+    let used = steps.values().flatten().filter_map(|step| match step.action {
+        Action::Read { value, .. } | Action::Write { was: Some(value), .. } => Some((value, step.done)),
+        _ => None,
+    });
     let mut first_seen: Map<u64, Micros> = Map::default();
-    for step in steps.iter() {
-        if let Action::Read { value, .. } | Action::Write { was: Some(value), .. } = step.action {
-            first_seen.entry(value).and_modify(|at| *at = step.done.min(*at)).or_insert(step.done);
-        }
+    for (value, done) in read.chain(used) {
+        first_seen.entry(value).and_modify(|at| *at = done.min(*at)).or_insert(done);
     }
+    first_seen
+}
+
+fn close_open_writes(steps: &mut Vec<Step>, first_seen: &Map<u64, Micros>) {
     let mut first_unseen = NEVER;
     steps.retain_mut(|step| {
         let (Action::Write { value, .. }, NEVER) = (&step.action, step.done) else { return true };
@@ -200,8 +210,9 @@ pub fn registers(history: &History, findings: &mut Findings) {
             registers.entry(id).or_default().push(Step { action, sent: request.sent, done, token: request.token });
         }
     }
+    let first_seen = first_sightings(history, &registers);
     for (id, mut steps) in registers {
-        close_open_writes(&mut steps);
+        close_open_writes(&mut steps, &first_seen);
         findings.claims += steps.len() as u64;
         match search(&steps) {
             CheckResult::Ok => {}

@@ -21,7 +21,7 @@ pub struct Sighting<'h> {
     reader: Option<Name>,
     /// The age and its bound, unless it came fresh from the owner.
     age_ms: Option<(u64, u64)>,
-    value: Option<u64>,
+    pub value: Option<u64>,
     pub apples: Option<u64>,
 }
 

@@ -200,6 +200,21 @@ fn a_write_with_no_answer_may_be_seen_but_not_then_unseen() {
 }
 
 #[test]
+fn a_write_that_only_a_replica_showed_has_happened() {
+    // Request 12 reads it from a replica. Request 13 then overwrites it, on condition of its version.
+    let story_with = |if_version| {
+        let mut story = honest();
+        story.answer(11, Err(Code::Timeout.because("")));
+        story.call(13).op = Op::Write(Write { if_version: Some(if_version), ..Write::default() });
+        story.answer(13, Ok(Reply::Version(4)));
+        story.answer(31, view(json!({"value": 13}), &[], 4));
+        check(&story.entries).broken()
+    };
+    assert!(!story_with(3).contains(&"linearizable"));
+    assert!(story_with(2).contains(&"linearizable"));
+}
+
+#[test]
 fn views_that_are_too_old() {
     caught("versions", |story| story.answer(12, result(json!({"saw": saw(2, 9, 1_400)}), 1)));
     caught("versions", |story| {

@@ -4,10 +4,10 @@ use super::objects::OBSERVERS;
 use super::{Lane, Mix, create};
 use crate::cast::*;
 use crate::driver::{Ask, event};
-use crate::record::Bound;
+use crate::record::{Bound, Route};
 use anyhow::Result;
 use lanternfall_model::protocol::{Op, Transfer};
-use lanternfall_model::{Items, Name, Offer, Packed};
+use lanternfall_model::{Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
 
 const BOOTHS: u64 = 5;
@@ -20,7 +20,7 @@ pub async fn start(lane: &mut Lane, mix: Mix) -> Result<()> {
     // A few stalls sell out, and a few purses run dry.
     lane.make_all(STALL, stalls, |number, _| stall(if number % 50 == 7 { 100 } else { PLENTY })).await?;
     lane.make_all(PURSE, purses, |number, _| purse(if number % 50 == 7 { 50 } else { PLENTY })).await?;
-    (0..shoppers).for_each(|_| lane.spawn(|lane| shop(lane, stalls, purses, mix == Mix::Everything)));
+    (0..shoppers).for_each(|_| lane.spawn(|lane| shop(lane, stalls, purses, mix)));
     if mix == Mix::Purchases {
         return Ok(());
     }
@@ -49,7 +49,8 @@ fn visit(name: &str, buyer: Name, args: Json) -> Op {
     Op::Event { name: name.into(), args: Packed::from_json(&args), avatar: Some(buyer), offer }
 }
 
-async fn shop(mut lane: Lane, stalls: u64, purses: u64, cheats: bool) {
+async fn shop(mut lane: Lane, stalls: u64, purses: u64, mix: Mix) {
+    let cheats = mix == Mix::Everything;
     while lane.next().await {
         // A draw below another draw, so that some stalls are much busier than others.
         let busiest = lane.rng.u64(1..=stalls);
@@ -62,7 +63,15 @@ async fn shop(mut lane: Lane, stalls: u64, purses: u64, cheats: bool) {
             }
             _ => visit("buy", buyer, json!({})),
         };
-        lane.perform(&stall, |_| op).await;
+        // A purchase whose fate is unknown would be slack for a doubled one to hide in, so a run of purchases has none.
+        match (mix, lane.route) {
+            (Mix::Everything, _) => lane.perform(&stall, |_| op).await,
+            (Mix::Purchases, Route::Library { .. }) if lane.rng.bool() => {
+                let ask = Ask { timeout_ms: limits::TIMEOUT_MS, ..lane.driver.ask(&stall, |_| op) };
+                lane.driver.send(ask, lane.route).await.map(|(outcome, _)| outcome)
+            }
+            (Mix::Purchases, _) => lane.insist(&stall, |_| op).await,
+        };
     }
 }
 
