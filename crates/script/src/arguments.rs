@@ -41,11 +41,13 @@ impl<'a> Arguments<'a> {
         self.refuse(Code::Invalid, format_args!("{what} must be {kind}, got {}", found.trim_end_matches(".0")))
     }
 
+    #[inline]
     fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
         let text = self.stack.text(slot).ok_or_else(|| self.expected(slot, what, "a string"))?;
         str::from_utf8(text).map_err(|_| self.refuse(Code::Invalid, format_args!("{what} is not UTF-8 text")))
     }
 
+    #[inline]
     pub fn id(self, slot: Slot, what: &str) -> Result<Name, Error> {
         let id = self.text(slot, what)?;
         check_id(id).map_err(|error| self.own(error))?;
@@ -53,6 +55,7 @@ impl<'a> Arguments<'a> {
     }
 
     /// `what` is the kind of thing that is named.
+    #[inline]
     pub fn name(self, slot: Slot, what: &str) -> Result<Name, Error> {
         let name = self.text(slot, what)?;
         check_name(what, name).map_err(|error| self.own(error))?;
@@ -133,6 +136,7 @@ impl<'a> Arguments<'a> {
         Ok(Offer { give: side(give, "opts.offer.give")?, want: side(want, "opts.offer.want")? })
     }
 
+    #[inline]
     pub fn options<const N: usize>(
         self,
         context: &mut Context,

@@ -2,7 +2,7 @@
 
 use crate::luau::{Slot, Stack};
 use crate::meter::Stop;
-use crate::notes::Tag;
+use crate::notes::{self, Tag};
 use crate::run::Run;
 use crate::{Answer, Answered, Call, Host, Ticket, budget, value};
 use lanternfall_model::{Code, Error, Packed};
@@ -36,6 +36,7 @@ pub fn check_size(answer: &Answer) -> Result<(), Stop> {
 
 impl Context<'_> {
     /// Asks the host and notes its answer, or replays that note.
+    #[inline]
     pub fn input<T: Serialize + DeserializeOwned>(
         &mut self,
         stack: Stack,
@@ -52,11 +53,12 @@ impl Context<'_> {
     }
 
     /// The answer is `None` if the call must wait.
+    #[inline(always)]
     pub fn call(&mut self, stack: Stack, call: Call) -> Result<(Ticket, Option<Answer>), Error> {
         stack.meter().work(CALL_COST)?;
         let ticket = self.run.next_ticket;
         self.run.next_ticket += 1;
-        let fingerprint = self.run.notes.fingerprint(&call);
+        let fingerprint = notes::fingerprint(&call);
         let (noted, answer) = self.input(stack, Tag::Call, |host| {
             let answer = host.call(ticket, call);
             answer.as_ref().map_or(Ok(()), check_size)?;

@@ -36,7 +36,6 @@ pub struct Notes {
     /// The notes being replayed, and how far.
     tape: Vec<u8>,
     position: usize,
-    scratch: Vec<u8>,
 }
 
 struct Append<'a>(&'a mut Vec<u8>);
@@ -52,7 +51,10 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 
@@ -61,8 +63,34 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
     }
 }
 
-fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to memory cannot fail");
+/// Hashes a value's encoding without storing it.
+struct Digest(u64);
+
+impl postcard::ser_flavors::Flavor for Digest {
+    type Output = [u8; 4];
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0 = (self.0.rotate_left(23) ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() <= 2 {
+            return bytes.iter().try_for_each(|byte| self.try_push(*byte));
+        }
+        self.0 = xxhash_rust::xxh3::xxh3_64_with_seed(bytes, self.0);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<[u8; 4]> {
+        Ok(((self.0 >> 32) as u32).to_le_bytes())
+    }
+}
+
+pub fn fingerprint(value: &impl Serialize) -> [u8; 4] {
+    postcard::serialize_with_flavor(value, Digest(1)).expect("hashing cannot fail")
 }
 
 impl Notes {
@@ -97,7 +125,7 @@ impl Notes {
     pub fn put(&mut self, tag: Tag, value: &impl Serialize) -> usize {
         let before = self.fresh.len();
         self.fresh.push(tag as u8);
-        append(&mut self.fresh, value);
+        postcard::serialize_with_flavor(value, Append(&mut self.fresh)).expect("writing to memory cannot fail");
         self.fresh.len() - before
     }
 
@@ -108,12 +136,6 @@ impl Notes {
         let (value, rest) = postcard::take_from_bytes(rest).map_err(|_| Stop::Diverged)?;
         self.position = self.tape.len() - rest.len();
         Ok(value)
-    }
-
-    pub fn fingerprint(&mut self, value: &impl Serialize) -> [u8; 4] {
-        self.scratch.clear();
-        append(&mut self.scratch, value);
-        (xxhash_rust::xxh3::xxh3_64(&self.scratch) as u32).to_le_bytes()
     }
 
     pub fn end_turn(&mut self) {

@@ -14,6 +14,7 @@ use lanternfall_model::{Code, Error, Items, Packed, Value};
 type Called = Result<Flow, Error>;
 
 /// Pads the arguments with nils to `count`, so that pushing more cannot be mistaken for one.
+#[inline(always)]
 fn arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Arguments<'a>, Error> {
     let arguments = Arguments { stack, call };
     if stack.is(1, Known::World) {
@@ -25,6 +26,7 @@ fn arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Ar
 
 /// The arguments of a call that may wait. Where it could not, it fails even if the answer is at hand, so that a
 /// script does not work on a warm replica and break on a cold one.
+#[inline(always)]
 fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<Arguments<'a>, Error> {
     let arguments = arguments(stack, call, count)?;
     if !stack.can_yield() {
@@ -34,6 +36,7 @@ fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> R
     Ok(arguments)
 }
 
+#[inline(always)]
 fn perform(stack: Stack, context: &mut Context, call: Call) -> Called {
     match context.call(stack, call)? {
         (_, Some(answer)) => Ok(Flow::Return(push_answer(stack, &answer?)?)),
@@ -93,6 +96,7 @@ pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
     Ok(3)
 }
 
+#[inline(always)]
 fn query(arguments: Arguments, context: &mut Context, query: Query, options_slot: Slot) -> Called {
     let Options { timeout_ms, max_age_ms, fresh, .. } =
         arguments.options(context, options_slot, ["timeout_ms", "max_age_ms", "fresh"])?;
