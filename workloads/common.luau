@@ -1,5 +1,8 @@
 --!strict
 -- What the workloads share: the driver's types, and ways to pick avatars and judge errors.
+--
+-- Workloads spell an id out each time they need it. A table of ids is slower: it misses the cache, and every
+-- collection has to walk it.
 
 export type Context = {
     n: number,
@@ -21,6 +24,7 @@ export type Object = {
 }
 export type Request = { [string]: any }
 export type Reply = { result: any, version: number, error: { code: string, message: string }? }
+export type Avatars = { count: number, badge: (at: number) -> number, id: (at: number) -> string, homes: { number } }
 export type Check = (request: Request, reply: Reply) -> boolean
 
 local common = {}
@@ -42,31 +46,27 @@ function common.checking(check: Check): Check
     end
 end
 
--- The numbers from 1 to `count` that this lane alone uses, so that it knows every request sent for them.
-function common.lane_share(ctx: Context, count: number): { number }
-    local numbers = {}
-    for number = (ctx.lane - 1) % count + 1, count, ctx.lanes do
-        table.insert(numbers, number)
+-- The nodes that the ids from 1 to `count` belong to.
+function common.homes(ctx: Context, count: number, id_of: (at: number) -> string): { number }
+    local homes = table.create(count, 0)
+    for at = 1, count do
+        homes[at] = ctx.home(id_of(at))
     end
-    return numbers
+    return homes
 end
 
--- The ids `prefix .. number .. suffix` for these numbers, and the nodes that they belong to.
-function common.place(ctx: Context, prefix: string, numbers: { number }, suffix: string?): ({ string }, { number })
-    local ids, homes = {}, {}
-    for at, number in numbers do
-        ids[at] = prefix .. number .. (suffix or "")
-        homes[at] = ctx.home(ids[at])
+-- Of the avatars `prefix .. badge`, with badges from 1 to `count`, the ones that this lane alone uses. It therefore
+-- knows every request sent for them.
+function common.avatars(ctx: Context, prefix: string, count: number): Avatars
+    local first, step = (ctx.lane - 1) % count + 1, ctx.lanes
+    local share = (count - first) // step + 1
+    local function badge(at: number): number
+        return first + (at - 1) * step
     end
-    return ids, homes
-end
-
-function common.up_to(count: number): { number }
-    local numbers = table.create(count, 0)
-    for number = 1, count do
-        numbers[number] = number
+    local function id(at: number): string
+        return prefix .. badge(at)
     end
-    return numbers
+    return { count = share, badge = badge, id = id, homes = common.homes(ctx, share, id) }
 end
 
 -- A random index of `homes` whose node is not `home`. Only a world of a few objects can lack one.

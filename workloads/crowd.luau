@@ -10,17 +10,15 @@ local AVATARS_PER_OBJECT = 3 / 400
 local AVATARS_PER_EVENT_S = 3 / 20
 local AVATAR_SHARE = 0.3
 
-local crowd = {
-    REGION_OBJECTS = 100,
-    -- This lane's avatars. Every GROUP in a row travel together.
-    badges = {} :: { number },
-    ids = {} :: { string },
-    -- Each region's id, with its colon.
-    regions = {} :: { string },
-}
+local crowd = { REGION_OBJECTS = 100 }
 
 local homes: { number }, region_homes: { number } = {}, {}
 local group_region: { number }, group_leaves_ms: { number } = {}, {}
+
+-- An object of a region. `name` begins with its colon.
+function crowd.object_id(region: number, name: string): string
+    return "w" .. region .. name
+end
 
 function crowd.regions_of(n: number): number
     return math.max(1, math.floor(n * (1 - AVATAR_SHARE) / crowd.REGION_OBJECTS))
@@ -60,24 +58,25 @@ local function host_regions(ctx: common.Context): { boolean }
     return hosted
 end
 
-function crowd.setup(ctx: common.Context)
+-- Returns this lane's avatars. Every GROUP in a row travel together.
+function crowd.setup(ctx: common.Context): common.Avatars
     local regions = crowd.regions_of(ctx.n)
     local avatars = ctx.n - regions * crowd.REGION_OBJECTS
     local wanted = math.max(ctx.n * AVATARS_PER_OBJECT, ctx.rate * AVATARS_PER_EVENT_S, ctx.lanes * GROUP * 4)
     local online = math.min(avatars, math.ceil(wanted))
     assert(online >= ctx.lanes * GROUP * 2, "too few avatars for the drivers: use more --objects")
 
-    crowd.badges = common.lane_share(ctx, online)
-    while #crowd.badges % (GROUP * 2) > 0 do
-        table.remove(crowd.badges)
-    end
-    crowd.ids, homes = common.place(ctx, "walker-", crowd.badges)
-    crowd.regions, region_homes = common.place(ctx, "w", common.up_to(regions), ":")
-    is_hosted = if ctx.variant == "near" then host_regions(ctx) else nil
-    for group = 1, #crowd.ids // GROUP do
+    local mine = common.avatars(ctx, "walker-", online)
+    mine.count -= mine.count % (GROUP * 2)
+    homes = table.move(mine.homes, 1, mine.count, 1, {})
+    region_homes = common.homes(ctx, regions, function(region: number): string
+        return crowd.object_id(region, ":any")
+    end)
+    for group = 1, mine.count // GROUP do
         group_region[group] = draw_region()
         group_leaves_ms[group] = math.random() * STAY_MS
     end
+    return mine
 end
 
 -- A random avatar and the region that it is in, which another node owns.

@@ -31,24 +31,27 @@ end
 
 -- A workload of purchases alone. `stalls_of` says how many of n objects are stalls.
 function purchases.workload(prefix: string, objects: number, stalls_of: (n: number) -> number): { [string]: any }
-    local stalls: { string }, stall_homes: { number } = {}, {}
-    local buyers: { string }, buyer_homes: { number } = {}, {}
-    local sold: { number } = {}
+    local stall_homes: { number }, sold: { number } = {}, {}
+    local buyers: common.Avatars
     local buyer_prefix = prefix .. "-buyer-"
+
+    local function stall_id(number: number): string
+        return prefix .. number .. ":stall"
+    end
 
     return {
         objects = objects,
         variants = { "even" },
         object = function(i: number, n: number): common.Object
             if i <= stalls_of(n) then
-                return purchases.stall(prefix .. i .. ":stall")
+                return purchases.stall(stall_id(i))
             end
             return { id = buyer_prefix .. (i - stalls_of(n)), items = purchases.purse() }
         end,
         setup = function(ctx: common.Context)
             local count = stalls_of(ctx.n)
-            stalls, stall_homes = common.place(ctx, prefix, common.up_to(count), ":stall")
-            buyers, buyer_homes = common.place(ctx, buyer_prefix, common.lane_share(ctx, ctx.n - count))
+            stall_homes = common.homes(ctx, count, stall_id)
+            buyers = common.avatars(ctx, buyer_prefix, ctx.n - count)
             sold = table.create(count, 0)
         end,
         audit = purchases.audit,
@@ -58,11 +61,12 @@ function purchases.workload(prefix: string, objects: number, stalls_of: (n: numb
                 share = 1,
                 counted_in = "sold",
                 request = function(ctx: common.Context): common.Request
-                    local stall = if ctx.variant == "even" then ctx.random(#stalls) else ctx.zipf(#stalls, 0.99)
+                    local stalls = #stall_homes
+                    local stall = if ctx.variant == "even" then ctx.random(stalls) else ctx.zipf(stalls, 0.99)
                     return {
-                        to = stalls[stall],
+                        to = stall_id(stall),
                         event = "buy",
-                        avatar = buyers[common.away_from(stall_homes[stall], buyer_homes)],
+                        avatar = buyers.id(common.away_from(stall_homes[stall], buyers.homes)),
                         offer = purchases.OFFER,
                         stall = stall,
                         sold = sold[stall],

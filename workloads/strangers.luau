@@ -19,27 +19,31 @@ function strangers.workload(
     reads: number,
     ask: (reader: string, ids: { string }) -> common.Request
 ): { [string]: any }
-    local readers_by_node: { { string } } = {}
+    local readers_by_node: { { number } } = {}
     local nodes: { number } = {}
-    local badges: { number }, avatars: { string }, homes: { number } = {}, {}, {}
+    local avatars: common.Avatars
     local cursor = 0
+
+    local function reader_id(number: number): string
+        return name .. number .. ":reader"
+    end
 
     local function request(_: common.Context): common.Request
         local node = math.random(#nodes)
         local ids, sum = table.create(reads, ""), 0
         for read = 1, reads do
             -- The reader's own avatars are passed over, unless there are no others.
-            for _ = 1, #avatars do
-                cursor = cursor % #avatars + 1
-                if homes[cursor] ~= nodes[node] then
+            for _ = 1, avatars.count do
+                cursor = cursor % avatars.count + 1
+                if avatars.homes[cursor] ~= nodes[node] then
                     break
                 end
             end
-            ids[read] = avatars[cursor]
-            sum += badges[cursor]
+            ids[read] = avatars.id(cursor)
+            sum += avatars.badge(cursor)
         end
         local readers = readers_by_node[node]
-        local made = ask(readers[math.random(#readers)], ids)
+        local made = ask(reader_id(readers[math.random(#readers)]), ids)
         made.sum = sum
         return made
     end
@@ -49,22 +53,20 @@ function strangers.workload(
         object = function(i: number, n: number): common.Object
             local badge = i - readers_of(n)
             if badge <= 0 then
-                return { id = name .. i .. ":reader", script = script }
+                return { id = reader_id(i), script = script }
             end
             return { id = name .. "-" .. badge, state = { badge = badge }, items = { coins = 100 } }
         end,
         setup = function(ctx: common.Context)
-            badges = common.lane_share(ctx, ctx.n - readers_of(ctx.n))
-            avatars, homes = common.place(ctx, name .. "-", badges)
-            local readers, reader_homes = common.place(ctx, name, common.up_to(readers_of(ctx.n)), ":reader")
+            avatars = common.avatars(ctx, name .. "-", ctx.n - readers_of(ctx.n))
             local index_of: { [number]: number } = {}
-            for at, home in reader_homes do
+            for reader, home in common.homes(ctx, readers_of(ctx.n), reader_id) do
                 if not index_of[home] then
                     table.insert(nodes, home)
                     table.insert(readers_by_node, {})
                     index_of[home] = #nodes
                 end
-                table.insert(readers_by_node[index_of[home]], readers[at])
+                table.insert(readers_by_node[index_of[home]], reader)
             end
         end,
         streams = {

@@ -7,11 +7,15 @@ local common = require("../common")
 -- A region's ten doors and ten menaces come with ten avatars.
 local EACH = 10
 
-local doors: { string }, door_homes: { number } = {}, {}
-local badges: { number }, avatars: { string }, homes: { number } = {}, {}, {}
+local door_homes: { number } = {}
+local avatars: common.Avatars
 
 local function in_region(kind: string, number: number): string
     return "slum" .. ((number - 1) // EACH + 1) .. ":" .. kind .. "-" .. number
+end
+
+local function door_id(number: number): string
+    return in_region("door", number)
 end
 
 local function attack(event: string, hz: number, can_end_well: boolean): { [string]: any }
@@ -38,9 +42,10 @@ local streams: { { [string]: any } } = {
         share = 1,
         counted_in = "visits",
         request = function(ctx: common.Context): common.Request
-            local door = ctx.random(#doors)
-            local avatar = common.away_from(door_homes[door], homes)
-            return { to = doors[door], event = "touch", avatar = avatars[avatar], keys = badges[avatar] % 3 + 1 }
+            local door = ctx.random(#door_homes)
+            local avatar = common.away_from(door_homes[door], avatars.homes)
+            local keys = avatars.badge(avatar) % 3 + 1
+            return { to = door_id(door), event = "touch", avatar = avatars.id(avatar), keys = keys }
         end,
         check = common.checking(function(request, reply)
             return reply.result == request.keys
@@ -60,18 +65,14 @@ return {
         if i % 3 == 1 then
             return { id = "local-" .. number, items = { ["brass-key"] = number % 3 + 1 } }
         elseif i % 3 == 2 then
-            return { id = in_region("door", number), script = "swing-door", state = { open = false, visits = 0 } }
+            return { id = door_id(number), script = "swing-door", state = { open = false, visits = 0 } }
         end
         local state = { ticks = 0, accomplice = in_region("menace", (number + EACH - 1) % (n // 3) + 1) }
         return { id = in_region("menace", number), script = "menace", creator = "vandal", state = state }
     end,
     setup = function(ctx: common.Context)
-        for number = 1, ctx.n // 3 do
-            doors[number] = in_region("door", number)
-            door_homes[number] = ctx.home(doors[number])
-        end
-        badges = common.lane_share(ctx, ctx.n // 3)
-        avatars, homes = common.place(ctx, "local-", badges)
+        door_homes = common.homes(ctx, ctx.n // 3, door_id)
+        avatars = common.avatars(ctx, "local-", ctx.n // 3)
     end,
     streams = streams,
 }

@@ -4,7 +4,12 @@
 
 local common = require("../common")
 
-local numbers: { number }, avatars: { string }, gate_of: { string } = {}, {}, {}
+local avatars: common.Avatars
+local gate_of: { number } = {}
+
+local function gate_id(number: number): string
+    return "key" .. number .. ":gate"
+end
 
 local function gates_of(n: number): number
     return math.max(1, n // 11)
@@ -16,17 +21,15 @@ return {
     object = function(i: number, n: number): common.Object
         local avatar = i - gates_of(n)
         if avatar <= 0 then
-            return { id = "key" .. i .. ":gate", script = "key-gate" }
+            return { id = gate_id(i), script = "key-gate" }
         end
         return { id = "key-" .. avatar, items = if avatar % 2 == 0 then { ["brass-key"] = 1 } else nil }
     end,
     setup = function(ctx: common.Context)
-        local gates, gate_homes = common.place(ctx, "key", common.up_to(gates_of(ctx.n)), ":gate")
-        local homes
-        numbers = common.lane_share(ctx, ctx.n - #gates)
-        avatars, homes = common.place(ctx, "key-", numbers)
-        for at, home in homes do
-            gate_of[at] = gates[common.away_from(home, gate_homes)]
+        local gate_homes = common.homes(ctx, gates_of(ctx.n), gate_id)
+        avatars = common.avatars(ctx, "key-", ctx.n - #gate_homes)
+        for at, home in avatars.homes do
+            gate_of[at] = common.away_from(home, gate_homes)
         end
     end,
     streams = {
@@ -34,8 +37,9 @@ return {
             name = "key-check",
             share = 1,
             request = function(ctx: common.Context): common.Request
-                local at = ctx.random(#avatars)
-                return { to = gate_of[at], event = "touch", avatar = avatars[at], holds = numbers[at] % 2 == 0 }
+                local at = ctx.random(avatars.count)
+                local holds = avatars.badge(at) % 2 == 0
+                return { to = gate_id(gate_of[at]), event = "touch", avatar = avatars.id(at), holds = holds }
             end,
             check = common.checking(function(request, reply)
                 return reply.result == request.holds

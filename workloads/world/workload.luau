@@ -13,7 +13,7 @@ local slots: { { name: string, make: (id: string) -> common.Object } } = {}
 local function kind(name: string, count: number, make: (id: string) -> common.Object): Kind
     local names = {}
     for number = 1, count do
-        names[number] = name .. "-" .. number
+        names[number] = ":" .. name .. "-" .. number
         table.insert(slots, { name = names[number], make = make })
     end
     return { names = names }
@@ -41,7 +41,7 @@ local function object(i: number, n: number): common.Object
     local badge = i - crowd.regions_of(n) * #slots
     if badge <= 0 then
         local slot = slots[(i - 1) % #slots + 1]
-        return slot.make("w" .. ((i - 1) // #slots + 1) .. ":" .. slot.name)
+        return slot.make(crowd.object_id((i - 1) // #slots + 1, slot.name))
     end
     local items = purchases.purse()
     items["brass-key"] = keys_of(badge)
@@ -49,16 +49,31 @@ local function object(i: number, n: number): common.Object
     return { id = "walker-" .. badge, script = "walker", state = state, items = items }
 end
 
--- For each avatar: the last step sent, and the last acknowledged with its version and time.
-local sent: { number }, saved: { number }, version: { number }, saved_s: { number } = {}, {}, {}, {}
+local avatars: common.Avatars
+
+-- A record for each avatar, all in one cache line: the last step sent, and the last acknowledged with its version
+-- and time.
+local SENT, SAVED, VERSION, SAVED_S, RECORD_BYTES = 0, 8, 16, 24, 32
+local moves = buffer.create(0)
+
+local function get(avatar: number, field: number): number
+    return buffer.readf64(moves, avatar * RECORD_BYTES + field)
+end
+
+local function set(avatar: number, field: number, value: number)
+    buffer.writef64(moves, avatar * RECORD_BYTES + field, value)
+end
+
 -- For each region's busiest door, lamp and stall: the highest version or count acknowledged.
 local door_seen: { number }, lamp_seen: { number }, stall_seen: { number } = {}, {}, {}
 
 local function setup(ctx: common.Context)
-    crowd.setup(ctx)
-    local avatars, regions = #crowd.ids, #crowd.regions
-    sent, saved, version = table.create(avatars, 0), table.create(avatars, 0), table.create(avatars, 0)
-    saved_s = table.create(avatars, math.huge)
+    avatars = crowd.setup(ctx)
+    moves = buffer.create((avatars.count + 1) * RECORD_BYTES)
+    for avatar = 1, avatars.count do
+        set(avatar, SAVED_S, math.huge)
+    end
+    local regions = crowd.regions_of(ctx.n)
     door_seen, lamp_seen, stall_seen = table.create(regions, 0), table.create(regions, 0), table.create(regions, 0)
 end
 
@@ -66,9 +81,9 @@ end
 local function meeting(ctx: common.Context, of: Kind): (number, string, number?)
     local avatar, region = crowd.visitor(ctx.t_ms)
     if math.random() < 0.8 then
-        return avatar, crowd.regions[region] .. of.names[1], region
+        return avatar, crowd.object_id(region, of.names[1]), region
     end
-    return avatar, crowd.regions[region] .. of.names[math.random(2, #of.names)], nil
+    return avatar, crowd.object_id(region, of.names[math.random(2, #of.names)]), nil
 end
 
 -- Whether a request got a higher count than any acknowledged before it was sent.
@@ -83,7 +98,7 @@ end
 local function visit(of: Kind, event: string, seen: { number }, ctx: common.Context): common.Request
     local avatar, to, region = meeting(ctx, of)
     local before = if region then seen[region] else 0
-    return { to = to, event = event, avatar = crowd.ids[avatar], who = avatar, region = region, seen = before }
+    return { to = to, event = event, avatar = avatars.id(avatar), who = avatar, region = region, seen = before }
 end
 
 local function read(event: string): (ctx: common.Context) -> common.Request
@@ -92,10 +107,10 @@ local function read(event: string): (ctx: common.Context) -> common.Request
         return {
             to = to,
             event = event,
-            avatar = crowd.ids[avatar],
+            avatar = avatars.id(avatar),
             who = avatar,
-            step = saved[avatar],
-            since_ms = (os.clock() - saved_s[avatar]) * 1000,
+            step = get(avatar, SAVED),
+            since_ms = (os.clock() - get(avatar, SAVED_S)) * 1000,
         }
     end
 end
@@ -103,8 +118,8 @@ end
 -- Whether a view is of the right avatar, and holds any move acknowledged more than `age_ms` before the request.
 local function shows_moves(request: common.Request, view: { number }, age_ms: number): boolean
     local avatar, step = request.who, view[2]
-    return view[1] == crowd.badges[avatar]
-        and (request.since_ms <= age_ms or (step >= request.step and step <= sent[avatar]))
+    return view[1] == avatars.badge(avatar)
+        and (request.since_ms <= age_ms or (step >= request.step and step <= get(avatar, SENT)))
 end
 
 local streams: { { [string]: any } } = {
@@ -125,7 +140,7 @@ local streams: { { [string]: any } } = {
             return visit(DOOR, "touch", door_seen, ctx)
         end,
         check = common.checking(function(request, reply)
-            return rose(door_seen, request, reply.version) and reply.result == keys_of(crowd.badges[request.who])
+            return rose(door_seen, request, reply.version) and reply.result == keys_of(avatars.badge(request.who))
         end),
     },
     {
@@ -134,13 +149,16 @@ local streams: { { [string]: any } } = {
         request = function(ctx: common.Context): common.Request
             local avatar, to = meeting(ctx, BOARD)
             local first = crowd.first_of_match(avatar)
-            local ids = table.move(crowd.ids, first, first + 9, 1, table.create(10, ""))
-            return { to = to, event = "rank", avatar = crowd.ids[avatar], args = ids, first = first }
+            local ids = table.create(10, "")
+            for place = 1, 10 do
+                ids[place] = avatars.id(first + place - 1)
+            end
+            return { to = to, event = "rank", avatar = avatars.id(avatar), args = ids, first = first }
         end,
         check = common.checking(function(request, reply)
             local weighted = 0
             for place = 1, 10 do
-                weighted += place * crowd.badges[request.first + place - 1]
+                weighted += place * avatars.badge(request.first + place - 1)
             end
             return reply.result[1] == weighted and reply.result[2] <= common.MAX_AGE_MS
         end),
@@ -149,16 +167,19 @@ local streams: { { [string]: any } } = {
         name = "move",
         share = 0.20,
         request = function(ctx: common.Context): common.Request
-            local avatar = ctx.random(#sent)
-            sent[avatar] += 1
+            local avatar = ctx.random(avatars.count)
+            local step, seen = get(avatar, SENT) + 1, get(avatar, VERSION)
+            set(avatar, SENT, step)
             local position = { math.random() * 256, math.random() * 256, math.random() * 32 }
-            local write = { set = { position = position, step = sent[avatar] } }
-            return { to = crowd.ids[avatar], write = write, who = avatar, step = sent[avatar], seen = version[avatar] }
+            local write = { set = { position = position, step = step } }
+            return { to = avatars.id(avatar), write = write, who = avatar, step = step, seen = seen }
         end,
         check = common.checking(function(request, reply)
             local avatar = request.who
-            if request.step > saved[avatar] then
-                saved[avatar], version[avatar], saved_s[avatar] = request.step, reply.version, os.clock()
+            if request.step > get(avatar, SAVED) then
+                set(avatar, SAVED, request.step)
+                set(avatar, VERSION, reply.version)
+                set(avatar, SAVED_S, os.clock())
             end
             return reply.version > request.seen
         end),
@@ -181,13 +202,13 @@ local streams: { { [string]: any } } = {
         request = function(ctx: common.Context): common.Request
             local avatar, to = meeting(ctx, BELL)
             local event = if ctx.random(2) == 1 then "reward" else "greet"
-            return { to = to, event = event, avatar = crowd.ids[avatar], who = avatar, seen = version[avatar] }
+            return { to = to, event = event, avatar = avatars.id(avatar), who = avatar, seen = get(avatar, VERSION) }
         end,
         check = common.checking(function(request, reply)
             if request.event == "reward" then
                 return reply.result > request.seen
             end
-            return reply.result == crowd.badges[request.who]
+            return reply.result == avatars.badge(request.who)
         end),
     },
     {

@@ -58,12 +58,18 @@ local function judge(check: any, subject: any, reply: any): string?
     return if ran then failed else `{failed}, and the check raised: {verdict}`
 end
 
+local function take(slot: number): any
+    local request = waiting[slot]
+    waiting[slot] = false
+    return request
+end
+
 function bridge.answered(stream: number, slot: number, result: any, version: number): string?
-    return judge(streams[stream].check, waiting[slot], { result = result, version = version })
+    return judge(streams[stream].check, take(slot), { result = result, version = version })
 end
 
 function bridge.failed(stream: number, slot: number, code: string, message: string): string?
-    return judge(streams[stream].check, waiting[slot], { error = { code = code, message = message } })
+    return judge(streams[stream].check, take(slot), { error = { code = code, message = message } })
 end
 
 function bridge.emitted(stream: number, id: string, name: string, data: any): (string?, number)

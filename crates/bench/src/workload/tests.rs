@@ -101,14 +101,14 @@ fn a_read_that_misses_an_old_enough_move_is_wrong() {
         workload.request(walk, slot, 0.0).unwrap();
         assert_eq!(workload.check(walk, slot, &Ok(Reply::Version(slot as u64 + 1))).unwrap(), None);
     }
-    let badge: f64 = draw(&workload, 0.0).1.strip_prefix("walker-").unwrap().parse().unwrap();
-    let is_right = |badge: f64, step: f64, age_ms: f64| {
+    let is_right = |badge_offset: f64, step: f64, age_ms: f64| {
+        let badge = draw(&workload, 0.0).1.strip_prefix("walker-").unwrap().parse::<f64>().unwrap() + badge_offset;
         let result = Packed::from_json(&serde_json::json!([badge, step, age_ms]));
         workload.check(read, 0, &Ok(Reply::Result { result, version: 1 })).unwrap().is_none()
     };
-    assert!(!is_right(badge, 0.0, 0.0), "it claims to be fresh, yet shows no move");
-    assert!(!is_right(badge, 501.0, 0.0), "it shows a move that was never made");
-    assert!(!is_right(badge + 1.0, 0.0, 250.0), "it is of another avatar");
-    assert!(!is_right(badge, 0.0, 251.0), "it is past the bound");
-    assert!((1..500).any(|step| is_right(badge, f64::from(step), 0.0)));
+    assert!(!is_right(0.0, 0.0, 0.0), "it claims to be fresh, yet shows no move");
+    assert!(!is_right(0.0, 501.0, 0.0), "it shows a move that was never made");
+    assert!(!is_right(1.0, 0.0, 250.0), "it is of another avatar");
+    assert!(!is_right(0.0, 0.0, 251.0), "it is past the bound");
+    assert!((0..500).any(|turn| is_right(0.0, f64::from(20 + turn % 10), 0.0)));
 }
