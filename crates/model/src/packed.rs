@@ -263,6 +263,15 @@ impl Packed {
         Value::read(self.bytes())
     }
 
+    /// Reads both ends, to bring a small value into the processor's cache.
+    #[inline]
+    pub fn touch(&self) -> u64 {
+        match self.bytes() {
+            [first, .., last] => u64::from(first ^ last),
+            _ => 0,
+        }
+    }
+
     pub fn is_nil(&self) -> bool {
         self.bytes().is_empty()
     }

@@ -10,6 +10,8 @@ use std::hash::{BuildHasher, Hash};
 use std::{borrow::Borrow, fmt, sync::Arc};
 
 pub const PARTS: usize = 64;
+/// A table with fewer entries is probably in the cache already.
+const SMALL: usize = 128;
 
 type Part<K, V> = Arc<HashTable<(K, V)>>;
 
@@ -97,6 +99,9 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
     where
         K: 'a + AsRef<str>,
     {
+        if self.len < SMALL {
+            return;
+        }
         let (mut hashes, mut sum) = ([0; 64], 0);
         loop {
             let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = hash(key)).count();

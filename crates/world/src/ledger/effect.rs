@@ -199,7 +199,7 @@ impl Ledger {
             Effect::Timer { id, .. } | Effect::Cancel { id, .. } => Some(id),
             _ => None,
         });
-        self.plans.warm(planned, |plans| plans.timers.first().map_or(0, |timer| timer.due_ms));
+        self.plans.warm(planned, Plans::touch);
     }
 
     pub(crate) fn apply(&mut self, effect: Effect) {
@@ -235,9 +235,12 @@ impl Ledger {
 
             Effect::Timer { id, timer } => {
                 let timers = &mut self.plans.get_or_insert_with(&id, Plans::default).timers;
-                timers.retain(|set| set.name != timer.name);
-                timers.reserve_exact(1);
-                timers.push(timer);
+                if let Some(set) = timers.iter_mut().find(|set| set.name == timer.name) {
+                    *set = timer;
+                } else {
+                    timers.reserve_exact(1);
+                    timers.push(timer);
+                }
             }
             Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name)),
             Effect::Watch { id, watch } => {

@@ -24,9 +24,9 @@ pub struct Object {
 
 impl Object {
     /// Reads a little of every part, for `Table::warm`.
+    #[inline]
     pub fn touch(&self) -> u64 {
-        let first = |packed: &Packed| u64::from(packed.bytes().first().copied().unwrap_or(0));
-        self.version ^ u64::from(self.kind) ^ first(&self.state) ^ first(&self.items.0)
+        self.version ^ u64::from(self.kind) ^ self.state.touch() ^ self.items.0.touch()
     }
 }
 
@@ -53,12 +53,28 @@ pub struct Plans {
     pub watches: Vec<Watch>,
 }
 
+impl Plans {
+    #[inline]
+    pub fn touch(&self) -> u64 {
+        self.timers.first().map_or(0, |timer| timer.due_ms ^ timer.name.len() as u64 ^ timer.args.touch())
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Timer {
     pub name: Name,
     pub due_ms: u64,
     pub every_ms: Option<u64>,
     pub args: Packed,
+    /// In an owner's ledger, how long before `due_ms` its alarm is set.
+    #[serde(skip)]
+    pub alarm_lead_ms: u64,
+}
+
+impl Timer {
+    pub fn alarm_ms(&self) -> u64 {
+        self.due_ms - self.alarm_lead_ms
+    }
 }
 
 /// The timer that runs `_init`. No script can use the name.

@@ -30,6 +30,7 @@ pub struct Node {
     clients: clients::Clients,
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
+    inbox: Vec<PeerMessage>,
     placement: placement::Placement,
     cx: Context,
     engine: Engine,
@@ -57,6 +58,7 @@ impl Node {
             feeds: Feeds::default(),
             clients: Default::default(),
             redirected: Vec::new(),
+            inbox: Vec::new(),
             placement: Default::default(),
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map.clone()), now),

@@ -8,11 +8,22 @@ use crate::directory::MAP_ID;
 use crate::owner::Owner;
 use lanternfall_model::{Error, NodeId, Reign, ShardId, wire};
 
+/// Messages are decoded this many at a time, so that their objects can be loaded together.
+const WARMED_MESSAGES: usize = 64;
+
 impl Node {
     pub fn handle_peer_frame(&mut self, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
+        let mut messages = std::mem::take(&mut self.inbox);
         while !frame.is_empty() {
-            self.handle_peer_message(from, wire::take(&mut frame)?);
+            while !frame.is_empty() && messages.len() < WARMED_MESSAGES {
+                messages.push(wire::take(&mut frame)?);
+            }
+            if messages.len() > 1 {
+                self.shards.owners.iter().for_each(|owner| owner.warm(&messages));
+            }
+            messages.drain(..).for_each(|message| self.handle_peer_message(from, message));
         }
+        self.inbox = messages;
         Ok(())
     }
 

@@ -22,6 +22,7 @@ pub struct Shards {
     /// The term of each group that this node leads. It leads one without serving it while the shard splits.
     pub terms: Map<ShardId, u64>,
     turn: usize,
+    changed: Vec<Name>,
 }
 
 const KEPT: &str = "the log restores a shard before it reports anything else of it";
@@ -67,8 +68,11 @@ impl Shards {
         feeds: &mut Feeds,
         now: Micros,
     ) -> std::io::Result<Option<Ledger>> {
-        if let Some(owner) = self.owner(shard) {
-            return owner.handle_saved(entry, |id| feeds.mark(id)).map(|()| None);
+        if let Some(owner) = self.owners.iter_mut().find(|owner| owner.shard == shard) {
+            self.changed.clear();
+            owner.handle_saved(entry, |id| self.changed.push(id.clone()))?;
+            feeds.mark_all(&self.changed);
+            return Ok(None);
         }
         let backup = self.backups.get_mut(&shard).expect(KEPT);
         backup.applied = now;

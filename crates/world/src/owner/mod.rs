@@ -30,9 +30,9 @@ mod watches;
 pub use reads::ReadAttempt;
 
 use crate::context::Context;
-use crate::ledger::{Effect, EntryHeader, Ledger};
+use crate::ledger::{Effect, EntryHeader, Ledger, Object};
 use crate::replica::shortest;
-use crate::{Gauges, OwnedShard};
+use crate::{Gauges, OwnedShard, PeerMessage};
 use bytes::Bytes;
 use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot, wire};
 use std::sync::Arc;
@@ -194,6 +194,22 @@ impl Owner {
     pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
         self.record(Effect::Split { child, first_slot }, cx);
         self.take_entries().collect()
+    }
+
+    /// Starts loading the objects that these messages will need into the processor's cache.
+    pub fn warm(&self, messages: &[PeerMessage]) {
+        let is_own = |id: &&Name| self.has_object_slot(id);
+        let traded = messages.iter().filter_map(|message| match message {
+            PeerMessage::Prepare(prepare) => Some(&prepare.participant),
+            PeerMessage::Commit { participant, .. } => Some(participant),
+            _ => None,
+        });
+        self.ahead.objects.warm(traded.filter(is_own), Object::touch);
+        let fetched = messages.iter().filter_map(|message| match message {
+            PeerMessage::Fetch(fetch) => Some(&fetch.id),
+            _ => None,
+        });
+        self.saved.objects.warm(fetched.filter(is_own), Object::touch);
     }
 
     /// Queues or does whatever has come due.

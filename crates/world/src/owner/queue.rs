@@ -202,6 +202,9 @@ impl Owner {
                 queue.served += 1;
                 self.run(work, engine, cx)
             } else {
+                // This also returns the ring to its start, which is still in the processor's cache.
+                queue.works.clear();
+                queue.works.shrink_to(4 * LONG_QUEUE);
                 queue.is_listed = false;
                 return spent;
             };

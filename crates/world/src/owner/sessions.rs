@@ -9,7 +9,7 @@ use super::Owner;
 use super::gate::Gated;
 use super::queue::{Caller, Job};
 use crate::context::{Context, FRAME_BYTES};
-use crate::ledger::{Effect, Ledger, Object, Origin, outcome_bytes};
+use crate::ledger::{Effect, Ledger, Object, Origin, Plans, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits, wire};
@@ -57,6 +57,7 @@ struct Session {
     /// How many have left the front of `outcomes`.
     freed: usize,
     outcome_bytes: usize,
+    /// These wait only for the lease.
     answers: Vec<(u64, Outcome)>,
     /// For letters: the slots that may still send some, and whether any have come since the last housekeeping.
     sender: Option<(Slot, Slot)>,
@@ -76,6 +77,15 @@ impl Session {
             Some(last) if last.seq >= seq => self.outcomes.binary_search_by_key(&seq, |taken| taken.seq),
             _ => Err(self.outcomes.len()),
         }
+    }
+
+    #[inline]
+    fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome, answering: &mut Vec<u64>) {
+        if self.answers.is_empty() {
+            answering.push(id);
+            self.answers.reserve(self.outcomes.len().min(256));
+        }
+        self.answers.push((seq, outcome));
     }
 
     fn hear(&mut self, heard: u64) {
@@ -145,11 +155,9 @@ impl Sessions {
     }
 
     pub fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome) {
-        let Some(session) = self.by_id.get_mut(&id) else { return };
-        if session.answers.is_empty() {
-            self.answering.push(id);
+        if let Some(session) = self.by_id.get_mut(&id) {
+            session.add_answer(id, seq, outcome, &mut self.answering);
         }
-        session.answers.push((seq, outcome));
     }
 }
 
@@ -173,6 +181,7 @@ impl Owner {
             self.free_heard(id, cx);
         }
         self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), Object::touch);
+        self.ahead.plans.warm(batch.requests.iter().map(|request| &request.object), Plans::touch);
         cx.replicas.warm(batch.requests.iter().filter_map(|request| match &request.op {
             Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
             _ => None,
@@ -257,9 +266,11 @@ impl Owner {
         if position.is_err() && is_full && session.expires_ms != NEVER {
             return None;
         }
+        // A client sends what it still waits for in order, so this is one that it gave up on before sending a later one.
+        let is_overtaken = position.is_err() && seq < session.admitted && session.expires_ms != NEVER;
         session.admitted = session.admitted.max(seq);
         match position {
-            _ if seq < session.heard => self.skip(id, seq, too_old()),
+            _ if seq < session.heard || is_overtaken => self.skip(id, seq, too_old()),
             Ok(at) => {
                 if let Some(outcome) = session.outcomes[at].outcome.clone() {
                     self.emit(Gated::Answer { session: id, seq, outcome });
@@ -331,7 +342,10 @@ impl Owner {
         session.outcome_bytes += outcome_bytes(&outcome);
         if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {
             session.outcomes[at].is_unlogged = true;
-            return self.emit_after(needs, Gated::Answer { session: id, seq, outcome });
+            if needs > self.saved.revision {
+                return self.emit(Gated::Answer { session: id, seq, outcome });
+            }
+            return session.add_answer(id, seq, outcome, &mut self.sessions.answering);
         }
         session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(seq);
         self.prepare_to_log(id, Some(at), cx);
@@ -347,7 +361,7 @@ impl Owner {
     pub(super) fn send_answers(&mut self, cx: &mut Context) {
         let (shard, reign, clock_ms) = (self.shard, self.reign, self.clock_ms);
         for id in self.sessions.answering.drain(..) {
-            let session = self.sessions.by_id.get_mut(&id).expect("sessions expire between steps");
+            let Some(session) = self.sessions.by_id.get_mut(&id) else { continue };
             let mut rest = std::mem::take(&mut session.answers);
             while !rest.is_empty() {
                 let mut bytes = 0;

@@ -12,7 +12,9 @@ use std::collections::BTreeSet;
 /// How many are queued in one step. More than that wait for the next.
 const BURST: usize = 5_000;
 
-/// The timers that are not yet queued: when, whose and which.
+/// An alarm for each timer that is not yet queued: when, whose and which.
+///
+/// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
 #[derive(Default)]
 pub struct Timers(BTreeSet<(u64, Name, Name)>);
 
@@ -39,13 +41,21 @@ impl Owner {
 
     /// Says whether there is such a timer.
     fn disarm(&mut self, id: &Name, name: &Name) -> bool {
-        let due_ms = self.timer(id, name).map(|timer| timer.due_ms);
+        let due_ms = self.timer(id, name).map(Timer::alarm_ms);
         due_ms.map(|due_ms| self.timers.0.remove(&(due_ms, id.clone(), name.clone()))).is_some()
     }
 
-    pub(super) fn set_timer(&mut self, id: &Name, timer: Timer, cx: &Context) {
-        self.disarm(id, &timer.name);
-        self.timers.0.insert((timer.due_ms, id.clone(), timer.name.clone()));
+    pub(super) fn set_timer(&mut self, id: &Name, mut timer: Timer, cx: &Context) {
+        match self.timer(id, &timer.name).map(Timer::alarm_ms) {
+            Some(alarm_ms) if self.clock_ms < alarm_ms && alarm_ms <= timer.due_ms => {
+                timer.alarm_lead_ms = timer.due_ms - alarm_ms;
+            }
+            _ => {
+                self.disarm(id, &timer.name);
+                timer.alarm_lead_ms = 0;
+                self.timers.0.insert((timer.due_ms, id.clone(), timer.name.clone()));
+            }
+        }
         self.record(Effect::Timer { id: id.clone(), timer }, cx);
     }
 
@@ -57,13 +67,13 @@ impl Owner {
 
     pub(super) fn drop_timers(&mut self, id: &Name) {
         for timer in self.ahead.plans.get(id).iter().flat_map(|plans| &plans.timers) {
-            self.timers.0.remove(&(timer.due_ms, id.clone(), timer.name.clone()));
+            self.timers.0.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
         }
     }
 
     /// The object's events wait until its `_init` has ended.
     pub(super) fn plan_init(&mut self, id: &Name, cx: &Context) {
-        let timer = Timer { name: INIT_TIMER, due_ms: 0, every_ms: None, args: Packed::NIL };
+        let timer = Timer { name: INIT_TIMER, due_ms: 0, every_ms: None, args: Packed::NIL, alarm_lead_ms: 0 };
         self.record(Effect::Timer { id: id.clone(), timer }, cx);
         self.queues.park(id);
         let queue = self.queue_of(id).expect("it was just made");
@@ -75,7 +85,15 @@ impl Owner {
             if self.timers.next_ms().is_none_or(|due_ms| due_ms > self.clock_ms) {
                 return;
             }
-            let (due_ms, object, name) = self.timers.0.pop_first().expect("just seen");
+            let (_, object, name) = self.timers.0.pop_first().expect("just seen");
+            let mut timers = self.ahead.plans.get_mut(&object).into_iter().flat_map(|plans| &mut plans.timers);
+            let timer = timers.find(|timer| timer.name == name).expect("an alarm goes with its timer");
+            let due_ms = timer.due_ms;
+            timer.alarm_lead_ms = 0;
+            if due_ms > self.clock_ms {
+                self.timers.0.insert((due_ms, object, name));
+                continue;
+            }
             let queue = self.queue_of(&object).expect("timers go with their object");
             self.queues.push(queue, Work::Timer { object, name, due_ms }, cx.link.now);
         }

@@ -89,6 +89,7 @@ impl<'a> TurnHost<'a> {
         }
         if let Query::States(ids) = &query {
             self.actions.cost += 300 * ids.len() as u64;
+            self.cx.replicas.warm(ids.iter());
         }
         let mut attempt = self.owner.new_read(self.cx);
         let reader = super::reads::Reader {
@@ -360,7 +361,8 @@ impl Owner {
     fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
         match call {
             Call::Timer { name, ms, repeats, args } => {
-                let timer = Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args };
+                let timer =
+                    Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
                 self.set_timer(own, timer, cx);
             }
             Call::Cancel { name } => self.cancel_timer(own, &name, cx),

@@ -5,6 +5,7 @@
 
 use super::{Replicas, shortest};
 use crate::context::{FRAME_BYTES, Link};
+use crate::table::Table;
 use crate::{Feed, Mark, News, Pace, PeerMessage, Source, Subscribe, View};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, SECOND, ShardId};
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub trait Sources {
 /// Where a topic's views come from: a shard, and whether by way of this node's replica.
 type Supply = (ShardId, bool);
 
+#[derive(Clone)]
 struct Topic {
     supply: Supply,
     subscribers: Vec<(NodeId, Pace)>,
@@ -48,7 +50,7 @@ struct Stream {
 
 #[derive(Default)]
 pub struct Feeds {
-    topics: Map<Name, Topic>,
+    topics: Table<Name, Topic>,
     streams: Map<NodeId, Stream>,
     marked: Vec<Name>,
     marked_eager: Vec<Name>,
@@ -123,7 +125,7 @@ impl Stream {
 
 impl Feeds {
     pub fn subscriptions(&self) -> usize {
-        self.topics.values().map(|topic| topic.subscribers.len()).sum()
+        self.topics.iter().map(|(_, topic)| topic.subscribers.len()).sum()
     }
 
     /// Returns the objects that this node neither owns nor was asked to relay.
@@ -180,7 +182,7 @@ impl Feeds {
         if self.topics.get(&id).is_some_and(|topic| topic.supply != supply) {
             self.end(&id, None, replicas);
         }
-        let topic = self.topics.entry(id.clone()).or_insert_with(|| {
+        let topic = self.topics.get_or_insert_with(&id, || {
             if supply.1 {
                 replicas.pin(&id, pace, link);
             }
@@ -257,9 +259,16 @@ impl Feeds {
         self.streams.remove(&node);
     }
 
-    /// The object's view has changed.
+    /// These objects' views have changed.
+    pub fn mark_all(&mut self, ids: &[Name]) {
+        if !self.topics.is_empty() {
+            self.topics.warm(ids.iter(), |topic| topic.is_marked.into());
+            ids.iter().for_each(|id| self.mark(id));
+        }
+    }
+
     #[inline]
-    pub fn mark(&mut self, id: &Name) {
+    fn mark(&mut self, id: &Name) {
         if let Some(topic) = self.topics.get_mut(id).filter(|topic| !topic.is_marked) {
             topic.is_marked = true;
             (if topic.is_eager { &mut self.marked_eager } else { &mut self.marked }).push(id.clone());
@@ -319,8 +328,9 @@ impl Feeds {
             self.publish(&id, None, sources, replicas, now);
         }
         if now >= self.next_marks {
-            for id in std::mem::take(&mut self.marked) {
-                self.publish(&id, None, sources, replicas, now);
+            for ids in std::mem::take(&mut self.marked).chunks(64) {
+                self.topics.warm(ids.iter(), |topic| topic.subscribers[0].0.into());
+                ids.iter().for_each(|id| self.publish(id, None, sources, replicas, now));
             }
             self.send_marks(sources, replicas, link);
         }

@@ -205,7 +205,9 @@ impl Replicas {
     pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a Name>) {
         self.table.warm(ids, |replica| {
             let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
-            replica.vouched ^ replica.last_read ^ contents.map_or(0, |it| it.version ^ it.items.0.bytes().len() as u64)
+            replica.vouched
+                ^ replica.last_read
+                ^ contents.map_or(0, |it| it.version ^ it.state.touch() ^ it.items.0.touch())
         });
     }
 

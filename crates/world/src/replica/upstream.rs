@@ -262,6 +262,10 @@ impl Replicas {
     }
 
     fn handle_news(&mut self, from: NodeId, news: Vec<News>, sent: Micros) {
+        self.warm(news.iter().filter_map(|news| match news {
+            News::View { view, .. } => Some(&view.id),
+            _ => None,
+        }));
         for news in news {
             match news {
                 News::View { source, view, age } => {
