@@ -184,7 +184,11 @@ impl Owner {
         for backup::Timer { name, in_ms, every_ms, args } in plans.timers.iter().cloned() {
             match name == INIT_TIMER {
                 true => self.plan_init(id, cx),
-                false => self.set_timer(id, Timer { name, due_ms: self.clock_ms + in_ms, every_ms, args }, cx),
+                false => self.set_timer(
+                    id,
+                    Timer { name, due_ms: self.clock_ms + in_ms, every_ms, args, alarm_lead_ms: 0 },
+                    cx,
+                ),
             }
         }
         for backup::Watch { target, handler, max_age_ms, gap_ms } in plans.watches.iter().cloned() {
@@ -207,7 +211,7 @@ fn export(ledger: &Ledger, id: &Name, object: &Object, page: &mut Page) {
             previous: script(PREVIOUS).map(|previous| text(&previous.source)),
         }));
     }
-    let timer = |Timer { name, due_ms, every_ms, args }| {
+    let timer = |Timer { name, due_ms, every_ms, args, .. }| {
         page.bytes += 64 + args.bytes().len();
         backup::Timer { name, in_ms: u64::saturating_sub(due_ms, ledger.clock_ms), every_ms, args }
     };
