@@ -167,10 +167,11 @@ fn a_paused_relay_costs_its_cell_no_error_and_no_wait_beyond_one_round_trip() {
     cluster.run_for(300 * MS);
     assert_eq!(seen.get(), 1, "the owner sends a change once to each cell");
 
-    cluster.pause(fed.get(), 60 * SECOND);
+    let paused = fed.get();
+    cluster.pause(paused, 60 * SECOND);
     for n in 2..12 {
         cluster.set_n(&target, n);
-        for (_, reader) in readers.iter().filter(|(node, _)| *node != fed.get()) {
+        for (_, reader) in readers.iter().filter(|(node, _)| *node != paused) {
             let began = cluster.now();
             assert!(cluster.read_n(reader, &target, json!({})).unwrap().as_u64() >= Some(n.saturating_sub(2)));
             assert!(cluster.now() - began < ROUND_TRIP + 5 * MS);
