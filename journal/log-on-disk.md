@@ -25,12 +25,16 @@ Only redb could run on a simulated disk. So we wrote a segmented log ([format](.
   overwritten. A busy node gets the cheaper sync, and a new, idle node's folder takes 72 KiB.
 - **No reading back.** A member that is further behind than the owner's memory (8 MiB for each group) gets a snapshot.
   The log is then read only at start, and needs no index. While a snapshot is on its way the owner keeps up to 64 MiB, or
-  the member would need another at once. In the simulator a 20 MiB shard that took 2 MB/s of writes caught up in 1.7 s,
+  the member would need another at once. In the simulator a 20 MiB shard that took 2 MB/s of writes caught up in 1.2 s,
   at 40 ms and 1% loss.
 - **Damage to the log costs the whole folder.** A bad frame could have held any group's vote. A bad snapshot costs one shard.
 
 **A wrong guess:** the owner's memory was first capped by the snapshot threshold alone. With a small threshold, followers that
 were merely a few reordered frames behind were sent a snapshot several times a second. The smaller cap now applies only to members that are away.
+
+**Another:** raft-rs counts its window in appends, and a 40 ms link needs about a thousand small ones. A follower that had
+been away for a second was then sent its whole backlog, 6.5 MB, in one step. The window now shrinks to 12 appends while
+there is a backlog, and the largest burst in that test is under 2 MiB.
 
 ## Measured
 

@@ -4,7 +4,7 @@
 //! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
 //! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
 
-use super::{Group, handover::Handover, store};
+use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, store};
 use crate::{
     context::Context,
     membership::Replica,
@@ -18,6 +18,8 @@ use raft::{
     eraftpb::{self, MessageType},
 };
 use std::collections::BTreeMap;
+
+const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 12;
 
 pub struct Owner {
     pub term: u64,
@@ -174,8 +176,12 @@ impl Group {
         if term == self.raft.term && index.max(hint.index) > self.last_index() {
             return;
         }
+        let matched = self.matched(from);
         if let Some(peer) = self.heard_peer(cx, from, term, stamp) {
-            peer.holds = if refusal.is_some() { hint.index } else { peer.holds.max(index) };
+            // After a refusal raft-rs resends from its match index, even if the follower has more.
+            peer.holds =
+                if refusal.is_some() { peer.holds.min(hint.index).max(matched) } else { peer.holds.max(index) };
+            self.fit_window(from);
         }
         let message = eraftpb::Message {
             term,
@@ -186,6 +192,16 @@ impl Group {
             ..Default::default()
         };
         self.step_raft(cx, from, MessageType::MsgAppendResponse, message);
+    }
+
+    /// raft-rs counts its window in appends. Those of a backlog are all of full size, and would go out in one burst.
+    fn fit_window(&mut self, to: Replica) {
+        let (last_index, mean_bytes) = (self.last_index(), self.raft.store().mean_entry_bytes());
+        if let Some(progress) = self.raft.mut_prs().get_mut(to.raft_id()) {
+            let unsent_bytes = (last_index + 1).saturating_sub(progress.next_idx) * mean_bytes;
+            let is_backlog = progress.state == ProgressState::Probe || unsent_bytes > APPEND_BYTES_MAX;
+            progress.ins.set_cap(if is_backlog { BACKLOG_APPENDS_IN_FLIGHT_MAX } else { APPENDS_IN_FLIGHT_MAX });
+        }
     }
 
     /// Resends only when the follower has answered all that it got, so that a slow disk is not taken for a loss.
@@ -212,7 +228,7 @@ impl Group {
         for peer in owner.peers.iter_mut().filter(|peer| peer.replica.node == node) {
             (peer.added_at, peer.heard_at) = (peer.last_sign(), None);
             if let Some(progress) = self.raft.mut_prs().get_mut(peer.replica.raft_id()) {
-                *progress = raft::Progress::new(next_index, super::APPENDS_IN_FLIGHT_MAX);
+                *progress = raft::Progress::new(next_index, APPENDS_IN_FLIGHT_MAX);
                 self.raft.send_append(peer.replica.raft_id());
             }
         }

@@ -65,6 +65,10 @@ impl Store {
         self.bytes
     }
 
+    pub fn mean_entry_bytes(&self) -> u64 {
+        self.bytes / self.entries.len().max(1) as u64
+    }
+
     pub fn entry(&self, index: u64) -> &Entry {
         &self.entries[(index - self.base.index - 1) as usize]
     }

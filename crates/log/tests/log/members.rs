@@ -58,6 +58,21 @@ fn a_follower_catches_up_by_a_large_snapshot_under_load_and_loss() {
 }
 
 #[test]
+fn a_follower_that_was_away_briefly_gets_the_backlog_a_little_at_a_time() {
+    let (proposal_gap, entry_bytes, snapshot_after_bytes) = (MS, 6000, 8 << 20);
+    let setup = Setup { round_trip: 40 * MS, proposal_gap, entry_bytes, snapshot_after_bytes, ..Setup::default() };
+    let mut sim = Sim::settled(1, setup);
+    sim.cut_both_ways(0, 3);
+    sim.run_for(SECOND);
+    sim.cuts.clear();
+    let (owner, follower) = (0, 3);
+    let count = |sim: &Sim, id: usize| sim.nodes[id].process.as_ref().unwrap().chains[&0].count;
+    sim.wait(SECOND, MS, |sim| count(sim, follower) + 60 > count(sim, owner));
+    // A snapshot of this state would fit in one small burst.
+    assert!((1 << 20..2 << 20).contains(&sim.largest_burst), "{} bytes at once", sim.largest_burst);
+}
+
+#[test]
 fn a_forked_group_has_an_owner_before_it_has_a_snapshot() {
     let mut sim = Sim::settled(1, Setup::default());
     sim.process(0).log.propose(0, vec![SPLIT, 9].into());

@@ -78,6 +78,8 @@ pub struct Sim {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub histories: BTreeMap<ShardId, History>,
     pub messages_sent: u64,
+    /// The most bytes that any node has sent in one step.
+    pub largest_burst: usize,
     /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
@@ -95,6 +97,7 @@ impl Sim {
             cuts: BTreeSet::new(),
             histories: BTreeMap::new(),
             messages_sent: 0,
+            largest_burst: 0,
             garble: None,
             network: BTreeMap::new(),
             next_proposal: 0,
@@ -312,6 +315,7 @@ impl Sim {
             let took = syncs * (node.sync_time / 2 + self.random.below(node.sync_time));
             lane.push_back((lane.back().map_or(now, |(at, _)| now.max(*at)) + took, job));
         }
+        let mut burst = 0;
         while let Some((to, message)) = process.log.poll_message() {
             for _ in 0..1 + u64::from(self.random.chance(self.setup.repeat_percent)) {
                 self.messages_sent += 1;
@@ -322,6 +326,8 @@ impl Sim {
                     let is_very_late = self.setup.repeat_percent > 0 && self.random.below(200) == 0;
                     let extra = self.random.below(if is_very_late { 3 * SECOND } else { self.setup.jitter + 1 });
                     let mut frame = wire::encode(&message);
+                    burst += frame.len();
+                    self.largest_burst = self.largest_burst.max(burst);
                     self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
                     self.network.insert((now + self.setup.round_trip / 2 + extra, self.messages_sent), (id, to, frame));
                 }
