@@ -23,7 +23,7 @@ pub struct Growth {
     #[arg(long, default_value_t = 10_000.0)]
     rate: f64,
     /// How long the load runs, which must be long enough for the moves and the restarts
-    #[arg(long, default_value_t = 240)]
+    #[arg(long, default_value_t = 90)]
     seconds: u64,
 }
 
@@ -58,13 +58,14 @@ pub async fn run(layout: Layout, background: Background, Growth { to, rate, seco
     let (object, mut nemesis) = (lane.id(crate::cast::STALL, 0), Nemesis { cluster: &mut cluster, lane: lane.fork() });
     nemesis.strike(Kind::Rolling, &object, Duration::ZERO, Fault::default()).await?;
     println!("every node had restarted after {:.0?}", began.elapsed());
-    let in_time = bench.try_wait()?.is_none();
+    let (in_time, upheaval) = (bench.try_wait()?.is_none(), began.elapsed());
 
     settle(&mut lane, Mix::Everything).await;
     let verdict = conclude(&driver, &cluster.layout.dir.join("record.jsonl"))?;
     let report = report_of(bench).await?;
-    let errors: f64 = report["errors"].as_object().into_iter().flatten().filter_map(|(_, count)| count.as_f64()).sum();
-    let share = errors / (rate * seconds as f64);
+    let errors: u64 = report["errors"].as_object().into_iter().flatten().filter_map(|(_, count)| count.as_u64()).sum();
+    // Of the requests made during the changes, so that a long calm afterwards cannot thin the errors out.
+    let share = errors as f64 / (rate * upheaval.as_secs_f64());
     println!("load: {}; {:.4}% errors", brief(&report), 100.0 * share);
     ensure!(report["wrong"] == 0 && report["conserved"] == true, "the load got a wrong answer\n{}", verdict.report);
     ensure!(in_time && homes.len() == to && share < 0.001, "some goals were missed\n{}", verdict.report);
