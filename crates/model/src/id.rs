@@ -33,7 +33,15 @@ pub fn script_object_id(creator: &str, script: &str) -> Name {
 }
 
 fn is_name(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-'))
+    const ALLOWED: [bool; 256] = {
+        let (mut allowed, mut byte) = ([false; 256], 0);
+        while byte < u8::MAX {
+            allowed[byte as usize] = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-');
+            byte += 1;
+        }
+        allowed
+    };
+    !text.is_empty() && text.bytes().all(|byte| ALLOWED[usize::from(byte)])
 }
 
 /// Checks the name of a script, handler, item or creator. `what` says which, for the message.

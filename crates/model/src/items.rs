@@ -1,3 +1,4 @@
+use crate::packed::count_in;
 use crate::{Code, Error, Packed, Value, check_name, limits};
 use serde::{Deserialize, Serialize};
 
@@ -6,13 +7,6 @@ use serde::{Deserialize, Serialize};
 #[serde(transparent)]
 pub struct Items(pub Packed);
 
-fn count_in(bytes: &[u8]) -> u64 {
-    match Value::read(bytes) {
-        Value::Number(count) => count as u64,
-        _ => 0,
-    }
-}
-
 impl Items {
     pub const NONE: Items = Items(Packed::EMPTY_MAP);
 
@@ -20,15 +14,18 @@ impl Items {
         Items(Packed::map(counts.into_iter().map(|(item, count)| (item, Packed::number(count as f64)))))
     }
 
+    #[inline]
     pub fn count(&self, item: &[u8]) -> u64 {
         count_in(self.0.field(item))
     }
 
     /// The items whose count is above zero.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
         self.0.fields().map(|(item, count)| (item, count_in(count))).filter(|(_, count)| *count > 0)
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.iter().next().is_none()
     }
@@ -44,6 +41,27 @@ impl Items {
     /// Counts stop at zero, and an item with none left is removed.
     pub fn minus(&self, other: &Items) -> Items {
         self.combine(other, u64::saturating_sub)
+    }
+
+    pub fn add(&mut self, other: &Items) {
+        self.update(other, u64::saturating_add);
+    }
+
+    /// Counts stop at zero, and an item with none left is removed.
+    pub fn remove(&mut self, other: &Items) {
+        self.update(other, u64::saturating_sub);
+    }
+
+    /// A trade's side is usually one item, whose count can be changed without building the inventory again.
+    #[inline]
+    fn update(&mut self, other: &Items, operation: impl Fn(u64, u64) -> u64) {
+        let mut fields = other.0.fields();
+        if let (Some((item, count)), None) = (fields.next(), fields.next())
+            && self.0.recount(item, |old| operation(old, count_in(count)))
+        {
+            return;
+        }
+        *self = self.combine(other, operation);
     }
 
     fn combine(&self, other: &Items, operation: impl Fn(u64, u64) -> u64) -> Items {

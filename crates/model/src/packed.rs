@@ -76,10 +76,15 @@ fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 fn take_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let mut rest = *bytes;
-    let length = take_varint(&mut rest)?;
+    let (&first, mut rest) = bytes.split_first()?;
+    let length = if first < 0x80 {
+        first.into()
+    } else {
+        rest = *bytes;
+        take_varint(&mut rest)?
+    };
     let (chunk, rest) = rest.split_at_checked(length as usize)?;
     *bytes = rest;
     Some(chunk)
@@ -130,6 +135,24 @@ impl<'a> Value<'a> {
     }
 }
 
+/// Keys are short and mostly differ early, so this beats a call to the library's comparison.
+#[inline(always)]
+fn is_same(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a == b)
+}
+
+/// A whole number's value, without a trip through floating point. Any other value counts as 0.
+#[inline]
+pub(crate) fn count_in(bytes: &[u8]) -> u64 {
+    match bytes {
+        [INTEGER, zigzag @ ..] => take_varint(&mut &*zigzag).filter(|it| it & 1 == 0).map_or(0, |it| it >> 1),
+        _ => match Value::read(bytes) {
+            Value::Number(count) => count as u64,
+            _ => 0,
+        },
+    }
+}
+
 /// Builds one encoded value. After `list` or `map`, each element or field's value goes between `open` and `close`.
 #[derive(Default)]
 pub struct Writer(Vec<u8>);
@@ -139,10 +162,12 @@ pub struct Writer(Vec<u8>);
 pub struct Opened(usize);
 
 impl Writer {
+    #[inline]
     pub fn bool(&mut self, value: bool) {
         self.0.push(if value { TRUE } else { FALSE });
     }
 
+    #[inline]
     pub fn number(&mut self, value: f64) {
         let whole = value as i64;
         if whole as f64 == value && whole.unsigned_abs() <= limits::COUNT_END {
@@ -154,30 +179,36 @@ impl Writer {
         }
     }
 
+    #[inline]
     pub fn text(&mut self, value: &[u8]) {
         self.0.push(TEXT);
         self.0.extend_from_slice(value);
     }
 
+    #[inline]
     pub fn list(&mut self) {
         self.0.push(LIST);
     }
 
+    #[inline]
     pub fn map(&mut self) {
         self.0.push(MAP);
     }
 
     /// Adds a length-prefixed piece: a map's key, or an element or value that is already encoded.
+    #[inline]
     pub fn chunk(&mut self, bytes: &[u8]) {
         put_varint(&mut self.0, bytes.len() as u64);
         self.0.extend_from_slice(bytes);
     }
 
+    #[inline]
     pub fn open(&mut self) -> Opened {
         self.0.push(0);
         Opened(self.0.len() - 1)
     }
 
+    #[inline]
     pub fn close(&mut self, Opened(at): Opened) {
         let length = self.0.len() - at - 1;
         if length < 0x80 {
@@ -194,6 +225,7 @@ impl Writer {
     }
 
     /// Takes the value and leaves the writer empty, with its buffer kept for the next one.
+    #[inline]
     pub fn finish(&mut self) -> Packed {
         let packed = Packed::from_bytes(&self.0);
         self.0.clear();
@@ -272,6 +304,7 @@ impl Packed {
         }
     }
 
+    #[inline]
     pub fn is_nil(&self) -> bool {
         self.bytes().is_empty()
     }
@@ -293,7 +326,29 @@ impl Packed {
     /// One field's encoded value, which is empty (nil) if the field is absent.
     #[inline]
     pub fn field(&self, key: &[u8]) -> &[u8] {
-        self.fields().find(|(name, _)| *name == key).map_or(&[], |(_, value)| value)
+        self.fields().find(|(name, _)| is_same(name, key)).map_or(&[], |(_, value)| value)
+    }
+
+    /// Changes a field's count where it is, if this value is not shared and the new count is as long as the old.
+    #[inline]
+    pub(crate) fn recount(&mut self, key: &[u8], change: impl FnOnce(u64) -> u64) -> bool {
+        let old @ [INTEGER, ..] = self.field(key) else { return false };
+        let (at, length) = (old.as_ptr().addr() - self.bytes().as_ptr().addr() + 1, old.len() - 1);
+        let mut zigzag = change(count_in(old)).min(u64::MAX >> 1) << 1;
+        if zigzag == 0 || zigzag.ilog2() as usize / 7 + 1 != length {
+            return false;
+        }
+        let Some(bytes) = (match &mut self.0 {
+            Storage::Inline(_, bytes) => Some(&mut bytes[..]),
+            Storage::Shared(bytes) => Arc::get_mut(bytes),
+        }) else {
+            return false;
+        };
+        for byte in &mut bytes[at..at + length] {
+            *byte = zigzag as u8 & 0x7f | u8::from(zigzag >= 0x80) << 7;
+            zigzag >>= 7;
+        }
+        true
     }
 
     /// Combines two maps. `combine` gets each key of `other` with the old and the other's value, and writes the
@@ -352,11 +407,12 @@ impl Packed {
     }
 
     /// Checks that untrusted bytes are a value within the limits. `what` names it in the message.
+    #[inline]
     pub fn check(&self, what: &str) -> Result<(), Error> {
         if self.bytes().len() > limits::VALUE_BYTES {
             return Err(Code::Limit.because(format!("{what} is larger than {} bytes", limits::VALUE_BYTES)));
         }
-        check_value(self.bytes(), 0, what)
+        if self.is_nil() { Ok(()) } else { check_value(self.bytes(), 0, what) }
     }
 
     /// Like `check`, for a value that must be a map or nil.
@@ -384,7 +440,7 @@ fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
         Some(Value::Map(mut fields)) => {
             let (mut previous, mut ordered) = (None, true);
             for (key, value) in &mut fields {
-                ordered &= previous.replace(key) < Some(key) && str::from_utf8(key).is_ok();
+                ordered &= previous.replace(key) < Some(key) && (key.is_ascii() || str::from_utf8(key).is_ok());
                 check_value(value, depth + 1, what)?;
             }
             ordered && fields.0.is_empty()

@@ -7,17 +7,45 @@ use serde::{Deserialize, Serialize};
 pub const VERSION: u16 = 1;
 
 /// Appends one message to a frame.
+#[inline]
 pub fn put<T: Serialize + ?Sized>(frame: &mut Vec<u8>, message: &T) {
-    postcard::to_io(message, frame).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(message, Append(frame)).expect("writing to memory cannot fail");
+}
+
+/// Most pieces of a message are one byte, and a call to copy each would cost more than all else.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(64);
     put(&mut bytes, message);
     bytes
 }
 
 /// Takes the next message off the front of a frame.
+#[inline]
 pub fn take<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, Error> {
     let (message, rest) = postcard::take_from_bytes(frame)
         .map_err(|cause| Code::Invalid.because(format!("malformed message: {cause}")))?;

@@ -308,7 +308,8 @@ impl Ledger {
     fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) {
         let object = self.change(id);
         assert!(object.items.covers(gave), "{id} gave away items that were not reserved");
-        object.items = object.items.minus(gave).plus(got);
+        object.items.remove(gave);
+        object.items.add(got);
         if !self.is_ahead {
             self.history.push(id, with, gave, got, self.revision, self.unix_ms);
         }

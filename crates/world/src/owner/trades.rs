@@ -96,8 +96,12 @@ impl Trades {
     fn reserve(&mut self, prepare: &Prepare) {
         let reserved = self.reserved.entry(prepare.coordinator.clone());
         let reserved = reserved.or_insert_with(|| Reserved { priority: u64::MAX, ..Reserved::default() });
-        reserved.debit = reserved.debit.plus(&prepare.credit);
-        reserved.credit = reserved.credit.plus(&prepare.debit);
+        if reserved.trades == 0 {
+            (reserved.debit, reserved.credit) = (prepare.credit.clone(), prepare.debit.clone());
+        } else {
+            reserved.debit.add(&prepare.credit);
+            reserved.credit.add(&prepare.debit);
+        }
         (reserved.trades, reserved.priority) = (reserved.trades + 1, reserved.priority.min(prepare.priority));
     }
 
@@ -107,8 +111,8 @@ impl Trades {
         if reserved.trades == 0 {
             self.reserved.remove(&prepare.coordinator);
         } else {
-            reserved.debit = reserved.debit.minus(&prepare.credit);
-            reserved.credit = reserved.credit.minus(&prepare.debit);
+            reserved.debit.remove(&prepare.credit);
+            reserved.credit.remove(&prepare.debit);
         }
     }
 
