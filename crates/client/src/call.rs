@@ -32,7 +32,7 @@ impl Call {
     pub(crate) fn weight(&self) -> usize {
         const FIXED: usize = 96;
         let of_write = |write: &Write| write.set.bytes().len() + write.add.bytes().len();
-        let of_name = |name: &Option<Name>| name.as_ref().map_or(0, Name::len);
+        let of_name = |name: &Option<Name>| name.as_ref().map_or(0, |name| name.len());
         let op = match &self.op {
             Op::Event { name, args, avatar, offer } => {
                 let offer = offer.as_ref().map_or(0, |offer| offer.give.0.bytes().len() + offer.want.0.bytes().len());

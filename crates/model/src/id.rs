@@ -2,12 +2,8 @@
 //!
 //! Ids that start with `$` belong to the runtime. No client can make one, because `check_id` refuses the sign.
 
-use crate::{Code, Error, limits};
+use crate::{Code, Error, Name, format_name, limits};
 use serde::{Deserialize, Serialize};
-
-/// Short text that is cheap to clone: an object id, or the name of a handler, item, script or creator.
-pub type Name = smol_str::SmolStr;
-pub use smol_str::format_smolstr as format_name;
 
 pub type NodeId = u32;
 pub type ShardId = u32;
@@ -19,10 +15,12 @@ pub type Reign = u64;
 /// The creator name that all operators share.
 pub const OPERATOR: &str = "operator";
 
+#[inline]
 pub fn region_of(id: &str) -> &str {
     id.bytes().position(|byte| byte == b':').map_or(id, |colon| &id[..colon])
 }
 
+#[inline]
 pub fn slot_of(id: &str) -> Slot {
     (xxhash_rust::xxh3::xxh3_64(region_of(id).as_bytes()) >> 32) as Slot
 }

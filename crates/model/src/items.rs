@@ -47,9 +47,9 @@ impl Items {
         self.update(other, u64::saturating_add);
     }
 
-    /// Counts stop at zero, and an item with none left is removed.
+    /// Panics if there are too few: that would make items out of nothing.
     pub fn remove(&mut self, other: &Items) {
-        self.update(other, u64::saturating_sub);
+        self.update(other, |have, count| have.checked_sub(count).expect("only reserved items are taken"));
     }
 
     /// A trade's side is usually one item, whose count can be changed without building the inventory again.

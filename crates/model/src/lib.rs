@@ -7,6 +7,7 @@ mod items;
 mod json;
 pub mod limits;
 mod map;
+mod name;
 pub mod packed;
 pub mod protocol;
 mod routes;
@@ -16,6 +17,7 @@ pub use error::{Code, Error};
 pub use id::*;
 pub use items::{Items, Offer};
 pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
+pub use name::Name;
 pub use packed::{Packed, Value};
 pub use routes::{Route, Routes};
 

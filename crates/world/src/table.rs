@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use std::hash::{BuildHasher, Hash};
-use std::{borrow::Borrow, fmt, sync::Arc};
+use std::{fmt, sync::Arc};
 
 pub const PARTS: usize = 64;
 /// A table with fewer entries is probably in the cache already.
@@ -21,9 +21,22 @@ pub struct Table<K, V> {
     len: usize,
 }
 
-#[inline]
-fn hash<Q: Hash + ?Sized>(key: &Q) -> u64 {
-    FixedState::default().hash_one(key)
+pub trait Key: Hash + Eq + Clone {
+    #[inline]
+    fn hashed(&self) -> u64 {
+        FixedState::default().hash_one(self)
+    }
+}
+
+impl Key for u64 {}
+impl Key for u128 {}
+impl Key for crate::TradeId {}
+
+impl Key for lanternfall_model::Name {
+    #[inline]
+    fn hashed(&self) -> u64 {
+        self.quick_hash(&FixedState::default())
+    }
 }
 
 /// Uses the middle bits, which the parts' own tables do not.
@@ -32,7 +45,7 @@ fn part_of(hash: u64) -> usize {
     (hash >> 40) as usize % PARTS
 }
 
-impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
+impl<K: Key, V: Clone> Table<K, V> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -42,29 +55,23 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
     }
 
     #[inline]
-    pub fn get<Q: Hash + Eq + ?Sized>(&self, key: &Q) -> Option<&V>
-    where
-        K: Borrow<Q>,
-    {
-        let hash = hash(key);
-        self.parts[part_of(hash)].find(hash, |(found, _)| found.borrow() == key).map(|(_, value)| value)
+    pub fn get(&self, key: &K) -> Option<&V> {
+        let hash = key.hashed();
+        self.parts[part_of(hash)].find(hash, |(found, _)| found == key).map(|(_, value)| value)
     }
 
     #[inline]
-    pub fn get_mut<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
-    where
-        K: Borrow<Q>,
-    {
-        let hash = hash(key);
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        let hash = key.hashed();
         let part = Arc::make_mut(&mut self.parts[part_of(hash)]);
-        part.find_mut(hash, |(found, _)| found.borrow() == key).map(|(_, value)| value)
+        part.find_mut(hash, |(found, _)| found == key).map(|(_, value)| value)
     }
 
     #[inline]
     pub fn get_or_insert_with(&mut self, key: &K, make: impl FnOnce() -> V) -> &mut V {
-        let key_hash = hash(key);
+        let key_hash = key.hashed();
         let part = Arc::make_mut(&mut self.parts[part_of(key_hash)]);
-        let entry = part.entry(key_hash, |(found, _)| found == key, |(found, _)| hash(found));
+        let entry = part.entry(key_hash, |(found, _)| found == key, |(found, _)| found.hashed());
         let entry = entry.or_insert_with(|| {
             self.len += 1;
             (key.clone(), make())
@@ -72,21 +79,20 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
         &mut entry.into_mut().1
     }
 
+    #[inline]
     pub fn insert(&mut self, key: K, value: V) {
-        let key_hash = hash(&key);
+        let key_hash = key.hashed();
         let part = Arc::make_mut(&mut self.parts[part_of(key_hash)]);
         let before = part.len();
-        part.entry(key_hash, |(found, _)| *found == key, |(found, _)| hash(found)).insert((key, value));
+        part.entry(key_hash, |(found, _)| *found == key, |(found, _)| found.hashed()).insert((key, value));
         self.len += part.len() - before;
     }
 
-    pub fn remove<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<V>
-    where
-        K: Borrow<Q>,
-    {
-        let hash = hash(key);
+    #[inline]
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let hash = key.hashed();
         let part = Arc::make_mut(&mut self.parts[part_of(hash)]);
-        let ((_, value), _) = part.find_entry(hash, |(found, _)| found.borrow() == key).ok()?.remove();
+        let ((_, value), _) = part.find_entry(hash, |(found, _)| found == key).ok()?.remove();
         self.len -= 1;
         Some(value)
     }
@@ -104,7 +110,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
         }
         let (mut hashes, mut sum) = ([0; 64], 0);
         loop {
-            let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = hash(key)).count();
+            let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed()).count();
             for &hash in &hashes[..count] {
                 if let Some((key, value)) = self.parts[part_of(hash)].find(hash, |_| true) {
                     sum ^= key.as_ref().len() as u64 ^ touch(value);
@@ -136,7 +142,7 @@ impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
         part.retain(|(key, value)| keep(key, value));
         self.len -= before - part.len();
         if part.len() < part.capacity() / 4 {
-            part.shrink_to_fit(|(key, _)| hash(key));
+            part.shrink_to_fit(|(key, _)| key.hashed());
         }
     }
 }
@@ -148,7 +154,7 @@ impl<K, V> Default for Table<K, V> {
     }
 }
 
-impl<K: Hash + Eq + Clone + Serialize, V: Clone + Serialize> Serialize for Table<K, V> {
+impl<K: Key + Serialize, V: Clone + Serialize> Serialize for Table<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut entries = serializer.serialize_seq(Some(self.len))?;
         self.iter().try_for_each(|entry| entries.serialize_element(entry))?;
@@ -156,7 +162,7 @@ impl<K: Hash + Eq + Clone + Serialize, V: Clone + Serialize> Serialize for Table
     }
 }
 
-impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de> for Table<K, V> {
+impl<'de, K: Key + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de> for Table<K, V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_seq(Filling(Table::default()))
     }
@@ -164,7 +170,7 @@ impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> 
 
 struct Filling<K, V>(Table<K, V>);
 
-impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> de::Visitor<'de> for Filling<K, V> {
+impl<'de, K: Key + Deserialize<'de>, V: Clone + Deserialize<'de>> de::Visitor<'de> for Filling<K, V> {
     type Value = Table<K, V>;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {

@@ -103,6 +103,7 @@ pub enum Effect {
         sender: Option<(Slot, Slot)>,
     },
     Outcome {
+        #[serde(with = "postcard::fixint::le")]
         session: u64,
         seq: u64,
         outcome: Outcome,
@@ -307,7 +308,6 @@ impl Ledger {
 
     fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) {
         let object = self.change(id);
-        assert!(object.items.covers(gave), "{id} gave away items that were not reserved");
         object.items.remove(gave);
         object.items.add(got);
         if !self.is_ahead {

@@ -156,7 +156,7 @@ impl Owner {
         }
         let position = self.queue_of(id);
         if position.is_some_and(|position| !self.queues.all[position].has_room(now)) {
-            return Err(Code::Overloaded.because(const { Name::new_inline("creator's queue is full") }));
+            return Err(Code::Overloaded.because(const { Name::new_static("creator queue is full") }));
         }
         Ok(position)
     }
