@@ -138,6 +138,10 @@ fn a_table_from_an_earlier_turn_is_frozen() {
     ] {
         assert_error(with_change(body, json!({}), true).0.outcome(), Code::Conflict, "get it from self.state again");
     }
+    let wait_inside = "self.state.t['x'] = world.call('a', 'f', 1)";
+    assert_error(with_change(wait_inside, json!({}), true).0.outcome(), Code::Conflict, "Read first, then change");
+    let wait_first = "local n = world.call('a', 'f', 1); self.state.t['x'] = n";
+    assert!(with_change(wait_first, json!({}), true).0.outcome().is_ok());
     let body = "local t = self.state.t; world.sleep(1); local _, e = pcall(function() t.x = 9 end)
         self.state.t.x += t.x; return e.code";
     let (step, rig) = with_change(body, json!({"t": {"x": 5}}), true);
