@@ -1,4 +1,7 @@
 //! Times the engine alone, on a host that does no work: `cargo run --release -p lanternfall-script --example events`.
+//!
+//! To count a case's instructions, run `events CASE once` under `valgrind --tool=callgrind --toggle-collect='*batch*'`
+//! and divide by 20,000.
 
 mod clocks;
 
@@ -8,36 +11,32 @@ use lanternfall_script::*;
 use serde_json::json;
 use std::time::Instant;
 
-const SOURCE: &str = r#"
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BATCH: usize = 20_000;
+const STALL: &str = include_str!("../../../workloads/world/apple-stall.luau");
+const SMALL: &str = r#"
 local m = {}
 function m.nothing() end
-function m.key_check(self, event)
-    return if world.count(event.avatar, "brass-key") == 0 then "locked" else "welcome"
-end
-function m.door(self, event)
-    if world.count(event.avatar, "brass-key") == 0 then return "locked" end
-    self.state.open = true
-    world.after(5000, "_close")
-    return "welcome"
-end
-function m.counter(self)
-    self.state.sold += 1
-    return self.state.sold
-end
-function m.ten_reads(self)
-    local sum = 0
-    for _, id in self.state.ids do sum += world.read(id).state.score end
-    return sum
-end
-function m.purchase(self, event)
-    world.trade({ with = event.avatar, take = { coins = self.state.price }, give = { apple = 1 } })
-    self.state.sold += 1
-    return "enjoy"
-end
 function m.loop_list() local t, n = table.create(100, 1), 0; for _, v in t do n += v end end
 function m.loop_ipairs() local t, n = table.create(100, 1), 0; for _, v in ipairs(t) do n += v end end
 function m.loop_map() local n = 0; for _, v in { a = 1, b = 1, c = 1, d = 1, e = 1, f = 1, g = 1, h = 1 } do n += v end end
 return m"#;
+
+/// A name, a source and its handler.
+const CASES: [(&str, &str, &str); 10] = [
+    ("nothing", SMALL, "nothing"),
+    ("key_check", include_str!("../../../workloads/key-check/key-gate.luau"), "touch"),
+    ("read", include_str!("../../../workloads/world/sensor.luau"), "scan"),
+    ("door", include_str!("../../../workloads/world/swing-door.luau"), "touch"),
+    ("ten_reads", include_str!("../../../workloads/world/scoreboard.luau"), "rank"),
+    ("own_state", include_str!("../../../workloads/world/lamp.luau"), "switch"),
+    ("purchase", STALL, "buy"),
+    ("loop_list", SMALL, "loop_list"),
+    ("loop_ipairs", SMALL, "loop_ipairs"),
+    ("loop_map", SMALL, "loop_map"),
+];
 
 struct Idle {
     state: Packed,
@@ -50,10 +49,10 @@ impl Host for Idle {
     }
 
     fn call(&mut self, _: Ticket, call: Call) -> Option<Answer> {
+        let view = |id| View { id, state: self.remote.clone(), version: 9, age_ms: 20 };
         Some(Ok(match call {
-            Call::Read { query: Query::State(id), .. } => {
-                Answered::View(View { id, state: self.remote.clone(), version: 9, age_ms: 20 })
-            }
+            Call::Read { query: Query::State(id), .. } => Answered::View(view(id)),
+            Call::Read { query: Query::States(ids), .. } => Answered::Views(ids.into_iter().map(view).collect()),
             Call::Read { .. } => Answered::Count { count: 1, version: 9, age_ms: 20 },
             Call::Trade { .. } => return None,
             _ => Answered::Value(Packed::NIL),
@@ -78,9 +77,12 @@ impl Host for Idle {
 }
 
 fn event(name: &str, number: usize) -> Invocation {
-    let offer = (name == "purchase").then(|| Offer { give: Items::of([("coins", 10)]), ..Offer::default() });
-    let avatar = Some(format_name!("avatar-{number}"));
-    Invocation { object: "r1:stall".into(), name: name.into(), avatar, offer, ..Invocation::default() }
+    let offer = (name == "buy").then(|| Offer { give: Items::of([("coins", 10)]), ..Offer::default() });
+    let walker = |offset: usize| format_name!("walker-{}", 100_000 + 10 * number + offset);
+    let args =
+        if name == "rank" { Packed::from_json(&(0..10).map(|n| json!(walker(n))).collect()) } else { Packed::NIL };
+    let avatar = Some(walker(0));
+    Invocation { object: "r1:stall".into(), name: name.into(), args, avatar, offer, ..Invocation::default() }
 }
 
 /// Returns the counted cost.
@@ -90,7 +92,10 @@ fn finish(engine: &mut Engine, mut turn: Turn, host: &mut Idle) -> u64 {
         cost += turn.cost;
         turn = match turn.end {
             TurnEnd::Finished { .. } => return cost,
-            TurnEnd::Suspended { handler, .. } => engine.resume(handler, 0, Ok(Answered::Value(Packed::NIL)), host),
+            TurnEnd::Suspended { mut handler, .. } => {
+                std::hint::black_box(engine.take_notes(&mut handler));
+                engine.resume(handler, 0, Ok(Answered::Value(Packed::NIL)), host)
+            }
             TurnEnd::Preempted { handler } => engine.proceed(handler, host),
             TurnEnd::Failed { error, .. } => panic!("{error}"),
             TurnEnd::Restart => panic!("nothing else writes"),
@@ -98,21 +103,31 @@ fn finish(engine: &mut Engine, mut turn: Turn, host: &mut Idle) -> u64 {
     }
 }
 
-fn time_events(name: &str, host: &mut Idle) {
-    let (mut engine, script) = (Engine::new(Some(now_us)), compile("bench", SOURCE).unwrap());
-    let events: Vec<_> = (0..50_000).map(|number| event(name, number)).collect();
-    let mut cost = 0;
-    let mut batches_ns = [0; 15].map(|_| {
+/// Returns the counted cost of the last event.
+#[inline(never)]
+fn batch(engine: &mut Engine, script: &Script, events: &[Invocation], host: &mut Idle) -> u64 {
+    events.iter().fold(0, |_, event| {
+        let turn = engine.start(script, event, host);
+        finish(engine, turn, host)
+    })
+}
+
+fn time_events((name, source, handler): (&str, &str, &str), once: bool, host: &mut Idle) {
+    let (mut engine, script) = (Engine::new(Some(now_us)), compile("bench", source).unwrap());
+    let events: Vec<_> = (0..BATCH).map(|number| event(handler, number)).collect();
+    let cost = batch(&mut engine, &script, &events, host);
+    // Valgrind cannot run `cpu_time`.
+    if once {
+        return println!("{name:12} counted {cost}");
+    }
+    let mut times_ns = [0; 25].map(|_| {
         let start = cpu_time();
-        for event in &events {
-            let turn = engine.start(&script, event, host);
-            cost = finish(&mut engine, turn, host);
-        }
-        (cpu_time() - start).as_nanos() as usize / events.len()
+        batch(&mut engine, &script, &events, host);
+        (cpu_time() - start).as_nanos() as usize / BATCH
     });
-    batches_ns.sort_unstable();
-    let [best, .., worst] = batches_ns;
-    println!("{name:12} median {:5} ns, batches {best} to {worst}; counted {cost}", batches_ns[7]);
+    times_ns.sort_unstable();
+    let [best, .., worst] = times_ns;
+    println!("{name:12} median {:5} ns, batches {best} to {worst}; counted {cost}", times_ns[12]);
 }
 
 /// Keeps 100,000 purchases suspended, and times each step of ending one and starting another.
@@ -123,13 +138,13 @@ fn time_crowd(script_count: usize, host: &mut Idle) {
         command
     });
     let start = Instant::now();
-    let scripts: Vec<_> = (0..script_count).map(|n| compiler.compile(&format!("s{n}"), SOURCE).unwrap()).collect();
+    let scripts: Vec<_> = (0..script_count).map(|n| compiler.compile(&format!("s{n}"), STALL).unwrap()).collect();
     println!("{script_count} scripts compiled in a child process in {:.2?}", start.elapsed());
 
     let (mut engine, mut random) = (Engine::new(Some(now_us)), fastrand::Rng::with_seed(1));
     let (mut waiting, mut times, mut peak_bytes) = (Vec::with_capacity(100_001), Vec::new(), 0);
     for number in 0..1_000_000 {
-        let (event, start) = (event("purchase", number), cpu_time());
+        let (event, start) = (event("buy", number), cpu_time());
         let turn = engine.start(&scripts[random.usize(..script_count)], &event, host);
         waiting.push(turn);
         if waiting.len() > 100_000 {
@@ -150,13 +165,16 @@ fn time_crowd(script_count: usize, host: &mut Idle) {
 }
 
 fn main() {
-    let ids: Vec<_> = (0..10).map(|n| format!("r2:player-{n}")).collect();
-    let state = Packed::from_json(&json!({"open": false, "price": 10, "sold": 5, "ids": ids}));
-    let host = &mut Idle { state, remote: Packed::from_json(&json!({"score": 3, "name": "Ann"})) };
+    let state = json!({"lit": false, "open": false, "price": 10, "sold": 5, "switches": 7, "visits": 3});
+    let remote = json!({"badge": 123_456, "name": "Walker 123456", "position": [0, 0, 0], "step": 0, "rings": 0});
+    let host = &mut Idle { state: Packed::from_json(&state), remote: Packed::from_json(&remote) };
+    let once = std::env::args().nth(2).is_some_and(|mode| mode == "once");
     match std::env::args().nth(1).as_deref() {
         Some("compiler") => serve_compiles().unwrap(),
         Some("crowd") => [1, 20_000].into_iter().for_each(|scripts| time_crowd(scripts, host)),
-        Some(name) => time_events(name, host),
-        None => compile("bench", SOURCE).unwrap().handlers.iter().for_each(|name| time_events(name, host)),
+        wanted => {
+            let cases = CASES.into_iter().filter(|(name, ..)| wanted.is_none_or(|wanted| wanted == *name));
+            cases.for_each(|case| time_events(case, once, host));
+        }
     }
 }
