@@ -116,6 +116,10 @@ impl Faults {
                 (mix.pick(rng), if rng.bool() { spread(rng, MS, 4 * SECOND) } else { rng.u64(200 * MS..1200 * MS) });
             faults.at(start + at, move |faults, cluster| faults.strike(cluster, kind, span));
         }
+        for (at, actor) in plan.duels.clone() {
+            let lead = faults.rng.u64(200 * MS..480 * MS);
+            faults.at(start + at - lead, move |faults, cluster| faults.unseat(cluster, &actor, lead));
+        }
         if scenario.trouble == Trouble::Reshaping {
             let mut rng = faults.rng.fork();
             reshaping::plan(&mut faults, scenario, cluster, &mut rng);
@@ -187,6 +191,21 @@ impl Faults {
         let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][self.rng.usize(..4)];
         let span = self.rng.u64(100 * MS..4 * SECOND);
         self.strike_node(cluster, node, kind, span);
+    }
+
+    /// Cuts an actor's owner off from its backups after `lead`, and perhaps from one of them now. Others still reach it.
+    fn unseat(&mut self, cluster: &mut Cluster, actor: &str, lead: Micros) {
+        let Some(owner) = cluster.owner_of(actor) else { return };
+        let members = &cluster.map().shard_of(actor).members;
+        let backups: Vec<Address> = members.iter().filter(|node| **node != owner).map(|node| (*node).into()).collect();
+        let end = cluster.now() + lead + self.rng.u64(300 * MS..SECOND);
+        if self.rng.bool() {
+            let first = self.rng.choice(backups.clone()).into_iter().collect();
+            self.cut(cluster, vec![owner.into()], first, true, end);
+        }
+        self.at(cluster.now() + lead, move |faults, cluster| {
+            faults.cut(cluster, vec![owner.into()], backups, true, end)
+        });
     }
 
     fn strike(&mut self, cluster: &mut Cluster, kind: Kind, span: Micros) {

@@ -25,6 +25,9 @@ pub fn check(history: &History) -> Verdict {
         for entry in diary {
             let Action::Send { handler } = plan.action(entry.tag) else { continue };
             let (receiver, opening) = (&plan.steps[*handler].host, plan.handler(*handler).expect("it is one").steps[0]);
+            if !matches!(plan.action(opening), Action::Mark) {
+                continue;
+            }
             let place = history.diaries[receiver].iter().position(|entry| entry.tag == opening);
             if let Some((earlier, earlier_place)) = latest.insert(receiver, (entry.tag, place)) {
                 require!(earlier_place < place, "{} overtook {}", history.name(entry.tag), history.name(earlier));

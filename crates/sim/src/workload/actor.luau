@@ -209,6 +209,7 @@ actor._alarm = run_handler
 actor._bell = run_handler
 
 function actor._init(self: any)
+    world.sleep(5)
     write_diary(self, 0, 0)
 end
 

@@ -3,7 +3,7 @@
 
 use super::{Action, Actor, Bound, COINS, GEMS, Handler, LANE_BITS, LANE_SUPPLY, Lane, Part, Plan, Sending, Tag};
 use crate::chance::{Mix, spread};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Trouble};
 use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, format_name, region_of, script_object_id};
 
@@ -62,6 +62,8 @@ struct Generator<'a> {
     impatience: f32,
     /// Tight bounds bring many watermarks, which make a run slow.
     tightest_bound_ms: u64,
+    /// A loose one outlasts a failover, so that a reader's next node may still have an older replica.
+    usual_bound: Bound,
     views_left: usize,
 }
 
@@ -99,8 +101,9 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
     let tightest_bound_ms = if rng.u8(..6) == 0 { 5 } else { 150 };
+    let usual_bound = if rng.u8(..4) == 0 { Bound::Ms(5000) } else { Bound::Default };
     let mut generator =
-        Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms, views_left: 0 };
+        Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms, usual_bound, views_left: 0 };
     generator.populate(scenario.actors);
     let mut at = 0;
     for _ in 0..scenario.requests {
@@ -114,6 +117,9 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
         let kind = request_mix.pick(rng);
         let tag = generator.request(kind);
         generator.send(tag, at, scenario.clients);
+    }
+    if scenario.trouble != Trouble::OneVictim && generator.chance(0.3) {
+        generator.plan.add_duel(scenario, generator.rng);
     }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
     generator.plan
@@ -208,9 +214,11 @@ impl Generator<'_> {
             }
             RequestKind::Bump => {
                 let (opens, ms) = (self.rng.bool(), spread(self.rng, 1, 200));
-                return self.listed(&host, opens.then_some(Action::Mark).into_iter().chain([Action::Bump { ms }]));
+                return self
+                    .plan
+                    .add_event(&host, opens.then_some(Action::Mark).into_iter().chain([Action::Bump { ms }]));
             }
-            RequestKind::Claim => return self.listed(&host, [Action::Claim]),
+            RequestKind::Claim => return self.plan.add_event(&host, [Action::Claim]),
             RequestKind::Haunt => return self.haunt(&host),
             RequestKind::Transfer => return self.gift(&host, None),
             RequestKind::Deploy => {
@@ -233,14 +241,6 @@ impl Generator<'_> {
         self.plan.add(&host, None, action)
     }
 
-    /// A client's event that takes just these steps.
-    fn listed(&mut self, host: &Name, actions: impl IntoIterator<Item = Action>) -> Tag {
-        let tag = self.plan.add(host, None, Action::Mark);
-        let steps = actions.into_iter().map(|action| self.plan.add(host, Some(tag), action)).collect();
-        self.plan.steps[tag].action = Action::Handler(Handler { steps, ..Handler::default() });
-        tag
-    }
-
     /// Makes, fills, empties, reads or removes a ghost.
     fn haunt(&mut self, actor: &Name) -> Tag {
         let ghost = self.ghost();
@@ -250,13 +250,13 @@ impl Generator<'_> {
         match self.rng.u8(..14) {
             0..3 => self.plan.add(&ghost, None, Action::Create { gems: self.rng.u64(..2) }),
             3..5 => self.plan.add(&ghost, None, Action::Delete),
-            5 => self.listed(&ghost, [Action::Destroy]),
+            5 => self.plan.add_event(&ghost, [Action::Destroy]),
             6 => self.plan.add(actor, None, gem_to(&ghost)),
-            7 => self.listed(actor, [gem_to(&ghost)]),
+            7 => self.plan.add_event(actor, [gem_to(&ghost)]),
             8..10 => self.plan.add(&ghost, None, gem_to(actor)),
-            10 => self.listed(&ghost, [gem_to(actor), Action::Destroy]),
-            11 => self.listed(&ghost, [read(actor)]),
-            _ => self.listed(actor, [read(&ghost)]),
+            10 => self.plan.add_event(&ghost, [gem_to(actor), Action::Destroy]),
+            11 => self.plan.add_event(&ghost, [read(actor)]),
+            _ => self.plan.add_event(actor, [read(&ghost)]),
         }
     }
 
@@ -264,6 +264,12 @@ impl Generator<'_> {
     fn handler(&mut self, host: &Name, parent: Option<Tag>, depth: usize, bracketed: bool) -> Tag {
         let tag = self.plan.add(host, parent, Action::Handler(Handler::default()));
         let mut handler = Handler::default();
+        // A sent handler must finish even if it is suspended before it has had any effect.
+        let is_sent = parent.is_some_and(|parent| matches!(self.plan.action(parent), Action::Send { .. }));
+        if is_sent && self.chance(0.2) {
+            let sleep = Action::Sleep { ms: spread(self.rng, 1, 400) };
+            handler.steps.push(self.plan.add(host, Some(tag), sleep));
+        }
         if bracketed || self.chance(0.4) {
             handler.steps.push(self.plan.add(host, Some(tag), Action::Mark));
         }
@@ -333,7 +339,10 @@ impl Generator<'_> {
             StepKind::Write => Action::Write { id: other, guarded: self.chance(0.2), bumps: self.rng.bool(), coins: 0 },
             StepKind::Call if nests => Action::Call { handler: self.handler(&anyone, Some(tag), depth + 1, false) },
             StepKind::Purchase if nests => Action::Call { handler: self.sale(&other, host, Some(tag)) },
-            StepKind::Send if nests => Action::Send { handler: self.handler(&anyone, Some(tag), depth + 1, true) },
+            StepKind::Send if nests => {
+                self.plan.steps[tag].action = Action::Send { handler: 0 };
+                Action::Send { handler: self.handler(&anyone, Some(tag), depth + 1, true) }
+            }
             StepKind::All if nests => {
                 let count = self.rng.usize(1..3);
                 Action::All {
@@ -380,7 +389,7 @@ impl Generator<'_> {
         let bound = match self.rng.u8(..6) {
             0 => Bound::Fresh,
             1 => Bound::Ms(spread(self.rng, self.tightest_bound_ms, 2000) as u32),
-            _ => Bound::Default,
+            _ => self.usual_bound,
         };
         let partner = self.other(&id);
         let lane = if self.rng.bool() { self.lane(&id, &partner) } else { self.lane(&partner, &id) };

@@ -4,6 +4,7 @@
 //! or one bit of a *lane*, an item that only ever moves from one given object to another. Any view of an object
 //! therefore says exactly which steps it holds, and how many times.
 
+mod duel;
 mod generate;
 mod render;
 
@@ -175,6 +176,8 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// In order of time.
     pub sendings: Vec<Sending>,
+    /// When a duel over an actor begins. Its owner should fail then.
+    pub duels: Vec<(Micros, Name)>,
 }
 
 impl Plan {
@@ -239,6 +242,14 @@ impl Plan {
             Action::Spawn { handler } => Some((tag, &self.steps[*handler].host)),
             _ => None,
         })
+    }
+
+    /// Adds a client's event that takes just these steps.
+    pub fn add_event(&mut self, host: &Name, actions: impl IntoIterator<Item = Action>) -> Tag {
+        let tag = self.add(host, None, Action::Mark);
+        let steps = actions.into_iter().map(|action| self.add(host, Some(tag), action)).collect();
+        self.steps[tag].action = Action::Handler(Handler { steps, ..Handler::default() });
+        tag
     }
 
     /// Adds a step. Its action may be filled in once its own steps have been added.
