@@ -65,11 +65,12 @@ fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdic
 fn opening(history: &History, request: Tag) -> Option<Tag> {
     match history.plan.action(request) {
         Action::Write { coins: 0, .. } => Some(request),
-        Action::Handler(handler) => handler
-            .steps
-            .first()
-            .copied()
-            .filter(|tag| matches!(history.plan.action(*tag), Action::Mark | Action::Claim)),
+        Action::Handler(handler) => handler.steps.first().copied().filter(|tag| match history.plan.action(*tag) {
+            Action::Mark => true,
+            // If the claim fails and the handler is then suspended, it has had no effect and may start again.
+            Action::Claim => handler.steps.len() == 1,
+            _ => false,
+        }),
         _ => None,
     }
 }

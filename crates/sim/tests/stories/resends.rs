@@ -60,26 +60,26 @@ fn history_07_a_resent_key_does_not_mint_again_once_its_object_is_deleted() {
 
 #[test]
 fn history_13_a_caller_that_crashes_before_logging_a_reply_gets_it_again() {
-    // A power loss may keep the unsynced record, so this tries several.
-    for seed in 0..8 {
-        let mut cluster = world_of(Setup { seed, ..Setup::new(8, 1) });
-        let (caller, callee) = (cluster.object_on(1, "caller", &[]), cluster.object_on(5, "callee", &[]));
-        cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
-        let call = cluster.begin_event(&caller, "call_add", json!(callee));
-        cluster.await_held();
+    let mut cluster = world_of(Setup::new(8, 1));
+    let (caller, callee) = (cluster.object_on(1, "caller", &[]), cluster.object_on(5, "callee", &[]));
+    cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    let call = cluster.begin_event(&caller, "call_add", json!(callee));
+    cluster.await_held();
 
-        // The caller hears the reply and keeps its lease, but can save nothing more.
-        (1..=4).for_each(|node| cluster.host_mut(node).disk_stuck_until = u64::MAX);
-        cluster.let_go();
-        assert!(cluster.outcome(call).is_none());
-        for node in 1..=4 {
-            cluster.crash(node, Crash::PowerLoss);
-            cluster.host_mut(node).disk_stuck_until = 0;
-            cluster.start(node);
-        }
-        assert_eq!(cluster.wait_for_result(call), Ok(json!(1)));
-        assert_eq!(cluster.field(&callee, "n"), 1);
+    // The caller hears the reply and keeps its lease, but can save nothing more.
+    (1..=4).for_each(|node| cluster.host_mut(node).disk_stuck_until = u64::MAX);
+    // A job that is under way may survive a power loss, so another goes first.
+    cluster.begin_event(&caller, "add", json!(null));
+    cluster.run_for(10 * MS);
+    cluster.let_go();
+    assert!(cluster.outcome(call).is_none());
+    for node in 1..=4 {
+        cluster.crash(node, Crash::PowerLoss);
+        cluster.host_mut(node).disk_stuck_until = 0;
+        cluster.start(node);
     }
+    assert_eq!(cluster.wait_for_result(call), Ok(json!(1)));
+    assert_eq!(cluster.field(&callee, "n"), 1);
 }
 
 #[test]
