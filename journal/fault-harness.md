@@ -53,4 +53,4 @@ fault, when the survivors take over and the backlog arrives. The cause within th
 - The first run of purchases, 5.4 million through 135 failovers, passed with 40,115 requests of unknown fate. That is
   about twenty for each purse, in which a doubled purchase could hide. That load now learns every fate, so balances are exact.
 - It did not find two bugs that the simulator found in the same build: a read within one shard could show unsaved state,
-  or miss the reader's own trade. Their windows are one commit long, and few of its readers share a shard with their target.
+  or miss the reader's own trade. Probably too few of its readers share a shard with their target.
