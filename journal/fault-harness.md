@@ -45,8 +45,22 @@ keep the promises; a new try at such a transfer needs a new key.
 record that was cut into 200 ms slices, the median barely moved, and the slow probes were sent 200 to 600 ms after the
 fault, when the survivors take over and the backlog arrives. The cause within that is not yet known.
 
+## Planted bugs
+
+Each was put into a scratch build, and met four faults (a kill, a pause, a cut and a partition) in about 15 s of load.
+
+| Bug | Caught by |
+|---|---|
+| Ages are reported at half their size | `ages`, `never-in-half` |
+| The output gate does not wait for the save | 13 of the 20 checkers |
+| One key in 500 is forgotten | `saved-once`, `one-outcome`, `one-order`, `only-saved-shown` |
+| The lease lasts 5 s too long | Nothing at first. With three `sleeper` faults: `ages`, `never-in-half` |
+
 ## Where the harness was wrong
 
+- It missed the long lease. The requests that wait at a paused node were sent as the pause began, so an answer from that
+  moment is a right one, and a waking node soon hears that it was replaced. The `sleeper` fault sends reads late in the
+  pause, and keeps the news away.
 - On separate machines the linearizability checker raised three false alarms. It left out unanswered writes that no fresh
   read had seen. But a replica read had seen them, and its client had used their version in an `if_version`. Replica reads
   now count as proof that a write happened (`bd1575a`), and the same record passes.

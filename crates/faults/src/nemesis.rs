@@ -1,12 +1,13 @@
 //! The faults. Each is done, held and undone, and the next waits until every node says that it is ready, because the
 //! promises cover one bad disk at a time.
 
+use crate::cast::{BOOTH, REGISTER, REGULAR, STALL, kind_of};
 use crate::driver::Ask;
 use crate::load::{self, ERRAND_KINDS, Lane};
 use crate::local::Local;
 use crate::local::disks::Image;
 use crate::local::links::CLIENTS;
-use crate::record::{Entry, Fault};
+use crate::record::{Bound, Entry, Fault, Route};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use lanternfall_model::protocol::{Op, Reply};
@@ -23,6 +24,8 @@ pub enum Kind {
     KillTwo,
     /// SIGSTOP one node
     Pause,
+    /// Pause a node until it has been replaced, and wake it with reads waiting and no news from the others
+    Sleeper,
     /// Cut one node off from the others; clients still reach it
     Cut,
     /// Cut one node off from the others and from the library's clients
@@ -105,6 +108,7 @@ impl Nemesis<'_> {
                 fault.paused = victim.to_vec();
                 cluster.signal(nodes[0], Signal::STOP)?;
             }
+            Kind::Sleeper => self.sleeper(nodes, fault).await?,
             Kind::Cut => cluster.links.cut(both_ways(victim, others)),
             Kind::Isolate => cluster.links.cut(both_ways(victim, &[others, &[CLIENTS]].concat())),
             Kind::OneWay => cluster.links.cut(both_ways(victim, others).into_iter().skip(rng.usize(..2)).step_by(2)),
@@ -178,6 +182,27 @@ impl Nemesis<'_> {
             image.restore(&dir)?;
         }
         Ok(())
+    }
+
+    /// A lane's request that waits at a paused node is too old to prove its answer stale. These are sent late.
+    async fn sleeper(&mut self, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
+        let (driver, node) = (self.lane.driver.clone(), nodes[0]);
+        fault.paused = vec![node];
+        self.cluster.links.cut(both_ways(&[node], &nodes[1..]));
+        self.cluster.signal(node, Signal::STOP)?;
+        sleep(Duration::from_millis(1_200)).await;
+        let mut objects = driver.objects.lock().unwrap().clone();
+        objects.retain(|id| {
+            matches!(kind_of(id), REGISTER | BOOTH | REGULAR | STALL) && driver.http.nodes().contains(&node)
+        });
+        for id in &objects {
+            for bound in [None, Some(Bound { max_age_ms: 250, min_version: 0 })] {
+                let ask = Ask { bound, ..driver.ask(id, |_| Op::Get { items: true }) };
+                driver.tasks.spawn(driver.send(ask, Route::Http { node }));
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+        self.cluster.signal(node, Signal::CONT)
     }
 
     /// Pauses the node that the handlers' calls go to, so that they stay suspended until their own node is killed.
