@@ -26,7 +26,9 @@ pub enum PeerMessage {
         hint: Option<NodeId>,
         map_version: u64,
     },
-    WantMap,
+    WantMap {
+        newer_than: u64,
+    },
     Map(Arc<ShardMap>),
     /// To the director, who answers with `Owner`.
     Report(Report),

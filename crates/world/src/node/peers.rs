@@ -54,7 +54,8 @@ impl Node {
                 owner.handle_report(from, report, cx);
                 cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
             }),
-            PeerMessage::WantMap => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
+            PeerMessage::WantMap { newer_than } if newer_than >= map_version => {}
+            PeerMessage::WantMap { .. } => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
             PeerMessage::Map(map) => self.set_map(map),
 
             PeerMessage::Fetch(fetch) => {

@@ -55,8 +55,11 @@ impl Node {
         let now = self.cx.link.now;
         if version != self.map().version && now >= self.placement.next_map_exchange {
             self.placement.next_map_exchange = now + MAP_EXCHANGE_INTERVAL;
-            let message =
-                if version > self.map().version { PeerMessage::WantMap } else { PeerMessage::Map(self.map().clone()) };
+            let message = if version > self.map().version {
+                PeerMessage::WantMap { newer_than: self.map().version }
+            } else {
+                PeerMessage::Map(self.map().clone())
+            };
             self.cx.link.send(with, message);
         }
     }
@@ -138,6 +141,10 @@ impl Node {
         let directory = self.cx.link.routes.shard_of(&MAP_ID);
         if std::mem::replace(&mut self.placement.is_unanswered, true) {
             self.cx.link.probe(directory);
+            // The directory may have moved to nodes that this one has never heard of.
+            let map = self.map().clone();
+            let anyone = map.nodes[self.cx.link.random.usize(..map.nodes.len())].id;
+            self.cx.link.send(anyone, PeerMessage::WantMap { newer_than: map.version });
         }
         self.cx.link.send_to_shard(directory, PeerMessage::Report(Report { shards }));
     }
