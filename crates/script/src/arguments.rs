@@ -43,8 +43,10 @@ impl<'a> Arguments<'a> {
 
     #[inline]
     fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
-        let text = self.stack.text(slot).ok_or_else(|| self.expected(slot, what, "a string"))?;
-        str::from_utf8(text).map_err(|_| self.refuse(Code::Invalid, format_args!("{what} is not UTF-8 text")))
+        self.stack.at(slot).utf8().ok_or_else(|| match self.stack.kind(slot) {
+            Kind::Text => self.refuse(Code::Invalid, format_args!("{what} is not UTF-8 text")),
+            _ => self.expected(slot, what, "a string"),
+        })
     }
 
     #[inline]

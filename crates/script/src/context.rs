@@ -72,9 +72,9 @@ impl Context<'_> {
 
     /// Encodes a value that leaves the handler. It may hold `self.state`.
     pub fn encode(&mut self, stack: Stack, slot: Slot, what: impl Display) -> Result<Packed, Error> {
-        match value::encode(stack, slot, 0, None) {
+        match value::encode(stack, stack.at(slot), 0, None) {
             Err(refusal) if refusal.wants_state() => {
-                value::encode(stack, slot, 0, Some(&self.read_whole_state(stack)?))
+                value::encode(stack, stack.at(slot), 0, Some(&self.read_whole_state(stack)?))
             }
             encoded => encoded,
         }

@@ -93,7 +93,7 @@ pub fn uncaught(stack: Stack, run: &Run, script: &str, line: Option<u32>) -> Err
         Some(text) if text.ends_with(b" stack overflow") => Code::Limit.because(clipped(text)),
         Some(text) => explain_readonly(text, run).unwrap_or_else(|| Code::ScriptError.because(clipped(text))),
         None => coded(stack).unwrap_or_else(|| {
-            Code::ScriptError.because(match value::encode(stack, -1, 0, None) {
+            Code::ScriptError.because(match value::encode(stack, stack.at(-1), 0, None) {
                 Ok(value) => clipped(value.to_json().to_string().as_bytes()),
                 Err(_) => format!("the script raised a {}", stack.type_name(-1)),
             })

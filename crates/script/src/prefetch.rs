@@ -76,7 +76,7 @@ fn search_locals(stack: Stack, id: &[u8]) -> Option<Vec<Name>> {
                 break;
             }
             let small = stack.kind(-1) == Kind::Table && stack.length(-1) <= 4_096;
-            let table = small.then(|| value::encode(stack, -1, 0, None).ok()).flatten();
+            let table = small.then(|| value::encode(stack, stack.at(-1), 0, None).ok()).flatten();
             stack.pop(1);
             if let Some(ids) = table.and_then(|table| ids_after(table.bytes(), id)) {
                 return Some(ids);

@@ -5,7 +5,7 @@
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
-use crate::luau::{Known, Ref, Resumed, Stack, Thread, Wake};
+use crate::luau::{Known, Ref, Resumed, Stack, Table, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
@@ -45,7 +45,7 @@ pub struct Run {
     pub state: State,
     pub notes: Notes,
     pub prefetch: Prefetch,
-    pub records: Vec<Ref>,
+    pub records: records::Lent,
     /// An answer that has come, and starts the next turn.
     pub arrived: Option<(Ticket, Answer)>,
     branches: Vec<Branch>,
@@ -66,44 +66,33 @@ pub enum SliceEnd {
     Preempted,
 }
 
-fn push_event(stack: Stack, event: &Invocation) -> Result<(), Stop> {
+fn event_table<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>) -> Result<Table<'a>, Stop> {
     let present = [!event.args.is_nil(), event.avatar.is_some(), event.offer.is_some(), event.view.is_some()];
     let count = 1 + present.into_iter().filter(|present| *present).count() + 2 * usize::from(event.from.is_some());
-    records::push(stack, count);
-    stack.push_known(Known::Name);
-    stack.push_copy(1);
-    stack.set(-3);
+    let table = records::map(stack, count);
+    table.insert(stack, stack.known(Known::Name), name);
     if let Some(avatar) = &event.avatar {
-        stack.push_known(Known::Avatar);
-        stack.push_text(avatar.as_str());
-        stack.set(-3);
+        table.insert(stack, stack.known(Known::Avatar), stack.new_text(avatar.as_bytes()));
     }
     if !event.args.is_nil() {
-        stack.push_known(Known::Args);
-        value::push(stack, event.args.bytes())?;
-        stack.set(-3);
+        table.insert(stack, stack.known(Known::Args), value::decode(stack, event.args.bytes())?);
     }
     if let Some(offer) = &event.offer {
-        stack.push_known(Known::Offer);
-        records::push(stack, 2);
+        let sides = records::map(stack, 2);
         for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
-            stack.push_known(key);
-            world::push_map(stack, &items.0)?;
-            stack.set(-3);
+            sides.insert(stack, stack.known(key), value::decode_map(stack, items.0.fields())?.value());
         }
-        stack.set(-3);
+        table.insert(stack, stack.known(Known::Offer), sides.value());
     }
     if let Some(from) = &event.from {
         for (key, name) in [("from", &from.0), ("from_creator", &from.1)] {
-            stack.push_text(name.as_str());
-            stack.set_field(key);
+            table.insert(stack, stack.key(key.as_bytes()), stack.new_text(name.as_bytes()));
         }
     }
     if let Some(view) = &event.view {
-        world::push_view(stack, view)?;
-        stack.set_field("view");
+        table.insert(stack, stack.key(b"view"), world::view_table(stack, view)?.value());
     }
-    Ok(())
+    Ok(table)
 }
 
 impl Run {
@@ -113,7 +102,7 @@ impl Run {
 
     /// At most.
     pub fn held_bytes(&self) -> usize {
-        self.usage.bytes + self.records.len() * records::RECORD_BYTES
+        self.usage.bytes + self.records.bytes
     }
 
     pub fn wait_for(&mut self, ticket: Ticket) {
@@ -133,20 +122,14 @@ impl Run {
         self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
         self.prefetch.args = event.args.clone();
         let stack = self.stack(heap, 0);
-        stack.push_text(event.name.as_str());
-        stack.push_ref(&self.handlers);
-        stack.push_copy(1);
-        stack.get(2);
-        if stack.kind(3) != crate::luau::Kind::Function {
+        let name = stack.key(event.name.as_bytes());
+        let handler = stack.kept(&self.handlers).table().map_or(Val::NIL, |handlers| handlers.field(name));
+        let Some(parameters) = handler.parameters() else {
             return Err(Code::NotFound.because(format!("script {} has no handler {}", self.script, event.name)));
-        }
-        let takes_event = stack.takes(2);
+        };
+        stack.push(handler);
         stack.push_known(Known::SelfProxy);
-        if takes_event {
-            push_event(stack, event)?
-        } else {
-            stack.push_nil()
-        }
+        stack.push(if parameters >= 2 { event_table(stack, event, name)?.value() } else { Val::NIL });
         self.ready.push((0, Wake::With(2)));
         Ok(())
     }
@@ -154,7 +137,7 @@ impl Run {
     /// Gives back all that the handler holds in the VM, and makes `self` fit for another.
     pub fn end(&mut self, heap: &mut Heap, returned: bool) {
         let is_small = self.usage.bytes < budget::FREE_HELD_BYTES;
-        records::take_back(heap.vm.main(), &mut self.records, self.usage.bytes);
+        records::take_back(heap.vm.main(), &mut self.records);
         for branch in self.branches.drain(..) {
             if let Some(thread) = branch.thread {
                 heap.return_thread(thread, returned && is_small);
@@ -316,10 +299,7 @@ impl Context<'_> {
                 // The notes end with a wait, so a handler that ends in its replay has gone astray.
                 (_, None) if self.run.notes.replaying() => return Err(Stop::Diverged.into()),
                 (Resumed::Returned, None) => {
-                    // The event's name and the handlers lie below the results.
-                    stack.set_top(3);
-                    stack.reserve(4);
-                    let result = self.encode(stack, 3, "the result")?;
+                    let result = self.encode(stack, 1, "the result")?;
                     let (patch, _) = self.end_state_turn(stack, false)?;
                     return Ok(Some(SliceEnd::Finished { result, patch }));
                 }

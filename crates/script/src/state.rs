@@ -66,7 +66,7 @@ impl Field {
 }
 
 fn encode_field(stack: Stack, slot: Slot, key: &str) -> Result<Packed, Error> {
-    value::encode(stack, slot, 1, None)
+    value::encode(stack, stack.at(slot), 1, None)
         .map_err(|refusal| refusal.into_error(format_args!("self.state.{}", value::excerpt(key.as_bytes()))))
 }
 
@@ -171,7 +171,7 @@ impl Context<'_> {
 
     /// Pushes the value of the field whose key is in `key_slot`.
     pub fn push_field(&mut self, stack: Stack, key_slot: Slot) -> Result<(), Error> {
-        let Some(Ok(key)) = stack.text(key_slot).map(str::from_utf8) else {
+        let Some(key) = stack.at(key_slot).utf8() else {
             stack.push_nil();
             return Ok(());
         };
@@ -276,7 +276,8 @@ impl Context<'_> {
         let fields = match slot {
             Some(slot) if stack.is(slot, Known::StateProxy) => return Ok(()),
             Some(slot) => {
-                let fields = value::encode(stack, slot, 0, None).map_err(|refusal| refusal.into_error("self.state"))?;
+                let fields = value::encode(stack, stack.at(slot), 0, None)
+                    .map_err(|refusal| refusal.into_error("self.state"))?;
                 if !matches!(fields.value(), Value::Map(_)) {
                     return Err(Code::Invalid.because("self.state must be a table of named fields"));
                 }
@@ -366,7 +367,7 @@ fn index_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 }
 
 fn assign_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    let Some(Ok(key)) = stack.text(2).map(str::from_utf8) else {
+    let Some(key) = stack.at(2).utf8() else {
         return Err(Code::Invalid.because(format!("keys of self.state must be text, not a {}", stack.type_name(2))));
     };
     context.write_field(stack, key, 3)?;
@@ -374,9 +375,7 @@ fn assign_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 }
 
 fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    if stack.is(2, Known::State) {
-        stack.push_known(Known::StateProxy);
-    } else if stack.is(2, Known::Id) {
+    if stack.is(2, Known::Id) {
         stack.push_text(context.run.object.as_str());
     } else if stack.is(2, Known::Version) {
         stack.push_number(context.input(stack, Tag::Version, |host| Ok(host.object().1))? as f64);
@@ -408,14 +407,23 @@ pub fn install(stack: Stack) {
         stack.set_field("__newindex");
         stack.push_bool(false);
         stack.set_field("__metatable");
+        stack.freeze(-1);
         stack.set_metatable(-2);
         stack.freeze(-1);
         stack.make_known(known);
     };
-    proxy(Known::SelfProxy, &|| stack.push_native(c"self", 0, index_self), &|| {
-        stack.push_native(c"self", 0, assign_self)
-    });
     proxy(Known::StateProxy, &|| stack.push_native(c"state", 0, index_state), &|| {
         stack.push_native(c"state", 0, assign_state)
     });
+    // Luau finds `self.state` in this table without a call, and asks `index_self` for the rest.
+    let push_index = || {
+        stack.push_table(0, 1);
+        stack.push_known(Known::StateProxy);
+        stack.set_field("state");
+        stack.push_table(0, 1);
+        stack.push_native(c"self", 0, index_self);
+        stack.set_field("__index");
+        stack.set_metatable(-2);
+    };
+    proxy(Known::SelfProxy, &push_index, &|| stack.push_native(c"self", 0, assign_self));
 }

@@ -1,10 +1,10 @@
 //! Turns [`Packed`] values into Luau values and back.
 
-use crate::luau::{Kind, Known, Slot, Stack};
+use crate::luau::{Kind, Known, Stack, Table, Val};
 use crate::meter::Stop;
 use crate::records;
 use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
-use lanternfall_model::packed::Writer;
+use lanternfall_model::packed::{Elements, Fields, Writer};
 use lanternfall_model::{Code, Error, Packed, Value};
 use smallvec::SmallVec;
 use std::fmt::Display;
@@ -14,48 +14,56 @@ const TABLE_COST: usize = 30;
 /// Longer text counts as memory even if the VM already holds it, because it can make a single step slow.
 const LONG_TEXT_BYTES: usize = 1 << 10;
 
-/// Pushes a private copy of an encoded value.
-pub fn push(stack: Stack, bytes: &[u8]) -> Result<(), Stop> {
-    match Value::read(bytes) {
-        Value::Nil => stack.push_nil(),
-        Value::Bool(value) => stack.push_bool(value),
-        Value::Number(value) => stack.push_number(value),
+/// Makes a private copy of an encoded value.
+#[inline(always)]
+pub fn decode<'a>(stack: Stack<'a>, bytes: &[u8]) -> Result<Val<'a>, Stop> {
+    Ok(match Value::read(bytes) {
+        Value::Nil => Val::NIL,
+        Value::Bool(value) => Val::of_bool(value),
+        Value::Number(value) => Val::of_number(value),
         Value::Text(text) => {
             if text.len() > LONG_TEXT_BYTES {
                 stack.meter().allocated(text.len(), true);
             }
-            stack.push_text(text);
+            stack.new_text(text)
         }
-        Value::List(elements) => {
-            let count = elements.count();
-            stack.meter().work(TABLE_COST + count * VALUE_COST)?;
-            push_list(stack, count);
-            for (index, element) in elements.enumerate() {
-                push(stack, element)?;
-                stack.set_element(-2, index + 1);
-            }
-        }
-        Value::Map(fields) => {
-            let count = fields.count();
-            stack.meter().work(TABLE_COST + count * 3 * VALUE_COST)?;
-            stack.reserve(4);
-            records::push(stack, count);
-            for (key, value) in fields {
-                stack.push_text(key);
-                push(stack, value)?;
-                stack.set(-3);
-            }
-        }
+        Value::List(elements) => decode_list(stack, elements)?.value(),
+        Value::Map(fields) => decode_map(stack, fields)?.value(),
+    })
+}
+
+fn decode_list<'a>(stack: Stack<'a>, elements: Elements) -> Result<Table<'a>, Stop> {
+    let count = elements.count();
+    stack.meter().work(TABLE_COST + count * VALUE_COST)?;
+    let list = records::list(stack, count);
+    for (at, element) in elements.enumerate() {
+        list.set_element(stack, at, decode(stack, element)?);
     }
+    Ok(list)
+}
+
+pub fn decode_map<'a>(stack: Stack<'a>, fields: Fields) -> Result<Table<'a>, Stop> {
+    let count = fields.count();
+    stack.meter().work(TABLE_COST + count * 3 * VALUE_COST)?;
+    let map = records::map(stack, count);
+    for (key, value) in fields.filter(|(_, value)| !value.is_empty()) {
+        map.insert(stack, stack.key(key), decode(stack, value)?);
+    }
+    Ok(map)
+}
+
+#[inline]
+pub fn push(stack: Stack, bytes: &[u8]) -> Result<(), Stop> {
+    stack.push(decode(stack, bytes)?);
     Ok(())
 }
 
 /// Pushes a table that is encoded as a list even when it is empty or has gaps.
 pub fn push_list(stack: Stack, capacity: usize) {
-    stack.reserve(4);
-    stack.push_table(capacity, 0);
-    stack.push_known(Known::ListMark);
-    stack.set_metatable(-2);
+    // Not a record, because a script's top-level code gets here too, and has no end at which to give one back.
+    let list = stack.new_table(capacity, 0);
+    list.set_metatable(stack, Known::ListMark);
+    stack.push(list.value());
 }
 
 #[derive(Debug)]
@@ -80,6 +88,7 @@ pub struct Refusal {
 }
 
 impl From<Cause> for Box<Refusal> {
+    #[cold]
     fn from(cause: Cause) -> Box<Refusal> {
         Box::new(Refusal { cause, path: String::new() })
     }
@@ -91,12 +100,14 @@ impl Refusal {
         matches!(self.cause, Cause::StateProxy)
     }
 
+    #[cold]
     fn inside(mut self: Box<Self>, step: impl Display) -> Box<Refusal> {
         self.path.insert_str(0, &step.to_string());
         self
     }
 
     /// `what` names the whole value.
+    #[cold]
     pub fn into_error(self, what: impl Display) -> Error {
         let problem = match self.cause {
             Cause::Type(name) => {
@@ -116,67 +127,61 @@ impl Refusal {
     }
 }
 
-/// Encodes the value in `slot`, which lies `depth` levels inside a larger one. `state` stands in for `self.state`.
-pub fn encode(stack: Stack, slot: Slot, depth: usize, state: Option<&Packed>) -> Result<Packed, Box<Refusal>> {
-    if stack.kind(slot) == Kind::Nil {
+/// Encodes a value that lies `depth` levels inside a larger one. `state` stands in for `self.state`.
+#[inline]
+pub fn encode<'a>(
+    stack: Stack<'a>,
+    value: Val<'a>,
+    depth: usize,
+    state: Option<&Packed>,
+) -> Result<Packed, Box<Refusal>> {
+    if value.is_nil() {
         return Ok(Packed::NIL);
     }
-    let top = stack.top();
-    let slot = if slot < 0 { top + slot + 1 } else { slot };
     let mut outcome = Ok(());
-    let packed = Packed::build(|writer| {
-        outcome = Encoder { stack, writer, state, depth, within: SmallVec::new() }.value(slot);
-    });
+    let packed = Packed::build(|writer| outcome = Encoder { stack, writer, state, depth }.value(value, None));
     stack.meter().charge(packed.bytes().len() / 4);
     if packed.bytes().len() > VALUE_BYTES {
         outcome = Err(Cause::Large.into());
     }
-    outcome.inspect_err(|_| stack.set_top(top)).map(|()| packed)
+    outcome.map(|()| packed)
 }
 
-struct Encoder<'a> {
+/// The tables that are being written, innermost first.
+struct Within<'a>(usize, Option<&'a Within<'a>>);
+
+struct Encoder<'a, 'w> {
     stack: Stack<'a>,
-    writer: &'a mut Writer,
-    state: Option<&'a Packed>,
+    writer: &'w mut Writer,
+    state: Option<&'w Packed>,
     depth: usize,
-    /// The tables that are being written, outermost first.
-    within: SmallVec<[usize; 8]>,
 }
 
-impl<'a> Encoder<'a> {
-    fn value(&mut self, slot: Slot) -> Result<(), Box<Refusal>> {
-        let stack = self.stack;
+impl<'a> Encoder<'a, '_> {
+    #[inline(always)]
+    fn value(&mut self, value: Val<'a>, within: Option<&Within>) -> Result<(), Box<Refusal>> {
         if self.writer.bytes().len() > VALUE_BYTES {
             return Err(Cause::Large.into());
         }
-        if self.depth + self.within.len() > VALUE_DEPTH {
+        if self.depth > VALUE_DEPTH {
             return Err(Cause::Deep.into());
         }
-        match stack.kind(slot) {
-            Kind::Nil => {}
-            Kind::Bool => self.writer.bool(stack.is_true(slot)),
-            Kind::Number => {
-                self.writer.number(stack.number(slot).filter(|number| number.is_finite()).ok_or(Cause::NotFinite)?);
-            }
-            Kind::Text => self.writer.text(utf8(stack.text(slot))?),
-            Kind::Table if stack.is(slot, Known::StateProxy) => self.copy(self.state.ok_or(Cause::StateProxy)?)?,
-            Kind::Table if stack.is(slot, Known::SelfProxy) => return Err(Cause::SelfProxy.into()),
-            Kind::Table => {
-                let identity = stack.identity(slot);
-                if self.within.contains(&identity) {
-                    return Err(Cause::Cycle.into());
-                }
-                self.within.push(identity);
-                self.table(slot)?;
-                self.within.pop();
-            }
-            Kind::Function | Kind::Other => return Err(Cause::Type(stack.type_name(slot)).into()),
+        if let Some(number) = value.number() {
+            self.writer.number(Some(number).filter(|number| number.is_finite()).ok_or(Cause::NotFinite)?);
+            return Ok(());
+        }
+        match (value.kind(), value.table()) {
+            (_, Some(table)) => self.table(table, within)?,
+            (Kind::Nil, _) => {}
+            (Kind::Bool, _) => self.writer.bool(value.is_true()),
+            (Kind::Text, _) => self.writer.text(value.utf8().ok_or(Cause::NotUtf8)?.as_bytes()),
+            _ => return Err(Cause::Type(self.stack.type_name_of(value)).into()),
         }
         Ok(())
     }
 
     fn copy(&mut self, map: &Packed) -> Result<(), Box<Refusal>> {
-        if self.depth + self.within.len() + height(map.bytes()) > VALUE_DEPTH {
+        if self.depth + height(map.bytes()) > VALUE_DEPTH {
             return Err(Cause::Deep.into());
         }
         self.writer.map();
@@ -187,65 +192,74 @@ impl<'a> Encoder<'a> {
         Ok(())
     }
 
-    fn table(&mut self, table: Slot) -> Result<(), Box<Refusal>> {
-        let stack = self.stack;
-        stack.reserve(3);
-        let mut keys: SmallVec<[(&'a [u8], usize); 8]> = SmallVec::new();
-        let (mut elements, mut last_index, mut cursor) = (0, 0, 0);
-        while stack.next_entry(table, &mut cursor) {
-            match (stack.text(-2), stack.number(-2)) {
-                (Some(key), _) => keys.push((key, cursor - 1)),
+    fn table(&mut self, table: Table<'a>, within: Option<&Within>) -> Result<(), Box<Refusal>> {
+        let (stack, identity) = (self.stack, table.value().identity());
+        if identity == stack.known(Known::StateProxy).identity() {
+            return self.copy(self.state.ok_or(Cause::StateProxy)?);
+        }
+        if identity == stack.known(Known::SelfProxy).identity() {
+            return Err(Cause::SelfProxy.into());
+        }
+        if std::iter::successors(within, |outer| outer.1).any(|outer| outer.0 == identity) {
+            return Err(Cause::Cycle.into());
+        }
+        let mut fields: SmallVec<[(Val, Val); 8]> = SmallVec::new();
+        let (mut elements, mut last_index, mut key_bytes) = (0, 0, 0);
+        for at in (0..table.element_count()).filter(|at| table.element(*at).is_some_and(|element| !element.is_nil())) {
+            (elements, last_index) = (elements + 1, at + 1);
+        }
+        for (key, value) in table.fields() {
+            match (key.text(), key.number()) {
+                (Some(text), _) => {
+                    key_bytes += text.len();
+                    fields.push((key, value));
+                }
                 (_, Some(index)) if index >= 1.0 && index == index as u32 as f64 => {
-                    elements += 1;
-                    last_index = last_index.max(index as usize);
+                    (elements, last_index) = (elements + 1, last_index.max(index as usize));
                 }
                 _ => return Err(Cause::Keys.into()),
             }
-            stack.pop(2);
         }
-        let key_bytes: usize = keys.iter().map(|(key, _)| key.len()).sum();
-        let sort_cost = keys.len() * 8 * keys.len().max(1).ilog2() as usize;
-        let cost = TABLE_COST + (elements + keys.len()) * 3 * VALUE_COST + sort_cost;
+        let fields = &mut fields[..];
+        let sort_cost = fields.len() * 8 * fields.len().max(1).ilog2() as usize;
+        let cost = TABLE_COST + (elements + fields.len()) * 3 * VALUE_COST + sort_cost;
         stack.meter().work(cost).map_err(Cause::Stopped)?;
-        let marked = stack.has_metatable(table, Known::ListMark);
-        if elements > 0 && (!keys.is_empty() || (elements < last_index && !marked)) {
+        let marked = table.metatable() == stack.known(Known::ListMark).identity();
+        if elements > 0 && (!fields.is_empty() || (elements < last_index && !marked)) {
             return Err(Cause::Keys.into());
         }
         if key_bytes.max(last_index) > VALUE_BYTES {
             return Err(Cause::Large.into());
         }
-        let top = stack.top();
-        if elements > 0 || (marked && keys.is_empty()) {
+        let within = &Within(identity, within);
+        self.depth += 1;
+        if elements > 0 || (marked && fields.is_empty()) {
             self.writer.list();
             stack.meter().charge((last_index - elements) * VALUE_COST);
             for index in 1..=last_index {
-                stack.get_element(table, index);
-                self.nested(top + 1).map_err(|refusal| refusal.inside(format_args!("[{index}]")))?;
-                stack.set_top(top);
+                let element = stack.element(table, index);
+                self.nested(element, within).map_err(|refusal| refusal.inside(format_args!("[{index}]")))?;
             }
-            return Ok(());
+        } else {
+            self.writer.map();
+            fields.sort_unstable_by_key(|(key, _)| key.text());
+            for (key, value) in fields {
+                let key = key.utf8().ok_or(Cause::NotUtf8)?.as_bytes();
+                self.writer.chunk(key);
+                self.nested(*value, within).map_err(|refusal| refusal.inside(format_args!(".{}", excerpt(key))))?;
+            }
         }
-        self.writer.map();
-        keys.sort_unstable();
-        for (key, mut cursor) in keys {
-            self.writer.chunk(utf8(Some(key))?);
-            stack.next_entry(table, &mut cursor);
-            self.nested(top + 2).map_err(|refusal| refusal.inside(format_args!(".{}", excerpt(key))))?;
-            stack.set_top(top);
-        }
+        self.depth -= 1;
         Ok(())
     }
 
-    fn nested(&mut self, slot: Slot) -> Result<(), Box<Refusal>> {
+    #[inline(always)]
+    fn nested(&mut self, value: Val<'a>, within: &Within) -> Result<(), Box<Refusal>> {
         let opened = self.writer.open();
-        self.value(slot)?;
+        self.value(value, Some(within))?;
         self.writer.close(opened);
         Ok(())
     }
-}
-
-fn utf8(text: Option<&[u8]>) -> Result<&[u8], Cause> {
-    text.filter(|text| text.is_ascii() || str::from_utf8(text).is_ok()).ok_or(Cause::NotUtf8)
 }
 
 fn height(bytes: &[u8]) -> usize {

@@ -3,7 +3,7 @@
 use crate::arguments::{Arguments, Options};
 use crate::context::{self, Context};
 use crate::library::{define, names_in};
-use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::luau::{Flow, Kind, Known, Slot, Stack, Table, Val};
 use crate::meter::Stop;
 use crate::notes::Tag;
 use crate::{Answered, Call, Query, View, budget, lint, prefetch, records, value};
@@ -47,39 +47,29 @@ fn perform(stack: Stack, context: &mut Context, call: Call) -> Called {
     }
 }
 
-pub fn push_view(stack: Stack, view: &View) -> Result<(), Stop> {
-    stack.reserve(4);
-    records::push(stack, 4);
-    stack.push_known(Known::Id);
-    stack.push_text(view.id.as_str());
-    stack.set(-3);
-    stack.push_known(Known::State);
-    push_map(stack, &view.state)?;
-    stack.set(-3);
-    for (key, number) in [(Known::Version, view.version as f64), (Known::AgeMs, view.age_ms.into())] {
-        stack.push_known(key);
-        stack.push_number(number);
-        stack.set(-3);
-    }
-    Ok(())
-}
-
-/// Nil becomes an empty table.
-pub fn push_map(stack: Stack, map: &Packed) -> Result<(), Stop> {
-    value::push(stack, if map.is_nil() { const { &Packed::EMPTY_MAP } } else { map }.bytes())
+pub fn view_table<'a>(stack: Stack<'a>, view: &View) -> Result<Table<'a>, Stop> {
+    let table = records::map(stack, 4);
+    table.insert(stack, stack.known(Known::Id), stack.new_text(view.id.as_bytes()));
+    table.insert(stack, stack.known(Known::State), value::decode_map(stack, view.state.fields())?.value());
+    table.insert(stack, stack.known(Known::Version), Val::of_number(view.version as f64));
+    table.insert(stack, stack.known(Known::AgeMs), Val::of_number(view.age_ms.into()));
+    Ok(table)
 }
 
 /// Returns the number of results.
 pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
     let (version, age_ms) = match answer {
         Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
-        Answered::View(view) => return push_view(stack, view).map(|()| 1),
+        Answered::View(view) => {
+            stack.push(view_table(stack, view)?.value());
+            return Ok(1);
+        }
         Answered::Views(views) => {
-            value::push_list(stack, views.len());
-            for (index, view) in views.iter().enumerate() {
-                push_view(stack, view)?;
-                stack.set_element(-2, index + 1);
+            let list = records::list(stack, views.len());
+            for (at, view) in views.iter().enumerate() {
+                list.set_element(stack, at, view_table(stack, view)?.value());
             }
+            stack.push(list.value());
             return Ok(1);
         }
         Answered::Count { count, version, age_ms } => {
@@ -87,7 +77,7 @@ pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
             (version, age_ms)
         }
         Answered::Items { items, version, age_ms } => {
-            push_map(stack, &items.0)?;
+            stack.push(value::decode_map(stack, items.0.fields())?.value());
             (version, age_ms)
         }
     };

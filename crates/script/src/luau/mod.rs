@@ -4,15 +4,18 @@
 //! frozen table is written, and a [`Thread`] or [`Ref`] is used only with the [`Vm`] that made it, until released.
 //!
 //! Two choices keep the rest simple:
-//! - The collector runs only in [`Vm::collect`], which takes `&mut self`. So text borrowed from a [`Stack`] stays
+//! - The collector runs only in [`Vm::collect`], which takes `&mut self`. So values and text from a [`Stack`] stay
 //!   valid, and no script can tell when a collection happens.
 //! - Luau raises errors as C++ exceptions. Every function that one can cross is `C-unwind`, so Rust's destructors
 //!   run. Allocations are refused only inside [`Vm::resume`], which catches the exception.
 #![allow(unsafe_code)]
 
+mod keys;
+mod layout;
 mod stack;
 mod vm;
 
+pub use layout::{Room, Table, Val};
 pub use stack::{Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
@@ -50,9 +53,10 @@ const KNOWN_COUNT: usize = Known::Next as usize + 1;
 struct Shared {
     meter: Meter,
     records: Records,
-    known: [Cell<(i32, *const c_void)>; KNOWN_COUNT],
+    known: [Cell<Val<'static>>; KNOWN_COUNT],
     /// The running handler's `Context`, or null outside `Vm::resume`.
     context: Cell<*mut c_void>,
     /// Why the running thread has just yielded.
     yielded: Cell<Resumed>,
+    keys: keys::Keys,
 }

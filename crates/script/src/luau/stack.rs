@@ -1,10 +1,11 @@
 //! The values of one call frame.
 
-use super::{Known, Shared};
+use super::layout::{RawThread, is_black};
+use super::{Known, Shared, Table, Val};
 use crate::{meter::Meter, records::Records};
 use mlua::ffi;
 use std::ffi::{CStr, c_int};
-use std::{mem, slice};
+use std::mem;
 
 /// A position on the stack: from 1 at the bottom, or from -1 at the top.
 pub type Slot = c_int;
@@ -12,12 +13,12 @@ pub type Slot = c_int;
 /// Keeps a value alive until it is released.
 #[must_use]
 #[derive(Default)]
-pub struct Ref(c_int);
+pub struct Ref(c_int, Val<'static>);
 
 impl Ref {
     /// Another name for the value, good until `self` is released.
     pub fn alias(&self) -> Ref {
-        Ref(self.0)
+        Ref(self.0, self.1)
     }
 }
 
@@ -33,7 +34,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    fn of(tag: c_int) -> Kind {
+    #[inline]
+    pub(super) fn of(tag: c_int) -> Kind {
         match tag {
             ffi::LUA_TNONE | ffi::LUA_TNIL => Kind::Nil,
             ffi::LUA_TBOOLEAN => Kind::Bool,
@@ -53,6 +55,21 @@ pub struct Stack<'a> {
 }
 
 impl<'a> Stack<'a> {
+    /// Has the collector look at the thread again, so that values can be pushed without telling it of each.
+    #[inline]
+    pub(super) fn open(raw: *mut ffi::lua_State, shared: &'a Shared) -> Stack<'a> {
+        let stack = Stack { raw, shared };
+        if unsafe { is_black(raw) } {
+            stack.push_globals();
+            stack.pop(1);
+        }
+        stack
+    }
+
+    fn thread(self) -> *mut RawThread {
+        self.raw.cast()
+    }
+
     pub fn meter(self) -> &'a Meter {
         &self.shared.meter
     }
@@ -61,21 +78,87 @@ impl<'a> Stack<'a> {
         &self.shared.records
     }
 
+    #[inline]
     pub fn top(self) -> Slot {
-        unsafe { ffi::lua_gettop(self.raw) }
+        unsafe { (*self.thread()).top.offset_from((*self.thread()).base) as Slot }
     }
 
     /// Drops values, or pads with nils.
+    #[inline]
     pub fn set_top(self, top: Slot) {
-        unsafe { ffi::lua_settop(self.raw, top) }
+        while self.top() < top {
+            self.push_nil();
+        }
+        unsafe { (*self.thread()).top = (*self.thread()).base.offset(top as isize) }
     }
 
+    #[inline]
     pub fn pop(self, count: Slot) {
-        self.set_top(-count - 1);
+        debug_assert!(count <= self.top());
+        unsafe { (*self.thread()).top = (*self.thread()).top.offset(-count as isize) }
     }
 
+    #[inline]
+    fn has_room(self, slots: Slot) -> bool {
+        unsafe { (*self.thread()).top.wrapping_offset(slots as isize) <= (*(*self.thread()).frame)[2] }
+    }
+
+    #[inline]
     pub fn reserve(self, slots: Slot) {
-        unsafe { ffi::lua_rawcheckstack(self.raw, slots) }
+        if !self.has_room(slots) {
+            unsafe { ffi::lua_rawcheckstack(self.raw, slots) }
+        }
+    }
+
+    /// Nil above the top.
+    #[inline]
+    pub fn at(self, slot: Slot) -> Val<'a> {
+        let (base, top) = unsafe { ((*self.thread()).base, (*self.thread()).top) };
+        if slot > 0 {
+            let place = base.wrapping_add(slot as usize - 1);
+            if place < top { unsafe { *place } } else { Val::NIL }
+        } else if slot > ffi::LUA_REGISTRYINDEX {
+            debug_assert!((1..=self.top()).contains(&-slot));
+            unsafe { *top.offset(slot as isize) }
+        } else {
+            unsafe { ffi::lua_pushvalue(self.raw, slot) };
+            self.take()
+        }
+    }
+
+    #[inline]
+    pub fn push(self, value: Val<'a>) {
+        if !self.has_room(1) {
+            self.grow();
+        }
+        unsafe {
+            *(*self.thread()).top = value.rebound();
+            (*self.thread()).top = (*self.thread()).top.add(1);
+        }
+    }
+
+    #[cold]
+    fn grow(self) {
+        unsafe { ffi::lua_pushnil(self.raw) };
+        self.pop(1);
+    }
+
+    /// Pops a value.
+    #[inline]
+    fn take(self) -> Val<'a> {
+        self.pop(1);
+        unsafe { *(*self.thread()).top }
+    }
+
+    #[inline]
+    pub fn new_text(self, text: &[u8]) -> Val<'a> {
+        self.push_text(text);
+        self.take()
+    }
+
+    pub fn new_table(self, elements: usize, fields: usize) -> Table<'a> {
+        self.push_table(elements, fields);
+        self.take().table().expect("it has just been made")
     }
 
     /// Pops a value into `slot`.
@@ -83,21 +166,26 @@ impl<'a> Stack<'a> {
         unsafe { ffi::lua_replace(self.raw, slot) }
     }
 
+    #[inline]
     pub fn kind(self, slot: Slot) -> Kind {
-        Kind::of(unsafe { ffi::lua_type(self.raw, slot) })
+        self.at(slot).kind()
     }
 
     pub fn type_name(self, slot: Slot) -> &'static str {
-        let name = unsafe { CStr::from_ptr(ffi::lua_typename(self.raw, ffi::lua_type(self.raw, slot).max(0))) };
-        name.to_str().unwrap_or_default()
+        self.type_name_of(self.at(slot))
+    }
+
+    pub fn type_name_of(self, value: Val) -> &'static str {
+        unsafe { CStr::from_ptr(ffi::lua_typename(self.raw, value.tag())) }.to_str().unwrap_or_default()
     }
 
     pub fn is_true(self, slot: Slot) -> bool {
-        unsafe { ffi::lua_toboolean(self.raw, slot) != 0 }
+        self.at(slot).is_true()
     }
 
+    #[inline]
     pub fn number(self, slot: Slot) -> Option<f64> {
-        (self.kind(slot) == Kind::Number).then(|| unsafe { ffi::lua_tonumber(self.raw, slot) })
+        self.at(slot).number()
     }
 
     /// An argument as Luau's own builtins read it, from a number or from text.
@@ -107,32 +195,37 @@ impl<'a> Stack<'a> {
         (is_number != 0).then_some(number.into())
     }
 
+    #[inline]
     pub fn text(self, slot: Slot) -> Option<&'a [u8]> {
-        (self.kind(slot) == Kind::Text).then(|| {
-            let mut length = 0;
-            unsafe { slice::from_raw_parts(ffi::lua_tolstring(self.raw, slot, &mut length).cast(), length) }
-        })
+        self.at(slot).text()
     }
 
-    /// Tells tables, functions and strings apart. Nothing that a script sees may depend on its value.
     pub fn identity(self, slot: Slot) -> usize {
-        unsafe { ffi::lua_topointer(self.raw, slot) as usize }
+        self.at(slot).identity()
     }
 
+    #[inline]
+    pub fn known(self, known: Known) -> Val<'a> {
+        self.shared.known[known as usize].get()
+    }
+
+    #[inline]
     pub fn is(self, slot: Slot, known: Known) -> bool {
-        self.identity(slot) == self.shared.known[known as usize].get().1 as usize
+        self.at(slot).identity() == self.known(known).identity()
     }
 
+    #[inline]
     pub fn push_nil(self) {
-        unsafe { ffi::lua_pushnil(self.raw) }
+        self.push(Val::NIL);
     }
 
     pub fn push_bool(self, value: bool) {
-        unsafe { ffi::lua_pushboolean(self.raw, value.into()) }
+        self.push(Val::of_bool(value));
     }
 
+    #[inline]
     pub fn push_number(self, value: f64) {
-        unsafe { ffi::lua_pushnumber(self.raw, value) }
+        self.push(Val::of_number(value));
     }
 
     pub fn push_text(self, text: impl AsRef<[u8]>) {
@@ -140,8 +233,9 @@ impl<'a> Stack<'a> {
         unsafe { ffi::lua_pushlstring_(self.raw, text.as_ptr().cast(), text.len()) }
     }
 
+    #[inline]
     pub fn push_copy(self, slot: Slot) {
-        unsafe { ffi::lua_pushvalue(self.raw, slot) }
+        self.push(self.at(slot));
     }
 
     pub fn push_table(self, elements: usize, fields: usize) {
@@ -149,26 +243,30 @@ impl<'a> Stack<'a> {
     }
 
     pub fn push_globals(self) {
-        self.push_copy(ffi::LUA_GLOBALSINDEX);
+        unsafe { ffi::lua_pushvalue(self.raw, ffi::LUA_GLOBALSINDEX) }
     }
 
+    #[inline]
     pub fn push_known(self, known: Known) {
-        self.push_ref(&Ref(self.shared.known[known as usize].get().0));
+        self.push(self.known(known));
     }
 
     /// Pops a value, and keeps it for the VM's life.
     pub fn make_known(self, known: Known) {
-        let pointer = unsafe { ffi::lua_topointer(self.raw, -1) };
-        self.shared.known[known as usize].set((self.keep(-1).0, pointer));
+        self.shared.known[known as usize].set(self.keep(-1).1);
         self.pop(1);
     }
 
     pub fn keep(self, slot: Slot) -> Ref {
-        Ref(unsafe { ffi::lua_ref(self.raw, slot) })
+        Ref(unsafe { ffi::lua_ref(self.raw, slot) }, self.at(slot).rebound())
+    }
+
+    pub fn kept(self, kept: &Ref) -> Val<'a> {
+        kept.1
     }
 
     pub fn push_ref(self, kept: &Ref) {
-        unsafe { ffi::lua_rawgeti_(self.raw, ffi::LUA_REGISTRYINDEX, kept.0) };
+        self.push(kept.1);
     }
 
     pub fn release(self, kept: Ref) {
@@ -198,8 +296,23 @@ impl<'a> Stack<'a> {
         self.set(-3);
     }
 
+    /// Counted from 1.
+    #[inline]
+    pub fn element(self, table: Table<'a>, index: usize) -> Val<'a> {
+        table.element(index.wrapping_sub(1)).unwrap_or_else(|| {
+            self.push(table.value());
+            unsafe { ffi::lua_rawgeti_(self.raw, -1, index as c_int) };
+            let element = self.take();
+            self.pop(1);
+            element
+        })
+    }
+
+    #[inline]
     pub fn get_element(self, table: Slot, index: usize) -> Kind {
-        Kind::of(unsafe { ffi::lua_rawgeti_(self.raw, table, index as c_int) })
+        let element = self.at(table).table().map_or(Val::NIL, |table| self.element(table, index));
+        self.push(element);
+        element.kind()
     }
 
     /// Pops a value.
@@ -222,20 +335,6 @@ impl<'a> Stack<'a> {
         unsafe { ffi::lua_setreadonly(self.raw, table, 1) }
     }
 
-    /// Makes a table like new, but for its capacity.
-    pub fn wipe(self, table: &Ref) {
-        self.push_ref(table);
-        unsafe {
-            ffi::lua_setreadonly(self.raw, -1, 0);
-            ffi::lua_cleartable(self.raw, -1);
-            if !ffi::lua_getmetatablepointer(self.raw, -1).is_null() {
-                self.push_nil();
-                self.set_metatable(-2);
-            }
-        }
-        self.pop(1);
-    }
-
     pub fn is_frozen(self, table: Slot) -> bool {
         unsafe { ffi::lua_getreadonly(self.raw, table) != 0 }
     }
@@ -248,10 +347,6 @@ impl<'a> Stack<'a> {
     /// Pushes the value's metatable, if it has one.
     pub fn push_metatable(self, slot: Slot) -> bool {
         unsafe { ffi::lua_getmetatable(self.raw, slot) != 0 }
-    }
-
-    pub fn has_metatable(self, slot: Slot, known: Known) -> bool {
-        unsafe { ffi::lua_getmetatablepointer(self.raw, slot) == self.shared.known[known as usize].get().1 }
     }
 
     /// Pops a metatable.
@@ -287,11 +382,6 @@ impl<'a> Stack<'a> {
     /// Where the Luau function on top stands in its script's bytecode.
     pub fn function_number(self) -> Option<usize> {
         self.info(-1, c"p")?.bytecodeid.try_into().ok()
-    }
-
-    /// Whether the function on top can see so many arguments.
-    pub fn takes(self, count: u8) -> bool {
-        self.info(-1, c"a").is_some_and(|info| info.nparams >= count || info.isvararg != 0)
     }
 
     /// The line that the innermost Luau function has reached.

@@ -1,6 +1,6 @@
 //! A Luau heap, its coroutines, and the callbacks through which Luau reaches Rust.
 
-use super::{Ref, Shared, Slot, Stack};
+use super::{Ref, Shared, Slot, Stack, layout};
 use crate::context::Context;
 use crate::failure;
 use crate::meter::{Meter, Stop};
@@ -191,7 +191,14 @@ impl Vm {
     /// Its globals are Luau's pure libraries, not yet guarded.
     pub fn new(meter: Meter) -> Vm {
         let (known, context, yielded) = (Default::default(), Default::default(), Resumed::Waiting.into());
-        let shared = Box::into_raw(Box::new(Shared { meter, records: Default::default(), known, context, yielded }));
+        let shared = Box::into_raw(Box::new(Shared {
+            meter,
+            records: Default::default(),
+            known,
+            context,
+            yielded,
+            keys: Default::default(),
+        }));
         unsafe {
             let main = ffi::lua_newstate(allocate, shared.cast());
             assert!(!main.is_null(), "out of memory");
@@ -213,7 +220,9 @@ impl Vm {
                 ffi::lua_pushcfunction(main, open);
                 ffi::lua_call(main, 0, 0);
             }
-            Vm { main, shared }
+            let vm = Vm { main, shared };
+            layout::check(vm.main());
+            vm
         }
     }
 
@@ -225,12 +234,14 @@ impl Vm {
         &self.shared().meter
     }
 
+    #[inline]
     pub fn main(&self) -> Stack<'_> {
-        Stack { raw: self.main, shared: self.shared() }
+        Stack::open(self.main, self.shared())
     }
 
+    #[inline]
     pub fn stack(&self, thread: &Thread) -> Stack<'_> {
-        Stack { raw: thread.raw, shared: self.shared() }
+        Stack::open(thread.raw, self.shared())
     }
 
     pub fn new_thread(&self) -> Thread {
@@ -276,6 +287,7 @@ impl Vm {
 
     /// Does the collector's work for so many allocated bytes. Returns whether that ended a cycle.
     pub fn collect(&mut self, bytes: usize) -> bool {
+        self.shared().keys.forget();
         unsafe {
             let ended = ffi::lua_gc(self.main, ffi::LUA_GCSTEP, (bytes >> 10) as c_int) != 0;
             ffi::lua_gc(self.main, ffi::LUA_GCSTOP, 0);

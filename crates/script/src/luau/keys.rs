@@ -1,0 +1,63 @@
+//! Remembers the Luau strings of short keys, because finding one in Luau's table costs over 100 instructions.
+
+use super::{Stack, Val};
+use std::cell::Cell;
+
+const SLOTS: usize = 128;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    words: [u64; 2],
+    /// 0 if it is empty.
+    length: usize,
+    string: Val<'static>,
+}
+
+pub(super) struct Keys([Cell<Entry>; SLOTS]);
+
+impl Default for Keys {
+    fn default() -> Keys {
+        Keys(std::array::from_fn(|_| Cell::default()))
+    }
+}
+
+impl Keys {
+    /// Nothing anchors the strings, so this must go with every step of the collector.
+    pub fn forget(&self) {
+        self.0.iter().for_each(|entry| entry.set(Entry::default()));
+    }
+}
+
+/// The ends of some text. With its length, they tell apart all texts of up to 16 bytes.
+#[inline(always)]
+pub fn ends(text: &[u8]) -> [u64; 2] {
+    if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        [*first, *last].map(u64::from_le_bytes)
+    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        [*first, *last].map(|half| u32::from_le_bytes(half).into())
+    } else if let (Some(&first), Some(&last)) = (text.first(), text.last()) {
+        [u64::from(first) << 8 | u64::from(text[text.len() / 2]), last.into()]
+    } else {
+        [0, 0]
+    }
+}
+
+impl<'a> Stack<'a> {
+    /// Like `new_text`, for text that is likely to come again.
+    #[inline]
+    pub fn key(self, text: &[u8]) -> Val<'a> {
+        if !(1..=16).contains(&text.len()) {
+            return self.new_text(text);
+        }
+        let (words, length) = (ends(text), text.len());
+        let hash = (words[0] ^ words[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let slot = &self.shared.keys.0[(hash >> (64 - SLOTS.ilog2())) as usize];
+        let entry = slot.get();
+        if entry.words[0] == words[0] && entry.words[1] == words[1] && entry.length == length {
+            return entry.string.rebound();
+        }
+        let string = self.new_text(text);
+        slot.set(Entry { words, length, string: string.rebound() });
+        string
+    }
+}

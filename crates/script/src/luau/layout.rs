@@ -1,0 +1,357 @@
+//! Luau's values, read where they lie in memory.
+//!
+//! A call to the C API costs 15 to 60 instructions, and an event would make hundreds. These structs copy the leading
+//! fields of those in `lobject.h` and `lstate.h`. [`check`] compares them with the C API's answers in every new VM.
+
+use super::{Kind, Known, Stack};
+use mlua::ffi;
+use std::ffi::{c_int, c_void};
+use std::marker::PhantomData;
+use std::{ptr, slice};
+
+const BLACK: u8 = 1 << 2;
+
+/// A `TValue`. It needs no anchor, because the collector cannot run while its VM is borrowed.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Val<'a> {
+    bits: u64,
+    /// The type is in the upper half.
+    tagged: u64,
+    vm: PhantomData<&'a ()>,
+}
+
+#[repr(C)]
+pub(super) struct RawThread {
+    header: [u8; 8],
+    pub top: *mut Val<'static>,
+    pub base: *mut Val<'static>,
+    global: *mut c_void,
+    /// Its base, its function, and the end of its room.
+    pub frame: *const [*mut Val<'static>; 3],
+}
+
+#[repr(C)]
+struct RawString {
+    header: [u64; 2],
+    hash: u32,
+    length: u32,
+}
+
+#[repr(C)]
+struct RawClosure {
+    header: [u8; 3],
+    is_native: u8,
+    unused: [u64; 2],
+    /// Bytes 4 and 5 are the number of parameters, and whether it takes `...`.
+    prototype: *const [u8; 6],
+}
+
+#[repr(C)]
+struct RawTable {
+    header: [u8; 3],
+    absent_metamethods: u8,
+    frozen: u8,
+    trusted: u8,
+    nodes_log2: u8,
+    mask: u8,
+    element_count: c_int,
+    /// Every free node is before this one.
+    free_end: c_int,
+    metatable: *mut RawTable,
+    elements: *mut Val<'static>,
+    nodes: *mut Node,
+}
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Node {
+    value: Val<'static>,
+    key_bits: u64,
+    key_extra: u32,
+    /// The key's type in four bits, and above them the distance to the next node of its chain.
+    link: i32,
+}
+
+/// Whether the collector has finished with an object, and so must be told of a change to it.
+#[inline]
+pub(super) unsafe fn is_black<T>(object: *const T) -> bool {
+    unsafe { *object.cast::<u8>().add(1) & BLACK != 0 }
+}
+
+impl<'a> Val<'a> {
+    pub const NIL: Val<'a> = Val::new(ffi::LUA_TNIL, 0);
+
+    const fn new(tag: c_int, bits: u64) -> Val<'a> {
+        Val { bits, tagged: (tag as u64) << 32, vm: PhantomData }
+    }
+
+    pub fn of_bool(value: bool) -> Val<'a> {
+        Val::new(ffi::LUA_TBOOLEAN, value.into())
+    }
+
+    pub fn of_number(value: f64) -> Val<'a> {
+        Val::new(ffi::LUA_TNUMBER, value.to_bits())
+    }
+
+    /// The caller must know that the value is still alive.
+    pub(super) fn rebound<'b>(self) -> Val<'b> {
+        Val { bits: self.bits, tagged: self.tagged, vm: PhantomData }
+    }
+
+    pub(super) fn tag(self) -> c_int {
+        (self.tagged >> 32) as c_int
+    }
+
+    fn pointer<T>(self) -> *mut T {
+        ptr::with_exposed_provenance_mut(self.bits as usize)
+    }
+
+    #[inline]
+    pub fn kind(self) -> Kind {
+        Kind::of(self.tag())
+    }
+
+    pub fn is_nil(self) -> bool {
+        self.tag() == ffi::LUA_TNIL
+    }
+
+    #[inline]
+    pub fn is_true(self) -> bool {
+        !self.is_nil() && (self.tag() != ffi::LUA_TBOOLEAN || self.bits as u32 != 0)
+    }
+
+    #[inline]
+    pub fn number(self) -> Option<f64> {
+        (self.tag() == ffi::LUA_TNUMBER).then(|| f64::from_bits(self.bits))
+    }
+
+    #[inline]
+    pub fn text(self) -> Option<&'a [u8]> {
+        let string = self.pointer::<RawString>();
+        (self.tag() == ffi::LUA_TSTRING)
+            .then(|| unsafe { slice::from_raw_parts(string.add(1).cast(), (*string).length as usize) })
+    }
+
+    /// None for text that is not UTF-8, too.
+    #[inline]
+    pub fn utf8(self) -> Option<&'a str> {
+        let text = self.text()?;
+        if text.is_ascii() { Some(unsafe { str::from_utf8_unchecked(text) }) } else { str::from_utf8(text).ok() }
+    }
+
+    #[inline]
+    pub fn table(self) -> Option<Table<'a>> {
+        (self.tag() == ffi::LUA_TTABLE).then(|| Table { raw: self.pointer(), vm: PhantomData })
+    }
+
+    /// Tells tables, functions and strings apart. Nothing that a script sees may depend on its value.
+    #[inline]
+    pub fn identity(self) -> usize {
+        if self.tag() >= ffi::LUA_TSTRING { self.bits as usize } else { 0 }
+    }
+
+    /// How many arguments a function can see.
+    #[inline]
+    pub fn parameters(self) -> Option<u8> {
+        let closure = self.pointer::<RawClosure>();
+        (self.tag() == ffi::LUA_TFUNCTION).then(|| unsafe {
+            let prototype = ((*closure).is_native == 0).then(|| *(*closure).prototype);
+            prototype.filter(|prototype| prototype[5] == 0).map_or(u8::MAX, |prototype| prototype[4])
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Table<'a> {
+    raw: *mut RawTable,
+    vm: PhantomData<&'a ()>,
+}
+
+/// Where a table's parts lie, and how large they are.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Room {
+    nodes: usize,
+    element_count: c_int,
+    nodes_log2: u8,
+}
+
+impl<'a> Table<'a> {
+    pub fn value(self) -> Val<'a> {
+        Val::new(ffi::LUA_TTABLE, self.raw.expose_provenance() as u64)
+    }
+
+    pub fn room(self) -> Room {
+        let table = unsafe { &*self.raw };
+        Room { nodes: table.nodes.addr(), element_count: table.element_count, nodes_log2: table.nodes_log2 }
+    }
+
+    pub fn is_frozen(self) -> bool {
+        unsafe { (*self.raw).frozen != 0 }
+    }
+
+    /// Its identity, or 0.
+    pub fn metatable(self) -> usize {
+        unsafe { (*self.raw).metatable.addr() }
+    }
+
+    /// The size of the list part, gaps included.
+    pub fn element_count(self) -> usize {
+        unsafe { (*self.raw).element_count as usize }
+    }
+
+    /// An element of the list part, counted from 0.
+    #[inline]
+    pub fn element(self, at: usize) -> Option<Val<'a>> {
+        (at < self.element_count()).then(|| unsafe { *(*self.raw).elements.add(at) })
+    }
+
+    /// The keys and values outside the list part, in no fixed order.
+    #[inline]
+    pub fn fields(self) -> impl Iterator<Item = (Val<'a>, Val<'a>)> {
+        let nodes = (0..).map_while(move |at: usize| unsafe {
+            (at >> (*self.raw).nodes_log2 == 0).then(|| *(*self.raw).nodes.add(at))
+        });
+        nodes.filter(|node| !node.value.is_nil()).map(|node| (Val::new(node.link & 15, node.key_bits), node.value))
+    }
+
+    /// The node where the chain for a string starts.
+    #[inline]
+    unsafe fn home(self, string: u64) -> *mut Node {
+        unsafe {
+            let hash = (*ptr::with_exposed_provenance::<RawString>(string as usize)).hash;
+            (*self.raw).nodes.add(hash as usize & ((1 << (*self.raw).nodes_log2) - 1))
+        }
+    }
+
+    /// Nil unless the key is text.
+    #[inline]
+    pub fn field(self, key: Val<'a>) -> Val<'a> {
+        if key.tag() != ffi::LUA_TSTRING {
+            return Val::NIL;
+        }
+        unsafe {
+            let mut node = self.home(key.bits);
+            while (*node).key_bits != key.bits || (*node).link & 15 != ffi::LUA_TSTRING {
+                match (*node).link >> 4 {
+                    0 => return Val::NIL,
+                    distance => node = node.offset(distance as isize),
+                }
+            }
+            (*node).value
+        }
+    }
+
+    /// Adds a text key that the table does not have.
+    #[inline]
+    pub fn insert(self, stack: Stack<'a>, key: Val<'a>, value: Val<'a>) {
+        match unsafe { self.free_node(key) } {
+            Some(node) => unsafe {
+                ((*node).key_bits, (*node).value) = (key.bits, value.rebound());
+                (*node).link = (*node).link & !15 | ffi::LUA_TSTRING;
+                (*self.raw).absent_metamethods = 0;
+            },
+            None => self.set_slowly(stack, key, value),
+        }
+    }
+
+    /// The easy cases of Luau's `newkey`: the key's home is free, or starts its chain and there is room.
+    #[inline]
+    unsafe fn free_node(self, key: Val) -> Option<*mut Node> {
+        unsafe {
+            let table = self.raw;
+            if key.tag() != ffi::LUA_TSTRING || (*table).nodes_log2 == 0 || is_black(table) {
+                return None;
+            }
+            let home = self.home(key.bits);
+            if (*home).value.is_nil() {
+                return Some(home);
+            }
+            if (*home).link & 15 != ffi::LUA_TSTRING || self.home((*home).key_bits) != home {
+                return None;
+            }
+            while (*table).free_end > 0 {
+                (*table).free_end -= 1;
+                let free = (*table).nodes.add((*table).free_end as usize);
+                if (*free).link == ffi::LUA_TNIL {
+                    let (next, distance) = ((*home).link >> 4, free.offset_from(home) as i32);
+                    (*free).link = if next == 0 { 0 } else { (next - distance) << 4 };
+                    (*home).link = distance << 4 | ffi::LUA_TSTRING;
+                    return Some(free);
+                }
+            }
+            None
+        }
+    }
+
+    /// Counted from 0.
+    #[inline]
+    pub fn set_element(self, stack: Stack<'a>, at: usize, value: Val<'a>) {
+        if at < self.element_count() && !unsafe { is_black(self.raw) } {
+            unsafe { *(*self.raw).elements.add(at) = value.rebound() }
+        } else {
+            self.set_slowly(stack, Val::of_number((at + 1) as f64), value);
+        }
+    }
+
+    #[inline(never)]
+    fn set_slowly(self, stack: Stack<'a>, key: Val<'a>, value: Val<'a>) {
+        [self.value(), key, value].into_iter().for_each(|value| stack.push(value));
+        stack.set(-3);
+        stack.pop(1);
+    }
+
+    #[inline]
+    pub fn set_metatable(self, stack: Stack<'a>, known: Known) {
+        if unsafe { is_black(self.raw) } {
+            stack.push(self.value());
+            stack.push_known(known);
+            stack.set_metatable(-2);
+            return stack.pop(1);
+        }
+        unsafe { (*self.raw).metatable = stack.known(known).table().expect("a metatable is a table").raw }
+    }
+
+    /// Makes the table like a new one with the same room. Its named part must be absent, or of two nodes or more.
+    #[inline]
+    pub fn wipe(self, stack: Stack<'a>) {
+        unsafe {
+            if self.is_frozen() {
+                stack.push(self.value());
+                ffi::lua_setreadonly(stack.raw, -1, 0);
+                stack.pop(1);
+            }
+            let table = &mut *self.raw;
+            (table.metatable, table.free_end) = (ptr::null_mut(), 0);
+            if table.element_count > 0 {
+                table.elements.write_bytes(0, table.element_count as usize);
+            }
+            if table.nodes_log2 > 0 {
+                table.free_end = 1 << table.nodes_log2;
+                table.nodes.write_bytes(0, table.free_end as usize);
+            }
+        }
+    }
+}
+
+/// Panics if this Luau lays its values out otherwise.
+pub(super) fn check(stack: Stack) {
+    const KEYS: [&str; 8] = ["a", "bb", "ccc", "dddd", "e", "ff", "ggg", "hhhh"];
+    let table = stack.new_table(2, KEYS.len());
+    for (at, key) in KEYS.into_iter().enumerate() {
+        table.insert(stack, stack.new_text(key.as_bytes()), Val::of_number(at as f64));
+    }
+    table.set_element(stack, 1, Val::of_bool(true));
+    stack.push(table.value());
+    stack.freeze(-1);
+    let mut agrees = unsafe { ffi::lua_gettop(stack.raw) } == 1 && table.is_frozen() && table.element_count() == 2;
+    agrees &= stack.get_element(1, 2) == Kind::Bool && unsafe { ffi::lua_toboolean(stack.raw, -1) } == 1;
+    for (at, key) in KEYS.into_iter().enumerate() {
+        stack.push_text(key);
+        agrees &= stack.text(-1) == Some(key.as_bytes()) && table.field(stack.at(-1)).number() == Some(at as f64);
+        stack.get(1);
+        agrees &= unsafe { ffi::lua_tonumber(stack.raw, -1) } == at as f64;
+    }
+    stack.set_top(0);
+    assert!(agrees && table.fields().count() == KEYS.len(), "this version of Luau has another memory layout");
+}
