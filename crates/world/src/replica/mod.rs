@@ -25,6 +25,8 @@ const SWEEP_INTERVAL: Micros = 100 * MS;
 /// Once this much has arrived within one round of sweeps, replicas lapse after a second.
 const CHURN_BYTES: usize = 256 << 20;
 const SUBSCRIBE_AGAIN: Micros = 300 * MS;
+/// What a hop may add to an age besides its period. Over slower hops, more reads have to fetch.
+const HOP_MS: u32 = 45;
 
 /// The most that a span measured on one clock can last on another. Each is within 1% of true time.
 pub fn longest(span: Micros) -> Micros {
@@ -44,9 +46,11 @@ impl Pace {
     /// For what has no age bound. The watermarks only show that the stream is alive.
     pub const UNBOUNDED: Pace = Pace { period_ms: 1_000, eager: true };
 
-    /// Leaves room in the bound for two hops, each with a period and a round trip.
+    /// Leaves room in the bound for two hops, each with a period and a round trip. Watermarks are most of a large
+    /// cluster's packets, so the period is as long as that allows.
     pub fn for_bound(max_age_ms: u32, eager: bool) -> Pace {
-        Pace { period_ms: (max_age_ms / 50 * 10).clamp(5, 50) as u16, eager }
+        let period_ms = (max_age_ms.saturating_sub(2 * HOP_MS) / 2).max(max_age_ms / 5) / 10 * 10;
+        Pace { period_ms: period_ms.clamp(5, 80) as u16, eager }
     }
 
     fn with(self, other: Pace) -> Pace {
