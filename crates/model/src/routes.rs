@@ -3,10 +3,16 @@
 //! The first guess is the preferred owner. A sender that hears nothing asks every member, and only a serving owner
 //! answers with its reign, so no directory is on the path.
 
-use crate::{MS, Micros, NodeId, Reign, ShardId, ShardMap, Slot};
+use crate::{MS, Micros, NodeId, Reign, SECOND, ShardId, ShardMap, Slot};
 use std::sync::Arc;
 
 const PROBE_INTERVAL: Micros = 60 * MS;
+/// When very many shards are silent at once, the cause is overload, and probes would feed it. So prompt probes have
+/// a budget: one for each `PROBE_COST`, saved up for `PROBE_SAVINGS` at most.
+const PROBE_COST: Micros = 8 * MS;
+const PROBE_SAVINGS: Micros = 2 * SECOND;
+/// Past the budget, a shard is probed once it has been in doubt for this long, and again after each such span.
+const SLOW_PROBE_INTERVAL: Micros = 400 * MS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Route {
@@ -16,16 +22,20 @@ pub struct Route {
     pub members: Vec<NodeId>,
     pub last_slot: Slot,
     next_probe: Micros,
+    /// When a probe that the budget has refused falls due.
+    slow_probe: Option<Micros>,
 }
 
 pub struct Routes {
     map: Arc<ShardMap>,
     by_shard: Vec<Route>,
+    /// When the budget will be full again.
+    probes_paid_at: Micros,
 }
 
 impl Routes {
     pub fn new(map: Arc<ShardMap>) -> Routes {
-        let mut routes = Routes { map: Arc::default(), by_shard: Vec::new() };
+        let mut routes = Routes { map: Arc::default(), by_shard: Vec::new(), probes_paid_at: 0 };
         routes.set_map(map);
         routes
     }
@@ -82,14 +92,50 @@ impl Routes {
         true
     }
 
-    /// The members to ask who owns `shard`, or none if they were asked a moment ago.
+    /// The members to ask who owns `shard`, or none if they were asked a moment ago or too many others are being.
     pub fn probe(&mut self, shard: ShardId, now: Micros) -> &[NodeId] {
-        match self.by_shard.get_mut(shard as usize) {
-            Some(route) if now >= route.next_probe => {
-                route.next_probe = now + PROBE_INTERVAL;
-                &route.members
+        let Some(route) = self.by_shard.get_mut(shard as usize).filter(|route| now >= route.next_probe) else {
+            return &[];
+        };
+        if self.probes_paid_at < now + PROBE_SAVINGS {
+            self.probes_paid_at = self.probes_paid_at.max(now) + PROBE_COST;
+        } else {
+            // One that fell due long ago was for an earlier doubt, which an answer has since settled.
+            route.slow_probe.take_if(|due| now >= *due + SLOW_PROBE_INTERVAL);
+            if now < *route.slow_probe.get_or_insert(now + SLOW_PROBE_INTERVAL) {
+                return &[];
             }
-            _ => &[],
         }
+        (route.next_probe, route.slow_probe) = (now + PROBE_INTERVAL, None);
+        &route.members
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeInfo;
+
+    /// How often each of `silent` shards is probed in the last five of ten seconds of asking.
+    fn probes_of(silent: ShardId) -> Vec<usize> {
+        let text = String::new;
+        let node = |id| NodeInfo { id, address: text(), http: text(), machine: text(), zone: text(), cell: 0 };
+        let nodes = (1..=250).map(node).collect();
+        let mut routes = Routes::new(ShardMap::founding(nodes, 4).into());
+        let mut counts = vec![0; silent as usize];
+        for now in (0..10 * SECOND).step_by(20 * MS as usize) {
+            for (shard, count) in (0..).zip(&mut counts) {
+                *count += usize::from(!routes.probe(shard, now).is_empty() && now >= 5 * SECOND);
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn one_dead_node_is_probed_promptly_and_a_silent_cluster_sparingly() {
+        assert_eq!(probes_of(4), [83; 4]);
+        let counts = probes_of(1_000);
+        assert!(counts.iter().all(|count| *count >= 10), "no shard is starved");
+        assert!(counts.iter().sum::<usize>() < 13_000);
     }
 }
