@@ -30,7 +30,9 @@ pub fn script_object_id(creator: &str, script: &str) -> Name {
     format_name!("$script/{creator}/{script}")
 }
 
-fn is_name(text: &str) -> bool {
+/// What follows the name that `text` starts with.
+#[inline]
+fn after_name(text: &[u8]) -> &[u8] {
     const ALLOWED: [bool; 256] = {
         let (mut allowed, mut byte) = ([false; 256], 0);
         while byte < u8::MAX {
@@ -39,30 +41,42 @@ fn is_name(text: &str) -> bool {
         }
         allowed
     };
-    !text.is_empty() && text.bytes().all(|byte| ALLOWED[usize::from(byte)])
+    &text[text.iter().position(|byte| !ALLOWED[usize::from(*byte)]).unwrap_or(text.len())..]
 }
 
 /// Checks the name of a script, handler, item or creator. `what` says which, for the message.
+#[inline]
 pub fn check_name(what: &str, name: &str) -> Result<(), Error> {
-    if name.len() > limits::NAME_BYTES {
-        return Err(Code::Limit.because(format!("{what} name is longer than {} bytes", limits::NAME_BYTES)));
+    if name.len() <= limits::NAME_BYTES && !name.is_empty() && after_name(name.as_bytes()).is_empty() {
+        return Ok(());
     }
-    if !is_name(name) {
-        return Err(Code::Invalid.because(format!("{what} name {name:?} must be letters, digits and _ . -")));
-    }
-    Ok(())
+    Err(bad_name(what, name))
 }
 
+#[cold]
+fn bad_name(what: &str, name: &str) -> Error {
+    if name.len() > limits::NAME_BYTES {
+        return Code::Limit.because(format!("{what} name is longer than {} bytes", limits::NAME_BYTES));
+    }
+    Code::Invalid.because(format!("{what} name {name:?} must be letters, digits and _ . -"))
+}
+
+#[inline]
 pub fn check_id(id: &str) -> Result<(), Error> {
+    let rest = after_name(id.as_bytes());
+    let ends_well = match rest {
+        [b':', name @ ..] => !name.is_empty() && after_name(name).is_empty(),
+        _ => rest.is_empty(),
+    };
+    if ends_well && rest.len() < id.len() && id.len() <= limits::ID_BYTES { Ok(()) } else { Err(bad_id(id)) }
+}
+
+#[cold]
+fn bad_id(id: &str) -> Error {
     if id.len() > limits::ID_BYTES {
-        return Err(Code::Limit.because(format!("object id is longer than {} bytes", limits::ID_BYTES)));
+        return Code::Limit.because(format!("object id is longer than {} bytes", limits::ID_BYTES));
     }
-    let region = region_of(id);
-    if !is_name(region) || (region.len() < id.len() && !is_name(&id[region.len() + 1..])) {
-        return Err(Code::Invalid
-            .because(format!("object id {id:?} must be `region:name` or `name`, in letters, digits and _ . -")));
-    }
-    Ok(())
+    Code::Invalid.because(format!("object id {id:?} must be `region:name` or `name`, in letters, digits and _ . -"))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

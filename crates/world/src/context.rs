@@ -15,6 +15,15 @@ pub struct Context {
     pub usage: Usage,
     /// Suspended handlers that have ended without the engine, which must still free them.
     pub abandoned: Vec<lanternfall_script::Handler>,
+    pub watchdog: Option<fn() -> Micros>,
+}
+
+impl Context {
+    /// Tells whether `span` has passed from now, in real time. Without a clock it never has.
+    pub fn time_limit(&self, span: Micros) -> impl Fn() -> bool + use<> {
+        let limit = self.watchdog.map(|clock| (clock, clock() + span));
+        move || limit.is_some_and(|(clock, end)| clock() >= end)
+    }
 }
 
 /// The node's connection to the rest of the world.

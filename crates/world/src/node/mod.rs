@@ -34,7 +34,6 @@ pub struct Node {
     placement: placement::Placement,
     cx: Context,
     engine: Engine,
-    watchdog: Option<fn() -> Micros>,
     first_map: Arc<ShardMap>,
 }
 
@@ -65,9 +64,9 @@ impl Node {
                 replicas: Replicas::default(),
                 usage: Usage::default(),
                 abandoned: Vec::new(),
+                watchdog: config.watchdog,
             },
             engine: Engine::new(config.watchdog),
-            watchdog: config.watchdog,
             first_map: map,
         };
         node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
@@ -220,9 +219,8 @@ impl Node {
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
         let mut spent = 0;
-        let started = self.watchdog.map(|clock| (clock, clock()));
-        while spent < STEP_BUDGET && started.is_none_or(|(clock, started)| spent == 0 || clock() < started + STEP_TIME)
-        {
+        let is_late = self.cx.time_limit(STEP_TIME);
+        while spent < STEP_BUDGET && (spent == 0 || !is_late()) {
             let Some(owner) = self.shards.next_with_work() else { break };
             spent += owner.run_queue(&mut self.engine, &mut self.cx);
         }

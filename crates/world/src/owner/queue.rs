@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 
 /// One queue's turn at the core, in the engine's units of about a nanosecond.
 const QUANTUM: u64 = 500_000;
+/// The same in real time. After a takeover, a shard's first writes copy its tables, which the count does not see.
+const QUANTUM_TIME: Micros = 700;
 /// What a piece of work costs besides its script.
 const OVERHEAD: u64 = 700;
 /// A long queue refuses new requests once its oldest has waited this long, and any queue does after a second.
@@ -182,9 +184,10 @@ impl Owner {
             let lately = queue.served as u64 * SHORT_WAIT / (cx.link.now - queue.counted_from);
             (queue.served, queue.served_before, queue.counted_from) = (0, lately as usize, cx.link.now);
         }
-        let (mut spent, mut is_watch_next) = (0, false);
-        while spent < QUANTUM {
-            is_watch_next = !is_watch_next;
+        let (mut spent, mut pieces, is_late) = (0, 0_u32, cx.time_limit(QUANTUM_TIME));
+        while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
+            pieces += 1;
+            let is_watch_next = pieces % 2 == 1;
             let (queue, logged) = (&mut self.queues.all[position], self.entry.len());
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
