@@ -98,7 +98,9 @@ fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
                 overtook()
             );
         }
-        if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
+        // A claim that failed logged nothing, and neither does a read. It may run again after the read, in a failover.
+        let is_read = matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. });
+        if is_read && !matches!(history.plan.action(earlier), Action::Claim) {
             let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);
             require!(sight.is_none_or(|sight| !sight.lacks.contains(&earlier)), "{}", overtook());
         }
