@@ -11,7 +11,7 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
-use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap, backup};
+use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap, Slot, backup};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -97,6 +97,9 @@ pub struct Batch {
     pub session: u64,
     pub shard: ShardId,
     pub reign: Reign,
+    /// Where the client's map ends the shard. An owner that has yet to split there ignores `heard`, which says nothing
+    /// of the requests that the client keeps for the other half.
+    pub last_slot: Slot,
     pub heard: u64,
     /// 0 if nothing earlier is unanswered.
     pub after: u64,

@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use super::queue::{Pending, Queue};
 use super::{Event, UNSTAMPED};
 use lanternfall_model::protocol::{Batch, Key, ToNode};
-use lanternfall_model::{MS, Micros, Routes, SECOND, ShardId};
+use lanternfall_model::{MS, Micros, Route, Routes, SECOND, ShardId};
 use std::collections::VecDeque;
 
 const NEVER: Micros = Micros::MAX;
@@ -239,8 +239,8 @@ impl Lane {
     }
 
     fn batch(&self, context: &Context, after: u64) -> Batch {
-        let (shard, reign) = (self.shard, context.routes.route(self.shard).reign);
-        Batch { session: context.session, shard, reign, heard: context.heard, after, requests: Vec::new() }
+        let (shard, &Route { reign, last_slot, .. }) = (self.shard, context.routes.route(self.shard));
+        Batch { session: context.session, shard, reign, last_slot, heard: context.heard, after, requests: Vec::new() }
     }
 
     fn locate(&mut self, context: &mut Context) -> Micros {

@@ -65,13 +65,6 @@ pub fn unstamped_key(nonce: u128) -> Key {
     Key::Made { born_ms: UNSTAMPED, nonce }
 }
 
-/// Requests up to `last_seq` that a new map moved between shards.
-struct Moved {
-    from: ShardId,
-    to: ShardId,
-    last_seq: u64,
-}
-
 /// Hand over calls and frames, call `step`, and drain `poll_frame` and `poll_event`.
 pub struct Session {
     id: u64,
@@ -83,7 +76,6 @@ pub struct Session {
     /// The lanes that the next step must serve, and when others must be. A lane ignores all its timers but the soonest.
     dirty: Vec<ShardId>,
     timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
-    moved: Vec<Moved>,
     next_want_map: Micros,
     follow_count: usize,
     peeks: Peeks,
@@ -106,7 +98,6 @@ impl Session {
             lanes: Vec::new(),
             dirty: Vec::new(),
             timers: BinaryHeap::new(),
-            moved: Vec::new(),
             next_want_map: 0,
             follow_count: 0,
             marks: Marks::default(),
@@ -285,19 +276,10 @@ impl Session {
             let anyone = nodes[(self.id.wrapping_add(now / SECOND) % nodes.len() as u64) as usize].id;
             self.want_map(now, anyone, SECOND);
         }
-        let heard = self.heard(shard);
+        let heard = self.lanes[shard as usize].queue.first_seq().unwrap_or(self.next_seq);
         let Session { id: session, routes, outbox, events, .. } = self;
         let mut context = Context { now, session: *session, lossy: self.options.lossy, heard, routes, outbox, events };
         self.lanes[shard as usize].serve(&mut context)
-    }
-
-    /// The first request that may still be sent to the shard. Requests that have moved away still count, because
-    /// their outcomes, and this mark with them, may not have left yet.
-    fn heard(&mut self, shard: ShardId) -> u64 {
-        let first_of = |shard: ShardId| self.lanes[shard as usize].queue.first_seq().unwrap_or(self.next_seq);
-        self.moved.retain(|moved| first_of(moved.to) <= moved.last_seq);
-        let elsewhere = self.moved.iter().filter(|moved| moved.from == shard).map(|moved| first_of(moved.to));
-        elsewhere.fold(first_of(shard), u64::min)
     }
 
     fn want_map(&mut self, now: Micros, node: NodeId, interval: Micros) {

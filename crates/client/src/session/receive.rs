@@ -1,7 +1,7 @@
 //! What a session does with each thing that it hears.
 
 use super::reads::Wanted;
-use super::{Event, Moved, Session, WANT_MAP_INTERVAL};
+use super::{Event, Session, WANT_MAP_INTERVAL};
 use lanternfall_model::protocol::{ObjectView, Outcome, ToClient, ToNode};
 use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, ShardMap, wire};
 use std::sync::Arc;
@@ -125,14 +125,10 @@ impl Session {
         }
         requests.sort_by_key(|(_, pending)| pending.request.seq);
         for (from, pending) in requests {
-            let (to, last_seq) = (self.routes.shard_of(&pending.request.object), pending.request.seq);
+            let to = self.routes.shard_of(&pending.request.object);
             if to == from {
                 self.lanes[to as usize].queue.push(pending);
                 continue;
-            }
-            match self.moved.iter_mut().find(|moved| (moved.from, moved.to) == (from, to)) {
-                Some(moved) => moved.last_seq = last_seq,
-                None => self.moved.push(Moved { from, to, last_seq }),
             }
             // A batch that held a moved request was refused whole.
             self.touch(from).handle_gap();

@@ -1,8 +1,10 @@
 //! The cluster changes shape while it holds objects.
 
+use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
-use lanternfall_model::{MAP_OBJECT, MS, Map, NodeId, Packed, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup, node_info};
+use lanternfall_model::{MAP_OBJECT, MS, Map, NodeId, Packed, Principal, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, create_op, node_info};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const OBJECTS: usize = 40;
@@ -115,4 +117,31 @@ fn events_and_failover_go_on_with_the_directory_down() {
         assert_eq!(cluster.get(id).unwrap().state.to_json()["n"], 1);
     }
     assert!(cluster.now() - killed_at < SECOND);
+}
+
+#[test]
+fn a_client_that_hears_of_a_split_before_the_owner_makes_it_is_still_served() {
+    let mut cluster = filled(5, 1);
+    // The owner of shard 0 gets no map, so only the client knows.
+    assert_ne!(cluster.owner_of(MAP_OBJECT), Some(1));
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::Feed(_) | PeerMessage::Map(_) | PeerMessage::Fetched { .. }) if packet.to == 1.into() => {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    for node in 6..=10 {
+        administer(&mut cluster, Admin::Join(node_info(node)));
+    }
+    let whole = cluster.setup.map.last_slot(0);
+    assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.map().last_slot(0) < whole));
+    let (map, client) = (cluster.map().clone(), cluster.add_client(Principal::operator(), false));
+    let id_in = |shard| (0..).map(|n| format!("new{n}")).find(|id| map.shard_of(id).id == shard).unwrap();
+    let mut create = |id| cluster.submit(client, Call::new(id, create_op(None, json!({}), &[])).timeout_ms(20_000));
+    let (upper, lower) = (create(id_in(map.shard_at(whole).id)), create(id_in(0)));
+    cluster.wait(lower).unwrap();
+    cluster.run_for(SECOND);
+    assert!(cluster.outcome(upper).is_none());
+    cluster.stop_intercepting();
+    cluster.wait(upper).unwrap();
 }

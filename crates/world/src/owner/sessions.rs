@@ -174,7 +174,8 @@ impl Owner {
         let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
         let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
         let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
-        if !self.open_batch(id, Address::Client(client), batch.heard, expires_ms, batch.after) {
+        let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
+        if !self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after) {
             return cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
         }
         if batch.requests.is_empty() {
