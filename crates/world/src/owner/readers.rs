@@ -25,7 +25,7 @@ struct Followed {
 }
 
 enum Settling {
-    Request(Job),
+    Request(Box<Job>),
     Read(u64, Ticket),
 }
 
@@ -184,7 +184,7 @@ impl Owner {
             &job.object.clone(),
             self.ahead.revision_of(&job.object),
             cx.link.now,
-            Settling::Request(job),
+            Settling::Request(Box::new(job)),
         );
     }
 
@@ -199,7 +199,7 @@ impl Owner {
             {
                 match waiter {
                     Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
-                    Settling::Request(job) => self.perform_settled(job, since, cx),
+                    Settling::Request(job) => self.perform_settled(*job, since, cx),
                 }
             }
         }
@@ -242,8 +242,10 @@ impl Owner {
             while let Some((_, waiter)) =
                 self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS)
             {
-                if let Settling::Request(job @ Job { caller: Caller::Client(..), .. }) = waiter {
-                    self.refuse(job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
+                if let Settling::Request(job) = waiter
+                    && matches!(job.caller, Caller::Client(..))
+                {
+                    self.refuse(*job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
                 }
             }
         }
