@@ -30,14 +30,21 @@ pub const QUEUED_MESSAGES: usize = 20_000;
 pub const QUEUED_MESSAGE_BYTES: usize = 32 << 20;
 /// Suspended handlers of one creator in one shard.
 pub const SUSPENDED_HANDLERS: usize = 100_000;
+/// One creator's objects, timers, watches and scripts in one shard.
+pub const CREATOR_BYTES: usize = 64 << 20;
+pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
+pub const WATCHED_PER_CREATOR: usize = 10_000;
 /// Remembered idempotency keys of one token holder in one shard.
 pub const KEYS_PER_HOLDER: usize = 1_000_000;
 pub const KEY_OUTCOME_BYTES_PER_HOLDER: usize = 128 << 20;
 /// Requests of one session to one shard whose answers the client has not reported as heard.
 pub const UNHEARD_REQUESTS: usize = 200_000;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
+pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
 pub const LIST_PAGE: usize = 1_000;
 pub const CLIENT_FRAME_BYTES: usize = 1 << 20;
+/// Messages, requests and ids together.
+pub const CLIENT_FRAME_PARTS: usize = 40_000;
 
 pub const DEFAULT_MAX_AGE_MS: u32 = 250;
 pub const DEFAULT_TIMEOUT_MS: u32 = 2_000;

@@ -205,6 +205,8 @@ pub enum TurnEnd {
     Failed {
         error: Error,
         place: Option<String>,
+        /// A `world` call raised the error, and the script let it pass.
+        is_from_world: bool,
     },
     /// The handler would lose an update and has had no effect: drop this turn's actions, and start it again.
     Restart,

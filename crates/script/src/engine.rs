@@ -46,7 +46,7 @@ impl Handler {
 }
 
 fn failed(error: Error) -> Turn {
-    Turn { end: TurnEnd::Failed { error, place: None }, cost: 0 }
+    Turn { end: TurnEnd::Failed { error, place: None, is_from_world: false }, cost: 0 }
 }
 
 impl Engine {
@@ -176,8 +176,13 @@ impl Engine {
             }
             Err(error) => {
                 let place = run.line.map(|line| format!("{}:{line}", run.script));
+                let is_from_world = run.failed_in_world;
                 self.retire(handler, false);
-                if stopped == Some(Stop::Restart) { TurnEnd::Restart } else { TurnEnd::Failed { error, place } }
+                if stopped == Some(Stop::Restart) {
+                    TurnEnd::Restart
+                } else {
+                    TurnEnd::Failed { error, place, is_from_world }
+                }
             }
         };
         Turn { end, cost }

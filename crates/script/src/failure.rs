@@ -24,6 +24,11 @@ pub fn push_error(stack: Stack, error: &Error) {
     stack.set_metatable(-2);
 }
 
+/// Whether `push_error` made the value on top of the stack.
+pub fn is_from_world(stack: Stack) -> bool {
+    stack.at(-1).table().is_some_and(|table| table.metatable() == stack.known(Known::ErrorMeta).identity())
+}
+
 /// Text for a log line or a message: valid UTF-8, and visibly cut if it is too long.
 pub fn clipped(text: &[u8]) -> String {
     const MARK: &str = " [cut]";

@@ -58,6 +58,7 @@ pub struct Run {
     passed_up: Option<(usize, Option<u32>)>,
     /// Where the handler failed.
     pub line: Option<u32>,
+    pub failed_in_world: bool,
 }
 
 pub enum SliceEnd {
@@ -154,6 +155,7 @@ impl Run {
         self.prefetch = Prefetch::default();
         (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
         (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
+        self.failed_in_world = false;
     }
 
     /// Starts the next turn with an answer.
@@ -305,6 +307,7 @@ impl Context<'_> {
                 }
                 (Resumed::Failed, None) => {
                     self.run.line = self.run.failing_line(stack);
+                    self.run.failed_in_world = failure::is_from_world(stack);
                     return Err(failure::uncaught(stack, self.run, &self.run.script, self.run.line));
                 }
             }

@@ -155,7 +155,7 @@ impl Rig {
                 TurnEnd::Preempted { handler } => turn = self.engine.proceed(handler, &mut self.host),
                 TurnEnd::Finished { result, patch } => break (Step::Done(result.to_json()), patch),
                 TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
-                TurnEnd::Failed { error, place } => return Step::Failed(error, place),
+                TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place),
                 TurnEnd::Restart => return Step::Restart,
             }
         };

@@ -83,6 +83,12 @@ impl Cluster {
         self.wake_client_at(client, self.now);
     }
 
+    /// Puts any bytes on the client's connection, past its session and the network. A refusal leaves it open.
+    pub fn send_raw(&mut self, client: ClientIndex, node: NodeId, frame: Vec<u8>) {
+        let connection = self.connect(client, node);
+        self.give(node, Input::Raw(connection, frame));
+    }
+
     pub fn followed(&self, client: ClientIndex) -> &[Followed] {
         &self.clients[client].followed
     }

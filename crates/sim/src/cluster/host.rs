@@ -22,6 +22,8 @@ pub(super) enum Input {
     Peer(NodeId, Vec<u8>),
     Opened(u64, Principal),
     Frame(u64, Vec<u8>),
+    /// A frame that the node may refuse.
+    Raw(u64, Vec<u8>),
     Closed(u64),
     Disk(Box<DiskDone>),
     Compiled(u64, Box<Result<Script, Error>>),
@@ -282,6 +284,9 @@ impl Cluster {
                 Input::Opened(client, holder) => node.handle_client_opened(client, holder),
                 Input::Frame(client, frame) => {
                     node.handle_client_frame(client, &frame).expect("a client's frame is valid")
+                }
+                Input::Raw(client, frame) => {
+                    self.refused_frames.extend(node.handle_client_frame(client, &frame).err());
                 }
                 Input::Closed(client) => node.handle_client_closed(client),
                 Input::Disk(done) => node.handle_disk_done(*done),

@@ -126,6 +126,8 @@ pub struct Cluster {
     pub answered: Vec<RequestId>,
     /// The lines for creators' logs, from all nodes.
     pub logs: Vec<LogLine>,
+    /// Why nodes refused what `send_raw` gave them.
+    pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
     pub story: Vec<(Micros, String)>,
     now: Micros,
@@ -151,6 +153,7 @@ impl Cluster {
             requests: Vec::new(),
             answered: Vec::new(),
             logs: Vec::new(),
+            refused_frames: Vec::new(),
             story: Vec::new(),
             now: 0,
             rng: Rng::with_seed(setup.seed),

@@ -3,7 +3,11 @@
 mod backup;
 mod failover;
 mod growth;
+mod quotas;
+mod remade;
 mod replicas;
 mod resends;
+mod shares;
+mod strangers;
 mod trades;
 mod world;

@@ -208,20 +208,25 @@ impl Ledger {
         let revision = self.revision;
         match effect {
             Effect::Create { id, kind, state, items } => {
+                self.resize(kind, 0, object_bytes(&state));
                 let object = Object { version: revision, revision, life: revision as u32, kind, state, items };
                 self.objects.insert(id, object);
             }
             Effect::State { id, change } => {
                 let object = self.change(&id);
+                let (kind, old) = (object.kind, object.state.bytes().len());
                 object.state = match change {
                     Delta::Whole(state) => state,
                     Delta::Patch(patch) => object.state.patched(&patch),
                 };
+                let new = object.state.bytes().len();
+                self.resize(kind, old, new);
             }
             Effect::Items { id, items } => self.change(&id).items = items,
             Effect::Delete { id } => {
-                self.objects.remove(&id);
-                self.plans.remove(&id);
+                let object = self.objects.remove(&id).expect(CHECKED);
+                let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
+                self.resize(object.kind, object_bytes(&object.state) + plans, 0);
             }
 
             Effect::Kind { position, kind } => {
@@ -236,19 +241,23 @@ impl Ledger {
 
             Effect::Timer { id, timer } => {
                 let timers = &mut self.plans.get_or_insert_with(&id, Plans::default).timers;
+                let (mut old, new) = (0, timer_bytes(&timer.args));
                 if let Some(set) = timers.iter_mut().find(|set| set.name == timer.name) {
+                    old = timer_bytes(&set.args);
                     *set = timer;
                 } else {
                     timers.reserve_exact(1);
                     timers.push(timer);
                 }
+                self.resize_plans(&id, old, new);
             }
             Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name)),
             Effect::Watch { id, watch } => {
                 let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;
-                watches.retain(|set| set.target != watch.target);
+                let old = watches.extract_if(.., |set| set.target == watch.target).count();
                 watches.reserve_exact(1);
                 watches.push(watch);
+                self.resize_plans(&id, old * WATCH_BYTES, WATCH_BYTES);
             }
             Effect::Unwatch { id, target } => {
                 self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))
@@ -330,10 +339,13 @@ impl Ledger {
 
     fn unplan(&mut self, id: &Name, remove: impl FnOnce(&mut Plans)) {
         let plans = self.plans.get_mut(id).expect(CHECKED);
+        let old = plans.bytes();
         remove(plans);
-        if plans.timers.is_empty() && plans.watches.is_empty() {
+        let new = plans.bytes();
+        if new == 0 {
             self.plans.remove(id);
         }
+        self.resize_plans(id, old, new);
     }
 
     fn suspend(&mut self, TurnRecord { handler, start, notes, progress }: TurnRecord) {

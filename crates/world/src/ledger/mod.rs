@@ -6,10 +6,12 @@
 mod effect;
 mod history;
 mod records;
+mod sizes;
 mod split;
 
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes};
 pub use records::*;
+pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};
 
 use crate::table::Table;
 use crate::{Contents, Letter, TradeId, View};
@@ -49,6 +51,8 @@ pub struct Ledger {
     pub(crate) keys: Table<u128, SavedKey>,
     pub(crate) key_use: Map<u64, KeyUse>,
     history: History,
+    #[serde(skip)]
+    sizes: Map<Name, usize>,
     /// The copy that runs ahead skips what only a new owner or a query of saved state needs.
     #[serde(skip)]
     is_ahead: bool,
@@ -123,6 +127,7 @@ impl lanternfall_log::Machine for Box<Ledger> {
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        wire::decode(check_format(bytes)?).map_err(io::Error::other)
+        let mut ledger: Self = wire::decode(check_format(bytes)?).map_err(io::Error::other)?;
+        ledger.count_sizes().then_some(ledger).ok_or_else(|| io::Error::other("an object has no kind"))
     }
 }

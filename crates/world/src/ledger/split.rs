@@ -27,6 +27,7 @@ impl Ledger {
         self.outbox.retain(|_, letter| is_own(&letter.sender.object));
         self.verdicts.retain(|_, verdict| is_own(&verdict.coordinator));
         self.keys.retain(|_, key| slots.contains(&key.slot));
+        self.count_sizes();
         self.key_use.clear();
         for (_, key) in self.keys.iter() {
             let used = self.key_use.entry(key.holder).or_default();

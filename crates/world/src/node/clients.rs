@@ -4,9 +4,13 @@ use super::Node;
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, Role, ShardId, check_id, limits, wire};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, Role, Set, ShardId, check_id, limits, wire};
 
 const PEEKS: usize = 100_000;
+/// Creators' reads are refused sooner, so that they cannot keep others' out.
+const PEEKS_BY_CREATORS: usize = 10_000;
+/// A connection that has been sent this much in a step gets its other reads in later ones.
+const PEEK_BYTES_PER_STEP: usize = 256 << 10;
 const PEEK_CHECK_INTERVAL: Micros = 20 * MS;
 const PEEK_ROUNDS: u8 = 5;
 
@@ -27,11 +31,18 @@ pub struct Clients {
     holders: Map<ClientId, Principal>,
     peeks: Map<u64, Peek>,
     last_peek: u64,
+    put_off: Vec<Peek>,
+    /// What connections have been sent in this step.
+    peeked_bytes: Map<ClientId, usize>,
+    given_map: Set<ClientId>,
     next_check: Micros,
 }
 
 impl Clients {
     pub fn deadline(&self) -> Micros {
+        if !self.put_off.is_empty() {
+            return 0;
+        }
         if self.peeks.is_empty() { Micros::MAX } else { self.next_check }
     }
 }
@@ -54,8 +65,18 @@ impl Node {
             .get(&client)
             .cloned()
             .ok_or_else(|| Code::Denied.because("the connection is closed"))?;
+        let (mut parts, most) = (0, limits::CLIENT_FRAME_PARTS);
         while !frame.is_empty() {
-            self.handle_client_message(client, &holder, wire::take(&mut frame)?)?;
+            let message = wire::take(&mut frame)?;
+            parts += match &message {
+                ToNode::Batch(batch) => 1 + batch.requests.len(),
+                ToNode::Follow { ids, .. } | ToNode::Unfollow { ids, .. } | ToNode::Announce { ids } => 1 + ids.len(),
+                _ => 1,
+            };
+            if parts > most {
+                return Err(Code::Limit.because(format!("a frame may hold {most} messages, requests and ids")));
+            }
+            self.handle_client_message(client, &holder, message)?;
         }
         Ok(())
     }
@@ -67,12 +88,13 @@ impl Node {
                 match self.shards.owner(shard).filter(|owner| owner.reign == batch.reign) {
                     None => self.locate(client, shard),
                     Some(owner) if batch.requests.iter().all(|request| owner.has_object_slot(&request.object)) => {
-                        owner.handle_batch(client, holder, batch, &mut self.cx);
+                        owner.handle_batch(client, holder, batch, &mut self.cx)?;
                     }
                     Some(_) => self.redirect_client(client, shard),
                 }
             }
             ToNode::Locate { shard } => self.locate(client, shard),
+            ToNode::WantMap if !self.clients.given_map.insert(client) => {}
             ToNode::WantMap => self.cx.link.send_to_client(client, &ToClient::Map(self.map().clone())),
             ToNode::Follow { shard, reign, ids } => {
                 ids.iter().try_for_each(|id| check_id(id))?;
@@ -103,9 +125,10 @@ impl Node {
                 let asked = self.cx.link.now;
                 let deadline = asked + u64::from(timeout_ms.min(limits::TIMEOUT_MS)) * MS;
                 let peek = Peek { client, number, id, max_age_ms, min_version, asked, deadline, rounds: 0 };
+                let most = if holder.role == Role::Creator { PEEKS_BY_CREATORS } else { PEEKS };
                 match check_id(&peek.id) {
                     Err(error) => self.answer_peek(&peek, Err(error)),
-                    Ok(()) if self.clients.peeks.len() >= PEEKS => {
+                    Ok(()) if self.clients.peeks.len() + self.clients.put_off.len() >= most => {
                         self.answer_peek(&peek, Err(Code::Overloaded.because("too many reads are waiting")));
                     }
                     Ok(()) => self.peek(peek),
@@ -137,12 +160,17 @@ impl Node {
 
     fn peek(&mut self, mut peek: Peek) {
         let Some(holder) = self.clients.holders.get(&peek.client) else { return };
+        let sent = self.clients.peeked_bytes.entry(peek.client).or_default();
+        if *sent >= PEEK_BYTES_PER_STEP {
+            return self.clients.put_off.push(peek);
+        }
         let (id, now) = (&peek.id, self.cx.link.now);
         // A bound of 0 can only mean a fresh read.
         let (max_age_ms, since) = if peek.max_age_ms == 0 { (None, peek.asked) } else { (Some(peek.max_age_ms), 0) };
         let need = Need { part: Part::Items, max_age_ms, since, is_new: peek.rounds == 0 };
         let miss = match self.cx.replicas.look(id, need, &mut self.cx.link) {
             Ok((view, age_ms)) if view.version() >= peek.min_version => {
+                *sent += view.bytes();
                 let view = view
                     .for_client(holder, age_ms)
                     .ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
@@ -167,8 +195,12 @@ impl Node {
         }
     }
 
-    pub(super) fn expire_peeks(&mut self) {
+    /// Ends a step.
+    pub(super) fn check_peeks(&mut self) {
         let now = self.cx.link.now;
+        std::mem::take(&mut self.clients.put_off).into_iter().for_each(|peek| self.peek(peek));
+        self.clients.peeked_bytes.clear();
+        self.clients.given_map.clear();
         if now < self.clients.next_check {
             return;
         }

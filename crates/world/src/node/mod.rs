@@ -120,7 +120,7 @@ impl Node {
         for owner in &mut self.shards.owners {
             owner.release(self.log.holds_lease(owner.shard, now), &mut self.cx);
         }
-        self.expire_peeks();
+        self.check_peeks();
         self.feeds.flush(
             &Leased { shards: &self.shards, log: &self.log, now },
             &mut self.cx.replicas,

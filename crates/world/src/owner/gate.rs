@@ -10,6 +10,9 @@ use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Micros, Name, Packed, ShardId};
 use std::collections::VecDeque;
 
+/// A small request can have a large answer, so a step sends about this much of them, and of first views.
+pub const STEP_BYTES: usize = 1 << 20;
+
 pub enum Gated {
     Answer { session: u64, seq: u64, outcome: Outcome },
     ToShard(ShardId, PeerMessage),
@@ -25,6 +28,8 @@ pub struct Gate {
     in_turn: Vec<Gated>,
     /// These wait for a time first.
     delayed: VecDeque<(Micros, Gated)>,
+    /// The last step left some answers or views for the next.
+    pub has_more: bool,
 }
 
 impl Gate {
@@ -72,6 +77,7 @@ impl Owner {
         while let Some((_, output)) = self.gate.delayed.pop_front_if(|(due, _)| cx.link.now >= *due) {
             self.emit(output);
         }
+        self.gate.has_more = false;
         if !has_lease {
             return;
         }

@@ -5,8 +5,9 @@
 //! durable handler holds and waits for at once, and replays the notes only when it next needs the coroutine.
 
 use super::Owner;
-use super::requests::{check_state_size, no_such_object};
+use super::requests::no_such_object;
 use super::turn::{Actions, TurnHost};
+use super::waits::LockKey;
 use crate::context::Context;
 use crate::ledger::{Awaited, Delta, Effect, Progress, SavedHandler, Start, TurnRecord, Wait};
 use crate::{LogLine, Output};
@@ -54,7 +55,7 @@ pub struct Handlers {
     /// Every wait, by its deadline on the shard's clock.
     pub deadlines: BTreeSet<(u64, u64, Ticket)>,
     /// For each held lock, who waits for it.
-    pub locks: Map<(Name, Name), VecDeque<(u64, Ticket)>>,
+    pub locks: Map<LockKey, VecDeque<(u64, Ticket)>>,
 }
 
 impl Handler {
@@ -101,7 +102,7 @@ impl Owner {
             let Start { event, origin, is_init, .. } = &saved.start.as_ref();
             origin.iter().for_each(|origin| self.restore_origin(origin));
             for name in &handler.progress.locks {
-                self.handlers.locks.insert((event.object.clone(), name.clone()), VecDeque::new());
+                self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
             }
             if *is_init && self.object_of(&handler).is_some() {
                 self.queues.park(&event.object);
@@ -292,7 +293,19 @@ impl Owner {
                 self.queues.all[queue].preempted = Some(Box::new(Preempted { handler: handler.id, actions }));
                 return (true, cost);
             }
-            TurnEnd::Failed { error, place } => self.fail(handler, error, place, cx),
+            TurnEnd::Failed { error, place, is_from_world } => {
+                let error = self.log_failure(handler, error, place, cx);
+                // The message of a failed `world` call repeats its arguments, which may be private fields.
+                let (event, creator) = (&handler.start.event, &self.ahead.kinds[handler.start.kind as usize].creator);
+                let is_foreign = event.from.as_ref().is_some_and(|from| from.1 != *creator);
+                let error = match is_from_world && is_foreign && error.code != Code::Insufficient {
+                    true => {
+                        error.code.because(format!("a call by {} failed; its creator's log says why", event.object))
+                    }
+                    false => error,
+                };
+                self.end(handler, Err(error), cx);
+            }
             TurnEnd::Restart if handler.restarts >= RESTARTS => {
                 let error = Code::Conflict.because("other handlers kept changing a field that this one had read");
                 self.fail(handler, error, None, cx);
@@ -347,7 +360,7 @@ impl Owner {
         }
         if patch.has_fields() {
             let state = actions.state.patched(&patch);
-            check_state_size(&state)?;
+            self.check_state(id, handler.start.kind, actions.state.bytes().len(), &state)?;
             self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
             version = self.ahead.revision;
         }
@@ -371,13 +384,18 @@ impl Owner {
     }
 
     fn fail(&mut self, handler: &mut Handler, error: Error, place: Option<String>, cx: &mut Context) {
+        let error = self.log_failure(handler, error, place, cx);
+        self.end(handler, Err(error), cx);
+    }
+
+    fn log_failure(&self, handler: &Handler, error: Error, place: Option<String>, cx: &mut Context) -> Error {
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].errors += 1;
         let text = match place.filter(|place| !error.message.contains(place.as_str())) {
             Some(place) => format!("{place}: {error}"),
             None => error.to_string(),
         };
         self.log_line(handler.start.kind, &handler.start.event.object, true, text, cx);
-        self.end(handler, Err(error), cx);
+        error
     }
 
     #[inline]

@@ -11,6 +11,8 @@ use lanternfall_model::{Code, Error, Items, Name, limits};
 
 /// Checking a trade reads all of its object's holds, so more than this wait their turn.
 const HOLDS_PER_OBJECT: usize = 1_024;
+/// Gifts wait sooner, so that they cannot keep purchases out.
+const HOLDS_BY_GIFT: usize = 512;
 
 impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
@@ -61,7 +63,7 @@ impl Owner {
         if holds.iter().any(|hold| hold.trade == trade) {
             return;
         }
-        let is_crowded = holds.len() >= HOLDS_PER_OBJECT || self.is_log_full();
+        let is_crowded = holds.len() >= if wanted { HOLDS_PER_OBJECT } else { HOLDS_BY_GIFT } || self.is_log_full();
         let to = cx.link.routes.shard_of(&coordinator);
         let vote = match if is_crowded { Ok(false) } else { self.can_exchange(&id, &debit, &credit, wanted) } {
             Ok(true) => {

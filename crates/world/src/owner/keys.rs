@@ -52,6 +52,8 @@ impl Owner {
         };
         let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, &key)));
         let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op)));
+        // A key can be crafted to have any hash, so a part that only the holder decides keeps it from others' keys.
+        let hash = hash << 32 | u128::from(holder as u32);
         if let Some(known) = self.ahead.keys.get(&hash) {
             return if known.fingerprint == fingerprint {
                 Ok(Claim::Known(known.outcome.clone()))

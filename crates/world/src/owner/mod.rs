@@ -8,14 +8,17 @@
 //! `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
 
 mod access;
+mod accounts;
 mod backup;
 mod directing;
 mod gate;
+mod guests;
 mod handlers;
 mod holds;
 mod keys;
 mod outbox;
 mod queue;
+mod quotas;
 mod readers;
 mod reads;
 mod requests;
@@ -246,7 +249,7 @@ impl Owner {
     }
 
     pub fn deadline(&self) -> Micros {
-        if self.has_work() || self.readers.may_wake() || !self.entry.is_empty() {
+        if self.has_work() || self.readers.may_wake() || self.gate.has_more || !self.entry.is_empty() {
             return 0;
         }
         let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];

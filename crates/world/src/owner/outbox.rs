@@ -106,7 +106,8 @@ impl Owner {
     }
 
     pub(super) fn letter_session(&mut self, creator: &Name) -> u64 {
-        let session = || xxhash_rust::xxh3::xxh3_64(&wire::encode(&(u8::MAX, self.shard, self.ahead.splits, creator)));
+        let session =
+            || xxhash_rust::xxh3::xxh3_64(&wire::encode(&(u8::MAX, self.shard, self.ahead.splits, creator))) >> 1;
         self.outbox.creators.entry(creator.clone()).or_insert_with(|| (session(), 0)).0
     }
 

@@ -1,15 +1,17 @@
 //! Whose turn it is. Each creator has a queue in each shard, and the queues take equal turns at the core.
 //!
 //! All work on an object goes through its creator's queue, in order. So a preempted turn only has to stay at the head
-//! of that queue to keep its object to itself, and a creator's slow scripts delay no one else.
+//! of that queue to keep its object to itself, and a creator's slow scripts delay no one else. Other creators'
+//! requests wait as `guests`, who together get half of the queue's time while it has work of its own.
 
 use super::Owner;
+use super::guests::Guests;
 use super::handlers::Preempted;
 use crate::Sender;
 use crate::context::Context;
 use crate::ledger::Origin;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, SECOND};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, SECOND, wire};
 use lanternfall_script::{Engine, Ticket};
 use std::collections::VecDeque;
 
@@ -26,6 +28,9 @@ const SHORT_WAIT: Micros = 40 * MS;
 const LONG_QUEUE: usize = 256;
 const QUEUE_LENGTH: usize = 200_000;
 const PARKED_PER_OBJECT: usize = 10_000;
+const PARKED_BYTES: usize = 32 << 20;
+/// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
+const QUEUED_WATCHES: usize = 300_000;
 
 pub enum Caller {
     /// With the time that a transfer may take.
@@ -51,12 +56,19 @@ pub enum Work {
 
 #[derive(Default)]
 pub struct Queue {
+    creator: Name,
     pub preempted: Option<Box<Preempted>>,
     /// Handlers that have begun come before new work.
     resumes: VecDeque<(u64, Ticket)>,
     works: VecDeque<(Micros, Work)>,
     /// Each watcher is here at most once, so they are bounded and need no refusing. They alternate with `works`.
     watches: VecDeque<(Name, Name)>,
+    guests: Guests,
+    /// How much more the guests have lately spent than the creator's own work, and which began last.
+    guests_lead: i64,
+    is_guest_running: bool,
+    parked_bytes: usize,
+    pub kinds: usize,
     pub suspended: usize,
     is_listed: bool,
     /// Works served since `counted_from`, and in the spell before.
@@ -67,6 +79,22 @@ pub struct Queue {
 }
 
 impl Queue {
+    #[inline]
+    fn guest<'a>(&self, asker: Option<&'a Name>) -> Option<&'a Name> {
+        asker.filter(|asker| **asker != self.creator)
+    }
+
+    pub fn has_room_for_watch(&self) -> bool {
+        self.watches.len() < QUEUED_WATCHES
+    }
+
+    #[inline]
+    fn next_guest(&mut self) -> Option<Job> {
+        let has_own = !self.works.is_empty() || !self.watches.is_empty();
+        self.is_guest_running = !self.guests.is_empty() && (self.guests_lead < 0 || !has_own);
+        if self.is_guest_running { self.guests.pop() } else { None }
+    }
+
     #[inline]
     fn has_room(&mut self, now: Micros) -> bool {
         let Some((oldest, _)) = self.works.front() else { return true };
@@ -92,14 +120,29 @@ pub struct Queues {
     listed: VecDeque<usize>,
     /// Work for objects that wait for their script or their `_init`.
     pub parked: Map<Name, Vec<Work>>,
+    /// The queue that each object's parked requests count against, and their size.
+    parked_bytes: Map<Name, (usize, usize)>,
+    /// The queue that is having its turn, and what its present work has cost besides its script and its log entry.
+    pub serving: Option<usize>,
+    charged: u64,
 }
 
 impl Queues {
     pub fn of_creator(&mut self, creator: &Name) -> usize {
         *self.positions.entry(creator.clone()).or_insert_with(|| {
-            self.all.push(Queue::default());
+            self.all.push(Queue { creator: creator.clone(), ..Queue::default() });
             self.all.len() - 1
         })
+    }
+
+    pub fn kinds(&self, creator: &Name) -> usize {
+        self.positions.get(creator).map_or(0, |position| self.all[*position].kinds)
+    }
+
+    /// A unit for each byte that is copied.
+    #[inline]
+    pub fn charge(&mut self, units: usize) {
+        self.charged += units as u64;
     }
 
     #[inline]
@@ -117,6 +160,15 @@ impl Queues {
     }
 
     #[inline]
+    pub fn push_request(&mut self, position: usize, job: Job, now: Micros) {
+        let queue = self.list(position);
+        match queue.guest(job.caller.creator()) {
+            Some(guest) => queue.guests.line(guest.clone()).push_back(job),
+            None => queue.works.push_back((now, Work::Request(job))),
+        }
+    }
+
+    #[inline]
     pub fn push_watch(&mut self, position: usize, object: Name, target: Name) {
         self.list(position).watches.push_back((object, target));
     }
@@ -126,7 +178,10 @@ impl Queues {
     }
 
     pub fn len(&self) -> usize {
-        let queued = self.all.iter().map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len());
+        let queued = self
+            .all
+            .iter()
+            .map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len());
         queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
     }
 
@@ -147,29 +202,77 @@ impl Owner {
         self.ahead.objects.get(id).map(|object| self.scripts.kinds[object.kind as usize].queue)
     }
 
-    /// Says whether new work for the object can be taken, and gives its queue.
+    /// The queue for a request. One that needs no other's object, or that scans, is charged to whoever asks.
     #[inline]
-    pub(super) fn has_room_for(&mut self, id: &Name, now: Micros) -> Result<Option<usize>, Error> {
+    pub(super) fn queue_for(&mut self, job: &Job) -> Option<usize> {
+        match (&job.op, &job.caller) {
+            (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
+                Some(self.queues.of_creator(&holder.name))
+            }
+            (_, Caller::Client(..)) => {
+                self.queue_of(&job.object).or_else(|| job.caller.creator().map(|own| self.queues.of_creator(own)))
+            }
+            (_, Caller::Script { .. }) => self.queue_of(&job.object),
+        }
+    }
+
+    /// Says whether the queue at `position` can take a request for the object. `asker` is its creator, if any.
+    #[inline]
+    pub(super) fn check_room(
+        &mut self,
+        id: &Name,
+        position: Option<usize>,
+        asker: Option<&Name>,
+        now: Micros,
+    ) -> Result<(), Error> {
         if self.is_log_full() || self.gate.len() > QUEUE_LENGTH {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
         if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
-        let position = self.queue_of(id);
-        if position.is_some_and(|position| !self.queues.all[position].has_room(now)) {
+        let Some(queue) = position.map(|position| &mut self.queues.all[position]) else { return Ok(()) };
+        if !queue.guest(asker).map(|guest| queue.guests.has_room(guest)).unwrap_or_else(|| queue.has_room(now)) {
             return Err(Code::Overloaded.because(const { Name::new_static("creator queue is full") }));
         }
-        Ok(position)
+        Ok(())
+    }
+
+    /// Keeps a request until its object has started. Letters are bounded by their senders' outboxes.
+    pub(super) fn park_request(&mut self, job: Job, cx: &mut Context) {
+        if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
+            let (position, parked) = self.queues.parked_bytes.entry(job.object.clone()).or_insert((serving, 0));
+            let (queue, bytes) = (&mut self.queues.all[*position], size_of::<Work>() + wire::encode(&job.op).len());
+            if queue.parked_bytes + bytes > PARKED_BYTES {
+                return self.refuse_for_load(job, "too much is waiting for this creator's objects to start", cx);
+            }
+            (queue.parked_bytes, *parked) = (queue.parked_bytes + bytes, *parked + bytes);
+            self.queues.charge(bytes);
+        }
+        self.queues.park(&job.object).push(Work::Request(job));
     }
 
     /// Puts an object's parked work back at the head of its queue, before anything that came for it later.
     pub(super) fn unpark(&mut self, id: &Name, creator: &Name, now: Micros) {
         let position = self.queues.of_creator(creator);
-        for work in self.queues.parked.remove(id).unwrap_or_default().into_iter().rev() {
-            let works = &mut self.queues.list(position).works;
-            works.push_front((works.front().map_or(now, |(oldest, _)| *oldest), work));
+        if let Some((charged, bytes)) = self.queues.parked_bytes.remove(id) {
+            self.queues.all[charged].parked_bytes -= bytes;
         }
+        for work in self.queues.parked.remove(id).unwrap_or_default().into_iter().rev() {
+            let queue = self.queues.list(position);
+            match work {
+                Work::Request(job) if let Some(guest) = queue.guest(job.caller.creator()).cloned() => {
+                    queue.guests.line(guest).push_front(job)
+                }
+                work => queue.works.push_front((queue.works.front().map_or(now, |(oldest, _)| *oldest), work)),
+            }
+        }
+    }
+
+    /// False for work that was queued for an earlier object with the same id, and another creator.
+    #[inline]
+    pub(super) fn is_turn_of(&self, kind: u32) -> bool {
+        self.queues.serving == Some(self.scripts.kinds[kind as usize].queue)
     }
 
     pub fn has_work(&self) -> bool {
@@ -179,6 +282,7 @@ impl Owner {
     /// Gives the next queue its turn, and returns what that cost.
     pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
         let Some(position) = self.queues.listed.pop_front() else { return 0 };
+        (self.queues.serving, self.queues.charged) = (Some(position), 0);
         let queue = &mut self.queues.all[position];
         if cx.link.now >= queue.counted_from + SHORT_WAIT {
             let lately = queue.served as u64 * SHORT_WAIT / (cx.link.now - queue.counted_from);
@@ -189,6 +293,7 @@ impl Owner {
             pieces += 1;
             let is_watch_next = pieces % 2 == 1;
             let (queue, logged) = (&mut self.queues.all[position], self.entry.len());
+            let before = spent;
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
@@ -197,6 +302,8 @@ impl Owner {
                     super::waits::START_AGAIN => self.start_again(handler, engine, cx),
                     _ => self.resume(handler, ticket, engine, cx),
                 }
+            } else if let Some(job) = queue.next_guest() {
+                self.run(Work::Request(job), engine, cx)
             } else if let Some((object, target)) =
                 queue.watches.pop_front_if(|_| !is_watch_next || queue.works.is_empty())
             {
@@ -208,14 +315,18 @@ impl Owner {
                 // This also returns the ring to its start, which is still in the processor's cache.
                 queue.works.clear();
                 queue.works.shrink_to(4 * LONG_QUEUE);
-                queue.is_listed = false;
+                (queue.is_listed, self.queues.serving) = (false, None);
                 return spent;
             };
             // Every byte logged is copied, checked and applied on four nodes.
-            spent += 4 * self.entry.len().saturating_sub(logged) as u64;
+            spent += 4 * self.entry.len().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
+            let (queue, cost) = (&mut self.queues.all[position], (spent - before) as i64);
+            let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
+            queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);
             self.end_turns();
             self.close_entry(super::ENTRY_BYTES);
         }
+        self.queues.serving = None;
         self.queues.listed.push_back(position);
         spent
     }

@@ -4,14 +4,16 @@
 //! been told, because the gate opens only after an entry is applied to it.
 
 use super::Owner;
+use super::gate::STEP_BYTES;
 use super::queue::{Caller, Job};
 use super::requests::no_such_object;
 use crate::context::{Context, Link};
 use crate::replica::age_ms;
 use crate::{ClientId, Fetch, PeerMessage, View};
 use lanternfall_model::protocol::{ObjectView, ToClient};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Packed, Principal, limits};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Packed, Principal, Role, Set, limits};
 use lanternfall_script::Ticket;
+use std::collections::VecDeque;
 
 /// Its sender has asked again by then.
 const FETCH_LIFE: Micros = 400 * MS;
@@ -36,9 +38,11 @@ pub struct Readers {
     followed: Map<Name, Followed>,
     follows: Map<ClientId, usize>,
     marked: Vec<Name>,
-    joined: Vec<(ClientId, Principal, Name)>,
+    /// Those who are owed a first view, in order and as a set.
+    joined: VecDeque<(ClientId, Principal, Name)>,
+    joining: Set<(ClientId, Name)>,
     /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
-    settling: Map<Name, std::collections::VecDeque<(u64, Micros, Settling)>>,
+    settling: Map<Name, VecDeque<(u64, Micros, Settling)>>,
     settling_count: usize,
     /// Objects with waiters, of which a change has been saved.
     released: Vec<Name>,
@@ -63,6 +67,11 @@ impl View {
         self.object.as_ref().map_or(self.revision, |contents| contents.version)
     }
 
+    /// About how much frame it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        256 + self.object.as_ref().map_or(0, |contents| contents.state.bytes().len() + contents.items.0.bytes().len())
+    }
+
     fn send_to(&self, client: ClientId, holder: &Principal, link: &mut Link) {
         let message =
             ToClient::View { id: self.id.clone(), version: self.version(), object: self.for_client(holder, 0) };
@@ -80,8 +89,8 @@ impl Readers {
     }
 
     #[inline]
-    pub fn is_followed(&self, id: &Name) -> bool {
-        !self.followed.is_empty() && self.followed.contains_key(id)
+    pub fn followers(&self, id: &Name) -> usize {
+        if self.followed.is_empty() { 0 } else { self.followed.get(id).map_or(0, |followed| followed.clients.len()) }
     }
 
     #[inline]
@@ -116,8 +125,14 @@ impl Owner {
 
     pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> Result<(), Error> {
         let follows = self.readers.follows.entry(client).or_default();
-        if *follows >= limits::FOLLOWS_PER_CONNECTION {
-            let most = limits::FOLLOWS_PER_CONNECTION;
+        let most = match holder.role {
+            Role::Creator => limits::FOLLOWS_PER_CREATOR_CONNECTION,
+            _ => limits::FOLLOWS_PER_CONNECTION,
+        };
+        if holder.role == Role::Creator && self.readers.joined.len() >= limits::FOLLOWS_PER_CONNECTION {
+            return Err(Code::Overloaded.because("too many followers are waiting for their first view"));
+        }
+        if *follows >= most {
             return Err(Code::Limit.because(format!("a connection may follow {most} objects of a shard")));
         }
         let followed = self.readers.followed.entry(id.clone());
@@ -126,7 +141,9 @@ impl Owner {
             clients.push((client, holder.clone()));
             *follows += 1;
         }
-        self.readers.joined.push((client, holder.clone(), id));
+        if self.readers.joining.insert((client, id.clone())) {
+            self.readers.joined.push_back((client, holder.clone(), id));
+        }
         Ok(())
     }
 
@@ -151,7 +168,7 @@ impl Owner {
 
     /// Needs the lease.
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
-        let (Readers { fetches, followed, marked, joined, .. }, saved, link) =
+        let (Readers { fetches, followed, marked, joined, joining, .. }, saved, link) =
             (&mut self.readers, &self.saved, &mut cx.link);
         let now = link.now;
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
@@ -162,9 +179,14 @@ impl Owner {
                 link.send(to, PeerMessage::Fetched { view: saved.view(&fetch.id), fetch });
             }
         }
-        for (client, holder, id) in joined.drain(..) {
-            saved.view(&id).send_to(client, &holder, link);
+        let mut bytes = 0;
+        while let Some((client, holder, id)) = joined.pop_front_if(|_| bytes < STEP_BYTES) {
+            let view = saved.view(&id);
+            bytes += view.bytes();
+            view.send_to(client, &holder, link);
+            joining.remove(&(client, id));
         }
+        self.gate.has_more |= !joined.is_empty();
         for id in marked.drain(..) {
             let Some(followed) = followed.get_mut(&id) else { continue };
             let view = saved.view(&id);
@@ -211,9 +233,12 @@ impl Owner {
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
-        // An earlier waiter may have deleted the object.
-        if self.ahead.objects.get(&job.object).is_none() {
-            let error = no_such_object(&job.object);
+        // The object may have been deleted meanwhile, and even made again by another creator.
+        let object = self.ahead.objects.get(&job.object).ok_or_else(|| no_such_object(&job.object));
+        let creator = object.map(|object| &self.ahead.kind_of(object).creator);
+        if let Err(error) =
+            creator.and_then(|creator| super::access::check_object(&job.caller, &job.object, &job.op, creator))
+        {
             return self.refuse(job, error, self.ahead.revision, cx);
         }
         let age_ms = if self.ahead.holds_on(&job.object).is_empty() { 0 } else { age_ms(cx.link.now, since) };

@@ -36,6 +36,8 @@ pub struct Seen {
     pub part: Packed,
     pub version: u64,
     pub age_ms: u32,
+    /// The size of the whole state.
+    pub bytes: usize,
 }
 
 pub enum Unready {
@@ -103,6 +105,7 @@ impl Owner {
                 part: select(need.part, &contents.state, &contents.items, contents.creator == *creator),
                 version: contents.version,
                 age_ms,
+                bytes: contents.state.bytes().len(),
             }));
         }
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
@@ -130,7 +133,7 @@ impl Owner {
         }
         *needs = object.revision.max(*needs);
         let part = select(need.part, &object.state, &object.items, ledger.kind_of(object).creator == *creator);
-        Ok(Some(Seen { part, version: object.version, age_ms }))
+        Ok(Some(Seen { part, version: object.version, age_ms, bytes: object.state.bytes().len() }))
     }
 
     /// Answers a read, or arranges for the reader to be woken when it is worth another look.
@@ -148,6 +151,7 @@ impl Owner {
         let is_new = attempt.rounds == 0;
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
+        let mut bytes = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
             let unready = match self.look(
                 id,
@@ -157,7 +161,13 @@ impl Owner {
                 needs,
                 cx,
             ) {
-                Ok(seen) => return seen.map(Some).ok_or_else(|| no_such_object(id)),
+                Ok(None) => return Err(no_such_object(id)),
+                Ok(Some(seen)) => {
+                    bytes += seen.bytes;
+                    let most = lanternfall_script::budget::ANSWER_BYTES;
+                    let too_much = || Code::Limit.because(format!("world.read_all: the states may have {most} bytes"));
+                    return if bytes <= most { Ok(Some(seen)) } else { Err(too_much()) };
+                }
                 Err(_) if !may_wait => {
                     let bound = max_age_ms.unwrap_or_default();
                     return Err(Code::Stale.because(format!("{id} cannot be read within its bound of {bound} ms")));
@@ -181,14 +191,14 @@ impl Owner {
         let answer = match query {
             Query::State(id) => one(id, Part::State).map(|seen| seen.map(|seen| Answered::View(seen.into_view(id)))),
             Query::Count(id, item) => one(id, Part::Item(item)).map(|seen| {
-                seen.map(|Seen { part, version, age_ms }| Answered::Count {
+                seen.map(|Seen { part, version, age_ms, .. }| Answered::Count {
                     count: Items(part).count(item.as_bytes()),
                     version,
                     age_ms,
                 })
             }),
             Query::Items(id) => one(id, Part::Items).map(|seen| {
-                seen.map(|Seen { part, version, age_ms }| Answered::Items { items: Items(part), version, age_ms })
+                seen.map(|Seen { part, version, age_ms, .. }| Answered::Items { items: Items(part), version, age_ms })
             }),
             // Every id is looked at, so that all the missing ones are fetched together.
             Query::States(ids) => ids
@@ -197,6 +207,7 @@ impl Owner {
                 .collect::<Result<Vec<View>, Error>>()
                 .map(|views| (views.len() == ids.len()).then_some(Answered::Views(views))),
         };
+        self.queues.charge(bytes);
         // A fresh read has no bound to miss, so only its deadline ends it.
         attempt.rounds = if max_age_ms.is_some() { attempt.rounds + 1 } else { 1 };
         answer.transpose()

@@ -17,13 +17,6 @@ pub fn no_such_object(id: &str) -> Error {
     Code::NotFound.because(format!("there is no object {id}"))
 }
 
-pub fn check_state_size(state: &Packed) -> Result<(), Error> {
-    if state.bytes().len() > limits::VALUE_BYTES {
-        return Err(Code::Limit.because(format!("an object's state may have {} bytes", limits::VALUE_BYTES)));
-    }
-    Ok(())
-}
-
 /// The fields that a write sets, with its additions worked out.
 fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
     if let Some(wanted) = write.if_version.filter(|wanted| *wanted != object.version) {
@@ -33,8 +26,11 @@ fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
         return Ok(write.set.clone());
     }
     let (base, mut failed) = (object.state.patched(&write.set), None);
+    let mut fields = base.fields().peekable();
     let patch = write.set.merge(&write.add, |field, _, amount, writer| {
-        match (Value::read(base.field(field)), Value::read(amount)) {
+        while fields.next_if(|(name, _)| *name < field).is_some() {}
+        let old = fields.next_if(|(name, _)| *name == field).map_or(&[][..], |(_, old)| old);
+        match (Value::read(old), Value::read(amount)) {
             (Value::Nil, Value::Number(amount)) => writer.number(amount),
             (Value::Number(old), Value::Number(amount)) if (old + amount).is_finite() => writer.number(old + amount),
             _ => failed = Some(String::from_utf8_lossy(field).into_owned()),
@@ -64,24 +60,15 @@ impl Owner {
             Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.ahead.revision), cx),
             Some(Err(error)) => return self.refuse(job, error, self.ahead.revision, cx),
         };
-        let queue = match self.has_room_for(&job.object, cx.link.now) {
-            Ok(queue) => queue,
-            Err(error) => {
-                cx.link.counters.overloaded += 1;
-                return self.refuse(job, error, 0, cx);
-            }
-        };
+        let queue = self.queue_for(&job);
+        if let Err(error) = self.check_room(&job.object, queue, job.caller.creator(), cx.link.now) {
+            cx.link.counters.overloaded += 1;
+            return self.refuse(job, error, 0, cx);
+        }
         job.origin.key = claim;
         self.keys.mark_running(&job.origin);
-        // A scan is charged to whoever asks for it.
-        let queue = match (&job.op, &job.caller) {
-            (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
-                Some(self.queues.of_creator(&holder.name))
-            }
-            _ => queue,
-        };
         match queue {
-            Some(queue) => self.queues.push(queue, Work::Request(job), cx.link.now),
+            Some(queue) => self.queues.push_request(queue, job, cx.link.now),
             None => {
                 let (handler, _) = self.execute(job, cx);
                 assert!(handler.is_none(), "only an object that exists has handlers");
@@ -108,9 +95,13 @@ impl Owner {
     /// Does a request, or returns the handler that will. Also returns the cost, if that is more than usual.
     #[inline]
     pub(super) fn execute(&mut self, job: Job, cx: &mut Context) -> (Option<Handler>, u64) {
+        if self.sessions.accounts.is_full(&job.caller) {
+            self.refuse_for_load(job, "this creator's clients have not heard their earlier answers", cx);
+            return (None, 0);
+        }
         let object = self.ahead.objects.get(&job.object);
         if self.queues.is_parked(&job.object) && (object.is_none() || matches!(job.op, Op::Event { .. })) {
-            self.queues.park(&job.object).push(Work::Request(job));
+            self.park_request(job, cx);
             return (None, 0);
         }
         let needs = object.map_or(self.ahead.revision, |object| object.revision);
@@ -160,6 +151,7 @@ impl Owner {
             Op::Get { .. } => {
                 let Caller::Client(holder, _) = &job.caller else { unreachable!("scripts read through replicas") };
                 let view = self.ahead.view(id).for_client(holder, age_ms);
+                self.queues.charge(self.ahead.objects.get(id).map_or(0, |object| object.state.bytes().len()));
                 view.map(Reply::Object).ok_or_else(|| no_such_object(id))
             }
             Op::Create(create) => {
@@ -168,6 +160,9 @@ impl Owner {
                     (None, Caller::Client(holder, _)) => holder.creator().unwrap_or(OPERATOR).into(),
                     (None, Caller::Script { .. }) => unreachable!("scripts spawn in their own shard"),
                 };
+                if let Err(error) = self.check_creation(&creator, &create.script, &create.state, (0, 0)) {
+                    return self.refuse(job, error, before, cx);
+                }
                 let Some(kind) = self.bound_kind(&creator, &create.script, cx) else {
                     let (id, script) = (id.clone(), create.script.clone().expect("only a script needs binding"));
                     return self.wait_for_script(&id, &creator, &script, Work::Request(job), cx);
@@ -192,6 +187,11 @@ impl Owner {
 
     #[inline]
     fn begin_event(&mut self, job: Job, life: u32, kind: u32, cx: &mut Context) -> Option<Handler> {
+        if !self.is_turn_of(kind) {
+            let error = Code::Conflict.because(format!("{} was replaced while this event waited", job.object));
+            self.refuse(job, error, self.ahead.revision, cx);
+            return None;
+        }
         let Some(script) = self.scripts.kinds[kind as usize].script.clone() else {
             self.need_script(&job.object.clone(), kind, Work::Request(job), cx);
             return None;
@@ -219,7 +219,7 @@ impl Owner {
         let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
         let patch = patch_of(object, write)?;
         let (state, mut version) = (object.state.patched(&patch), object.version);
-        check_state_size(&state)?;
+        self.check_state(id, object.kind, object.state.bytes().len(), &state)?;
         if patch.has_fields() {
             self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
             version = self.ahead.revision;

@@ -13,13 +13,14 @@ use lanternfall_model::protocol::{Create, Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
 use lanternfall_model::{format_name, script_object_id, wire};
 use lanternfall_script::Script;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 /// A redeploy is answered this much later, so that its deployer's next event nearly always finds the new code.
 pub const SPREAD: Micros = 100 * MS;
 const CHECK_INTERVAL: Micros = 50 * MS;
 const LOOKUP_TIME: Micros = 2 * SECOND;
-const COMPILES: usize = 1_000;
+/// Deploys that one creator may have waiting. The compiler has one of them at a time, so creators take turns there.
+const DEPLOYS: usize = 256;
 pub const CURRENT: &str = "_current";
 pub const PREVIOUS: &str = "_previous";
 
@@ -33,8 +34,8 @@ pub struct KindInUse {
 /// A search for a script that the shard does not have.
 struct Lookup {
     since: Micros,
-    /// Each with when it began to wait.
-    objects: Vec<(Name, Micros)>,
+    /// Each with its life, if it exists, and when it began to wait.
+    objects: Vec<(Name, Option<u32>, Micros)>,
 }
 
 #[derive(Default)]
@@ -45,12 +46,17 @@ pub struct Scripts {
     users: Map<Name, Vec<u32>>,
     lookups: Map<(Name, Name), Lookup>,
     next_check: Micros,
-    compiling: Map<u64, Job>,
+    compiling: Map<u64, Name>,
+    deploys: Map<Name, VecDeque<Job>>,
     may_have_unused: bool,
     redeployed: Option<Micros>,
 }
 
 impl Scripts {
+    pub fn has_kind(&self, creator: &Name, script: &Option<Name>) -> bool {
+        self.positions.contains_key(&(creator.clone(), script.clone()))
+    }
+
     pub fn is_spreading(&self, now: Micros) -> bool {
         self.redeployed == Some(now)
     }
@@ -95,8 +101,10 @@ impl Owner {
 
     fn use_kind(&mut self, position: u32, cx: &mut Context) {
         let Kind { creator, script, code } = &self.ahead.kinds[position as usize];
+        let queue = self.queues.of_creator(creator);
+        self.queues.all[queue].kinds += 1;
         self.scripts.kinds.push(KindInUse {
-            queue: self.queues.of_creator(creator),
+            queue,
             usage: script.as_ref().map_or(usize::MAX, |script| cx.usage.position(creator, script)),
             script: code.and_then(|code| self.ahead.scripts.get(&code.hash).cloned()),
         });
@@ -172,14 +180,18 @@ impl Owner {
 
     pub(super) fn wait_for_script(&mut self, id: &Name, creator: &Name, script: &Name, work: Work, cx: &mut Context) {
         self.queues.park(id).insert(0, work);
+        let life = self.life_of(id);
         let lookup = Lookup { since: cx.link.now, objects: Vec::new() };
-        self.scripts
-            .lookups
-            .entry((creator.clone(), script.clone()))
-            .or_insert(lookup)
-            .objects
-            .push((id.clone(), cx.link.now));
+        self.scripts.lookups.entry((creator.clone(), script.clone())).or_insert(lookup).objects.push((
+            id.clone(),
+            life,
+            cx.link.now,
+        ));
         self.scripts.next_check = 0;
+    }
+
+    pub(super) fn life_of(&self, id: &Name) -> Option<u32> {
+        self.ahead.objects.get(id).map(|object| object.life)
     }
 
     /// Says whether fresh reads have found the script, or `None` while they are under way.
@@ -226,7 +238,11 @@ impl Owner {
                     continue;
                 }
             };
-            for (id, since) in lookup.objects {
+            for (id, life, since) in lookup.objects {
+                // Deleting an object lets its work go on, and what is parked now is a later object's.
+                if life != self.life_of(&id) {
+                    continue;
+                }
                 // One that joined later may have followed a deploy that the reads missed, so it looks again.
                 let failure = failure.as_ref().filter(|error| error.code != Code::NotFound || since == lookup.since);
                 self.end_lookup(&id, &creator, failure, cx);
@@ -279,15 +295,28 @@ impl Owner {
         old.into_iter().for_each(|hash| self.record(Effect::ForgetScript(hash), cx));
     }
 
-    pub(super) fn begin_deploy(&mut self, mut job: Job, cx: &mut Context) {
-        if self.scripts.compiling.len() >= COMPILES {
-            return self.refuse_for_load(job, "too many scripts are waiting to be compiled", cx);
+    pub(super) fn begin_deploy(&mut self, job: Job, cx: &mut Context) {
+        let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
+        let creator = Name::from(holder.creator().expect("checked"));
+        let deploys = self.scripts.deploys.entry(creator.clone()).or_default();
+        if deploys.len() >= DEPLOYS {
+            return self.refuse_for_load(job, "too many of this creator's scripts are waiting to be compiled", cx);
         }
-        let (Op::Deploy { source }, Caller::Client(holder, _)) = (&mut job.op, &job.caller) else { unreachable!() };
-        let name = holder.creator().and_then(|creator| access::script_name(&job.object, creator)).expect("checked");
+        deploys.push_back(job);
+        if deploys.len() == 1 {
+            self.compile_next(creator, cx);
+        }
+    }
+
+    fn compile_next(&mut self, creator: Name, cx: &mut Context) {
+        let Some(job) = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::front_mut) else {
+            return drop(self.scripts.deploys.remove(&creator));
+        };
+        let Op::Deploy { source } = &mut job.op else { unreachable!("only deploys wait here") };
+        let name = access::script_name(&job.object, &creator).expect("checked");
         let number = cx.link.random.u64(..);
         cx.link.outputs.push_back(Output::Compile { job: number, name: name.into(), source: std::mem::take(source) });
-        self.scripts.compiling.insert(number, job);
+        self.scripts.compiling.insert(number, creator);
     }
 
     pub fn is_compiling(&self, number: u64) -> bool {
@@ -295,22 +324,26 @@ impl Owner {
     }
 
     pub fn handle_compiled(&mut self, number: u64, script: Result<Script, Error>, cx: &mut Context) {
-        let job = self.scripts.compiling.remove(&number).expect("the caller checked");
-        let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
-        let outcome = script.map(|script| {
+        let creator = self.scripts.compiling.remove(&number).expect("the caller checked");
+        let job = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::pop_front).expect("it was compiling");
+        let outcome = script.and_then(|script| {
             let encoded = Packed::build(|writer| writer.text(&wire::encode(&script)));
-            match self.ahead.objects.get(&job.object).map(|object| object.state.clone()) {
+            let old = self.ahead.objects.get(&job.object).map(|object| object.state.clone());
+            let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
+            self.check_growth(&creator, encoded.bytes().len().saturating_sub(replaced))?;
+            match old {
                 Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
                 Some(old) => self.replace_script(&job.object, encoded, &old, cx),
                 None => {
-                    let kind = self.kind(&holder.creator().expect("checked").into(), &None, cx);
+                    let kind = self.kind(&creator, &None, cx);
                     let state = Packed::map([(CURRENT, encoded)]);
                     self.create(&job.object, kind, &Create { state, ..Create::default() }, cx);
                 }
             }
-            deployed(&script)
+            Ok(deployed(&script))
         });
         self.answer_logged(job.origin, outcome, cx);
+        self.compile_next(creator, cx);
     }
 
     fn replace_script(&mut self, id: &Name, current: Packed, old: &Packed, cx: &Context) {

@@ -6,7 +6,8 @@
 //! the session goes on to change the same object: otherwise the request would run again, after that later one.
 
 use super::Owner;
-use super::gate::Gated;
+use super::accounts::{Account, Accounts};
+use super::gate::{Gated, STEP_BYTES};
 use super::queue::{Caller, Job};
 use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Object, Origin, Plans, outcome_bytes};
@@ -19,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const NEVER: u64 = u64::MAX;
 /// The memory that one client may pin in a shard by not reporting what it has heard.
 const UNHEARD_BYTES: usize = 64 << 20;
+/// Set in a client's session id and clear in that of letters, which anyone can work out and so could aim at.
+const CLIENT_BIT: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Default)]
 enum Address {
@@ -58,7 +61,9 @@ struct Session {
     freed: usize,
     outcome_bytes: usize,
     /// These wait only for the lease.
-    answers: Vec<(u64, Outcome)>,
+    answers: VecDeque<(u64, Outcome)>,
+    /// For a creator's client.
+    account: Option<Box<Account>>,
     /// For letters: the slots that may still send some, and whether any have come since the last housekeeping.
     sender: Option<(Slot, Slot)>,
     is_active: bool,
@@ -67,7 +72,8 @@ struct Session {
 #[derive(Default)]
 pub struct Sessions {
     by_id: Map<u64, Session>,
-    answering: Vec<u64>,
+    answering: VecDeque<u64>,
+    pub accounts: Accounts,
 }
 
 impl Session {
@@ -80,12 +86,20 @@ impl Session {
     }
 
     #[inline]
-    fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome, answering: &mut Vec<u64>) {
+    fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome, answering: &mut VecDeque<u64>) {
         if self.answers.is_empty() {
-            answering.push(id);
+            answering.push_back(id);
             self.answers.reserve(self.outcomes.len().min(256));
         }
-        self.answers.push((seq, outcome));
+        self.answers.push_back((seq, outcome));
+    }
+
+    /// Brings its creator's account up to date.
+    #[inline]
+    fn settle(&mut self, accounts: &mut Accounts) {
+        if let Some(account) = &mut self.account {
+            accounts.settle(account, 4_096 + 128 * (self.outcomes.len() + self.answers.len()) + self.outcome_bytes);
+        }
     }
 
     fn hear(&mut self, heard: u64) {
@@ -147,7 +161,27 @@ impl Sessions {
             };
             (*id, session)
         });
-        Sessions { by_id: restored.collect(), answering: Vec::new() }
+        Sessions { by_id: restored.collect(), ..Sessions::default() }
+    }
+
+    /// Counts a session towards its creator's account, unless that is overdrawn.
+    fn open_account(&mut self, id: u64, creator: &Name, heard: u64) -> Result<(), Error> {
+        if let Some(session) = self.by_id.get_mut(&id) {
+            session.hear(heard);
+            session.settle(&mut self.accounts);
+        }
+        self.accounts.check(creator)?;
+        let session = self.by_id.entry(id).or_default();
+        session.account.get_or_insert_with(|| Account::of(creator));
+        session.settle(&mut self.accounts);
+        Ok(())
+    }
+
+    /// Whether the session's oldest letter is stuck, and so much has piled up behind it that later ones must wait.
+    fn is_clogged(&self, id: u64, seq: u64) -> bool {
+        let session = &self.by_id[&id];
+        let is_full = session.outcome_bytes + 48 * session.outcomes.len() > UNHEARD_BYTES;
+        is_full && session.heard > 0 && session.position(seq) == Err(session.outcomes.len())
     }
 
     pub fn unheard(&self) -> usize {
@@ -166,17 +200,27 @@ fn too_old() -> Error {
 }
 
 impl Owner {
-    /// Takes a batch for this reign, whose objects are all in this shard.
-    pub fn handle_batch(&mut self, client: ClientId, holder: &Principal, batch: Batch, cx: &mut Context) {
+    /// Takes a batch for this reign, whose objects are all in this shard. On an error, close the connection.
+    pub fn handle_batch(
+        &mut self,
+        client: ClientId,
+        holder: &Principal,
+        batch: Batch,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
         // The holder is part of the id, so that no one can read or free another's outcomes.
-        let id = xxh3_64(&wire::encode(&(holder, batch.session)));
+        let id = xxh3_64(&wire::encode(&(holder, batch.session))) | CLIENT_BIT;
+        let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
+        if holder.role == Role::Creator {
+            self.sessions.open_account(id, &holder.name, heard)?;
+        }
         // Whole minutes, so that the log seldom needs telling.
         let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
         let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
         let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
-        let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
         if !self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after) {
-            return cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+            return Ok(());
         }
         if batch.requests.is_empty() {
             self.free_heard(id, cx);
@@ -198,6 +242,7 @@ impl Owner {
                 self.begin(Job { origin, object, op, caller }, extra.key, cx);
             }
         }
+        Ok(())
     }
 
     /// Returns false if the sender and this shard disagree on where it ends, and then runs nothing.
@@ -218,7 +263,10 @@ impl Owner {
         for (seq, letter) in batch.letters {
             let is_send = letter.waiter.is_none();
             // No one could be told that a send was refused, so it stays in its outbox until there is room.
-            if is_send && self.has_room_for(&letter.to, cx.link.now).is_err() {
+            let asker = Some(&letter.sender.creator);
+            if self.sessions.is_clogged(id, seq)
+                || (is_send && self.check_room(&letter.to, self.queue_of(&letter.to), asker, cx.link.now).is_err())
+            {
                 break;
             }
             if let Some(origin) = self.admit(id, seq, None) {
@@ -341,6 +389,7 @@ impl Owner {
         let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else { return };
         session.outcomes[at].outcome = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
+        session.settle(&mut self.sessions.accounts);
         if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {
             session.outcomes[at].is_unlogged = true;
             if needs > self.saved.revision {
@@ -359,29 +408,34 @@ impl Owner {
         }
     }
 
+    /// The sessions take turns, a frame at a time.
     pub(super) fn send_answers(&mut self, cx: &mut Context) {
-        let (shard, reign, clock_ms) = (self.shard, self.reign, self.clock_ms);
-        for id in self.sessions.answering.drain(..) {
+        let (shard, reign, clock_ms, mut sent) = (self.shard, self.reign, self.clock_ms, 0);
+        while let Some(id) = self.sessions.answering.pop_front_if(|_| sent < STEP_BYTES) {
             let Some(session) = self.sessions.by_id.get_mut(&id) else { continue };
-            let mut rest = std::mem::take(&mut session.answers);
-            while !rest.is_empty() {
-                let mut bytes = 0;
-                let fitting = rest.iter().take_while(|(_, outcome)| {
-                    let had_room = bytes < FRAME_BYTES;
-                    bytes += outcome_bytes(outcome);
-                    had_room
-                });
-                let later = rest.split_off(fitting.count());
-                let answers = std::mem::replace(&mut rest, later);
-                match session.address {
-                    Address::Unknown => {}
-                    Address::Client(to) => {
-                        cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers })
-                    }
-                    Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
+            let frame_end = sent + FRAME_BYTES;
+            let fitting = session.answers.iter().take_while(|(_, outcome)| {
+                let has_room = sent < frame_end;
+                sent += if has_room { outcome_bytes(outcome) } else { 0 };
+                has_room
+            });
+            let answers: Vec<_> = match fitting.count() {
+                0 => continue,
+                all if all == session.answers.len() => std::mem::take(&mut session.answers).into(),
+                some => {
+                    self.sessions.answering.push_back(id);
+                    session.answers.drain(..some).collect()
                 }
+            };
+            match session.address {
+                Address::Unknown => {}
+                Address::Client(to) => {
+                    cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers })
+                }
+                Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
             }
         }
+        self.gate.has_more |= !self.sessions.answering.is_empty();
     }
 
     /// A shard's last report of what it has heard may be lost with a frame, with either owner, or in a split.
@@ -413,8 +467,11 @@ impl Owner {
     pub(super) fn expire_sessions(&mut self, cx: &Context) {
         let clock_ms = self.clock_ms;
         let expired: Vec<_> = self.sessions.by_id.extract_if(|_, session| session.expires_ms < clock_ms).collect();
-        for (id, _) in expired.into_iter().filter(|(_, session)| session.logged.is_some()) {
-            self.record(Effect::ForgetSession(id), cx);
+        for (id, mut session) in expired {
+            session.account.iter_mut().for_each(|account| self.sessions.accounts.settle(account, 0));
+            if session.logged.is_some() {
+                self.record(Effect::ForgetSession(id), cx);
+            }
         }
     }
 }

@@ -103,6 +103,9 @@ impl Owner {
     pub(super) fn take_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Handler> {
         let timer = self.timer(&id, &name).filter(|timer| timer.due_ms == due_ms)?.clone();
         let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
+        if !self.is_turn_of(kind) {
+            return None;
+        }
         let is_init = name == INIT_TIMER;
         if !is_init && self.queues.is_parked(&id) {
             self.queues.park(&id).push(Work::Timer { object: id.clone(), name, due_ms });

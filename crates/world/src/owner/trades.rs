@@ -11,6 +11,7 @@ use super::Owner;
 use super::gate::Gated;
 use super::handlers::Handler;
 use super::queue::{Caller, Job};
+use super::requests::no_such_object;
 use crate::context::Context;
 use crate::ledger::{Effect, Origin};
 use crate::{PeerMessage, Prepare, TradeId, Vote};
@@ -21,6 +22,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 const RESEND_AFTER: Micros = 150 * MS;
 const PAUSE_MAX: Micros = 40 * MS;
+/// How many trades look again, and how many messages are repeated, in one step.
+const BURST: usize = 4_000;
+
+/// Counts of zero cost nothing to name, and would be read again with every hold on the other side.
+#[inline]
+fn without_zeros(items: Items) -> Items {
+    if items.0.bytes().len() < 64 { items } else { Items::NONE.plus(&items) }
+}
 
 enum Asker {
     Handler(u64, Ticket),
@@ -41,6 +50,8 @@ enum Stage {
 struct Trade {
     /// Its `trade` changes each time that it reserves anew.
     prepare: Prepare,
+    /// Of its object. A paused trade reserves nothing, so the object may be deleted and made again meanwhile.
+    life: u32,
     stage: Stage,
     asker: Asker,
     pause: Micros,
@@ -157,7 +168,7 @@ impl Owner {
         cx: &mut Context,
     ) -> u64 {
         let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
-        self.open_trade(own, with, (give, take), wanted, Asker::Handler(handler.id, ticket), cx)
+        self.open_trade((own, handler.start.life), with, (give, take), wanted, Asker::Handler(handler.id, ticket), cx)
     }
 
     pub(super) fn begin_transfer(&mut self, job: Job, cx: &mut Context) {
@@ -170,12 +181,13 @@ impl Owner {
         let timeout_ms = timeout_ms.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS);
         let asker = Asker::Transfer { origin: job.origin, deadline: cx.link.now + u64::from(timeout_ms) * MS };
         let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
-        self.open_trade(job.object, transfer.to.clone(), sides, wanted, asker, cx);
+        let life = self.life_of(&job.object).expect("the request found it");
+        self.open_trade((job.object, life), transfer.to.clone(), sides, wanted, asker, cx);
     }
 
     fn open_trade(
         &mut self,
-        own: Name,
+        (own, life): (Name, u32),
         with: Name,
         (give, take): (Items, Items),
         wanted: bool,
@@ -188,12 +200,12 @@ impl Owner {
             trade: TradeId { shard: self.shard, reign: self.reign, number },
             coordinator: own,
             participant: with,
-            debit: take,
-            credit: give,
+            debit: without_zeros(take),
+            credit: without_zeros(give),
             wanted,
             priority: cx.link.unix_ms << 16 | u64::from(cx.link.random.u16(..)),
         };
-        let trade = Trade { prepare, stage: Stage::Paused, asker, pause: MS };
+        let trade = Trade { prepare, life, stage: Stage::Paused, asker, pause: MS };
         // Its handler is still in its turn and cannot be told of a failure yet, so that waits for the next step.
         if let Some(trade) = self.try_prepare(number, trade, cx).err().map(|failed| failed.0) {
             self.trades.paused.insert((cx.link.now, number));
@@ -205,7 +217,12 @@ impl Owner {
     /// Reserves this side and asks for the other, or pauses the trade.
     fn try_prepare(&mut self, number: u64, mut trade: Trade, cx: &mut Context) -> Result<(), Box<(Trade, Error)>> {
         let Prepare { coordinator, debit, credit, .. } = &trade.prepare;
-        match self.can_exchange(coordinator, credit, debit, true) {
+        let is_same = self.life_of(coordinator) == Some(trade.life);
+        match if is_same {
+            self.can_exchange(coordinator, credit, debit, true)
+        } else {
+            Err(no_such_object(coordinator))
+        } {
             Err(error) => return Err(Box::new((trade, error))),
             Ok(false) => self.trades.pause(number, trade, cx),
             Ok(true) => {
@@ -355,12 +372,17 @@ impl Owner {
 
     pub(super) fn retry_trades(&mut self, cx: &mut Context) {
         let now = cx.link.now;
-        while self.trades.paused.first().is_some_and(|(due, _)| *due <= now) {
+        let mut burst = 0..BURST;
+        while self.trades.paused.first().is_some_and(|(due, _)| *due <= now) && burst.next().is_some() {
             let (_, number) = self.trades.paused.pop_first().expect("just seen");
             self.retry(number, cx);
         }
-        while let Some((_, to, resend)) = self.trades.resends.pop_front_if(|(due, ..)| *due <= now) {
+        let mut burst = 0..BURST;
+        while !burst.is_empty()
+            && let Some((_, to, resend)) = self.trades.resends.pop_front_if(|(due, ..)| *due <= now)
+        {
             if self.resend(resend, cx) {
+                burst.next();
                 cx.link.probe(to);
             }
         }

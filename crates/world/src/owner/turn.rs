@@ -7,10 +7,10 @@ use super::Owner;
 use super::gate::Gated;
 use super::handlers::Handler;
 use crate::context::Context;
-use crate::ledger::{Awaited, Progress, Start, Timer, Wait, Watch};
+use crate::ledger::{Awaited, Progress, Start, Timer, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Items, Name, Packed, check_id, format_name, limits, region_of};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call, Host, Query, Ticket};
 
 pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
@@ -24,6 +24,8 @@ pub struct Actions {
     /// What the host's part of the turn has cost, in the engine's units.
     pub cost: u64,
     bytes: usize,
+    /// What its spawns, timers and watches will add to the creator's quota.
+    growth: usize,
     spawns: usize,
     log_lines: usize,
 }
@@ -31,7 +33,17 @@ pub struct Actions {
 impl Actions {
     #[inline]
     pub fn new(state: Packed, version: u64) -> Actions {
-        Actions { state, version, calls: Vec::new(), was_preempted: false, cost: 0, bytes: 0, spawns: 0, log_lines: 0 }
+        Actions {
+            state,
+            version,
+            calls: Vec::new(),
+            was_preempted: false,
+            cost: 0,
+            bytes: 0,
+            growth: 0,
+            spawns: 0,
+            log_lines: 0,
+        }
     }
 
     fn spawned(&self, own: &str, id: &str) -> Option<&Packed> {
@@ -110,7 +122,7 @@ impl<'a> TurnHost<'a> {
         if self.progress.locks.len() >= limits::LOCKS_PER_HANDLER {
             return Some(Err(Code::Limit.because(format!("a handler may hold {} locks", limits::LOCKS_PER_HANDLER))));
         }
-        if self.owner.try_lock(&self.start.event.object, &name, self.handler, ticket) {
+        if self.owner.try_lock(self.start.lock_key(&name), self.handler, ticket) {
             self.progress.locks.push(name);
             return Some(NOTHING);
         }
@@ -161,6 +173,13 @@ impl<'a> TurnHost<'a> {
         names.len() + usize::from(!names.contains(name))
     }
 
+    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
+        let creator = &self.owner.ahead.kinds[self.start.kind as usize].creator;
+        self.owner.check_growth(creator, if bytes > 0 { self.actions.growth + bytes } else { 0 })?;
+        self.actions.growth += bytes;
+        Ok(())
+    }
+
     /// Checks an action, and returns the size of its values.
     fn check(&mut self, call: &Call) -> Result<usize, Error> {
         let own = &self.start.event.object;
@@ -183,14 +202,20 @@ impl<'a> TurnHost<'a> {
                 let (most, least) = (limits::TIMERS_PER_OBJECT, limits::TIMER_PERIOD_MS_MIN);
                 limit(self.planned(true, name) <= most, || format!("an object may have {most} timers"))?;
                 limit(!repeats || *ms >= least, || format!("world.every needs at least {least} ms"))?;
+                if creator != OPERATOR {
+                    let old = self.owner.timer(own, name).map_or(0, |timer| timer_bytes(&timer.args));
+                    self.grow(timer_bytes(args).saturating_sub(old))?;
+                }
                 args.bytes().len()
             }
-            Call::Watch { id, .. } => {
+            Call::Watch { id, max_age_ms, .. } => {
+                self.owner.check_watch(self.start.kind, id, *max_age_ms)?;
                 let most = limits::WATCHES_PER_OBJECT;
-                limit(self.planned(false, id) <= most, || format!("an object may have {most} watches")).map(|()| 0)?
+                limit(self.planned(false, id) <= most, || format!("an object may have {most} watches"))?;
+                self.grow(WATCH_BYTES).map(|()| 0)?
             }
             Call::Emit { data, .. } => data.bytes().len(),
-            Call::Spawn { name, state, .. } => {
+            Call::Spawn { name, script, state } => {
                 let (id, most) = (spawn_id(own, name), limits::SPAWNS_PER_TURN);
                 check_id(&id)?;
                 limit(self.actions.spawns < most, || format!("a turn may spawn {most} objects"))?;
@@ -199,6 +224,8 @@ impl<'a> TurnHost<'a> {
                 if self.actions.spawned(own, &id).is_some() {
                     return Err(Code::Exists.because(format!("{id} already exists")));
                 }
+                self.owner.check_creation(creator, script, state, (self.actions.spawns, self.actions.growth))?;
+                self.actions.growth += object_bytes(state);
                 self.actions.spawns += 1;
                 state.bytes().len()
             }
@@ -328,7 +355,8 @@ impl Owner {
                 }
                 Call::Emit { name, data } => {
                     // With no follower it reaches no one, so it is no effect and needs no record.
-                    if self.readers.is_followed(&own) {
+                    if self.readers.followers(&own) > 0 {
+                        self.charge_for_sending(&own, 64 + data.bytes().len());
                         handler.progress.had_effect = true;
                         self.emit_with_turn(Gated::Emit { id: own.clone(), name, data });
                     }

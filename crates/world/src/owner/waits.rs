@@ -5,13 +5,25 @@ use super::handlers::Handler;
 use super::reads::Reader;
 use super::turn::NOTHING;
 use crate::context::Context;
-use crate::ledger::{Awaited, Progress, Wait};
+use crate::ledger::{Awaited, Progress, Start, Wait};
 use lanternfall_model::{Code, Name, limits};
 use lanternfall_script::{Answer, Ticket};
 use std::collections::hash_map::Entry;
 
 /// Queued in place of a ticket, for a handler that must run its first turn again.
 pub const START_AGAIN: Ticket = Ticket::MAX;
+
+/// How many waits end in one step. More than that wait for the next.
+const BURST: usize = 5_000;
+
+/// The object, its life and the lock's name.
+pub type LockKey = (Name, u32, Name);
+
+impl Start {
+    pub fn lock_key(&self, name: &Name) -> LockKey {
+        (self.event.object.clone(), self.life, name.clone())
+    }
+}
 
 impl Handler {
     pub fn wait(&mut self, ticket: Ticket) -> Option<&mut Wait> {
@@ -99,9 +111,9 @@ impl Owner {
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
-        while let Some(&(_, id, ticket)) =
-            self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms)
-        {
+        for _ in 0..BURST {
+            let due = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms);
+            let Some(&(_, id, ticket)) = due else { return };
             self.handlers.deadlines.pop_first();
             let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
             let message = match &handler.wait(ticket).expect("a deadline goes with its wait").on {
@@ -123,8 +135,8 @@ impl Owner {
     }
 
     /// Takes a free lock, or joins the line for it.
-    pub(super) fn try_lock(&mut self, object: &Name, name: &Name, handler: u64, ticket: Ticket) -> bool {
-        match self.handlers.locks.entry((object.clone(), name.clone())) {
+    pub(super) fn try_lock(&mut self, key: LockKey, handler: u64, ticket: Ticket) -> bool {
+        match self.handlers.locks.entry(key) {
             Entry::Vacant(free) => {
                 free.insert(Default::default());
                 true
@@ -160,11 +172,11 @@ impl Owner {
             }
         }
         for name in std::mem::take(&mut handler.progress.locks) {
-            let key = (handler.start.event.object.clone(), name);
+            let key = handler.start.lock_key(&name);
             // The line may still name handlers that have stopped waiting.
             loop {
                 match self.handlers.locks.get_mut(&key).and_then(|line| line.pop_front()) {
-                    Some((next, _)) if self.grant_lock(next, &key.1) => break,
+                    Some((next, _)) if self.grant_lock(next, &name) => break,
                     Some(_) => {}
                     None => break drop(self.handlers.locks.remove(&key)),
                 }
@@ -191,7 +203,7 @@ impl Owner {
                 Awaited::Trade { with, give, take, number } => {
                     *number = self.begin_trade(&handler, wait.ticket, with.clone(), give.clone(), take.clone(), cx);
                 }
-                Awaited::Lock(name) if self.try_lock(&handler.start.event.object, name, id, wait.ticket) => {
+                Awaited::Lock(name) if self.try_lock(handler.start.lock_key(name), id, wait.ticket) => {
                     granted.push(name.clone())
                 }
                 Awaited::Lock(_) | Awaited::Receipt | Awaited::Sleep => {}

@@ -10,7 +10,7 @@ use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
 use crate::replica::{Need, Part};
-use lanternfall_model::{MS, Map, Micros, Name, Packed};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
 
@@ -32,6 +32,8 @@ struct Watcher {
 
 /// The watchers of one target that have the same bound.
 struct Group {
+    /// The queue of the creator whose limit it counts towards.
+    maker: usize,
     max_age_ms: u32,
     watchers: Map<Name, Watcher>,
     next_check: Micros,
@@ -48,7 +50,13 @@ pub struct Watches {
     by_target: Map<Name, Vec<Group>>,
     /// Watchers that wait for their `max_hz`: until when, who and of what.
     paced: BTreeSet<(u64, Name, Name)>,
+    groups_made: Map<usize, usize>,
     next_check: Micros,
+}
+
+/// Rounds a bound down to two digits, so that no one can give a target a great many groups.
+fn rounded(max_age_ms: u32) -> u32 {
+    max_age_ms - max_age_ms % 10u32.pow(max_age_ms.max(10).ilog10() - 1)
 }
 
 impl Watches {
@@ -77,7 +85,7 @@ impl Group {
 impl Owner {
     pub(super) fn restore_watches(&mut self, cx: &mut Context) {
         for (id, plans) in self.saved.plans.clone().iter() {
-            plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, cx));
+            plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, false, cx));
         }
     }
 
@@ -87,14 +95,30 @@ impl Owner {
         }
     }
 
+    /// Every group is checked many times a second, so a creator may make only so many.
+    pub(super) fn check_watch(&self, kind: u32, target: &Name, max_age_ms: u32) -> Result<(), Error> {
+        let (queue, most) = (self.scripts.kinds[kind as usize].queue, limits::WATCHED_PER_CREATOR);
+        if !self.queues.all[queue].has_room_for_watch() {
+            return Err(Code::Overloaded.because("too many of this creator's watches are waiting to run"));
+        }
+        let mut groups = self.watches.by_target.get(target).into_iter().flatten();
+        if self.watches.groups_made.get(&queue).is_some_and(|made| *made >= most)
+            && self.ahead.kinds[kind as usize].creator != OPERATOR
+            && groups.all(|group| group.max_age_ms != rounded(max_age_ms))
+        {
+            return Err(Code::Limit.because(format!("a creator may watch {most} different objects from a shard")));
+        }
+        Ok(())
+    }
+
     pub(super) fn watch(&mut self, id: &Name, watch: Watch, cx: &mut Context) {
-        self.remove_watcher(id, &watch.target, cx);
-        self.add_watcher(id, &watch, cx);
+        let is_queued = self.remove_watcher(id, &watch.target, cx).is_some_and(|old| old.is_queued);
+        self.add_watcher(id, &watch, is_queued, cx);
         self.record(Effect::Watch { id: id.clone(), watch }, cx);
     }
 
     pub(super) fn unwatch(&mut self, id: &Name, target: &Name, cx: &mut Context) {
-        if self.remove_watcher(id, target, cx) {
+        if self.remove_watcher(id, target, cx).is_some() {
             self.record(Effect::Unwatch { id: id.clone(), target: target.clone() }, cx);
         }
     }
@@ -105,13 +129,15 @@ impl Owner {
         }
     }
 
-    fn add_watcher(&mut self, id: &Name, watch: &Watch, cx: &mut Context) {
-        let queue = self.queue_of(id).expect("watches go with their object");
+    fn add_watcher(&mut self, id: &Name, watch: &Watch, is_queued: bool, cx: &mut Context) {
+        let (queue, max_age_ms) = (self.queue_of(id).expect("watches go with their object"), rounded(watch.max_age_ms));
         let groups = self.watches.by_target.entry(watch.target.clone()).or_default();
-        let at = groups.iter().position(|group| group.max_age_ms == watch.max_age_ms).unwrap_or_else(|| {
-            cx.replicas.pin(&watch.target, Pace::for_bound(watch.max_age_ms, true), &mut cx.link);
+        let at = groups.iter().position(|group| group.max_age_ms == max_age_ms).unwrap_or_else(|| {
+            cx.replicas.pin(&watch.target, Pace::for_bound(max_age_ms, true), &mut cx.link);
+            *self.watches.groups_made.entry(queue).or_default() += 1;
             groups.push(Group {
-                max_age_ms: watch.max_age_ms,
+                maker: queue,
+                max_age_ms,
                 watchers: Map::default(),
                 next_check: 0,
                 lost_at: None,
@@ -124,20 +150,24 @@ impl Owner {
         let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
         let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, is_lost: false };
         groups[at].watchers.insert(id.clone(), watcher);
-        self.queues.push_watch(queue, id.clone(), watch.target.clone());
+        if !is_queued {
+            self.queues.push_watch(queue, id.clone(), watch.target.clone());
+        }
     }
 
-    fn remove_watcher(&mut self, id: &Name, target: &Name, cx: &mut Context) -> bool {
-        let Some(groups) = self.watches.by_target.get_mut(target) else { return false };
-        let Some(at) = groups.iter_mut().position(|group| group.watchers.remove(id).is_some()) else { return false };
+    fn remove_watcher(&mut self, id: &Name, target: &Name, cx: &mut Context) -> Option<Watcher> {
+        let groups = self.watches.by_target.get_mut(target)?;
+        let found = groups.iter_mut().enumerate().find_map(|(at, group)| Some((at, group.watchers.remove(id)?)));
+        let (at, mut watcher) = found?;
+        watcher.is_queued &= !self.watches.paced.remove(&(watcher.not_before_ms, id.clone(), target.clone()));
         if groups[at].watchers.is_empty() {
-            groups.swap_remove(at);
+            *self.watches.groups_made.entry(groups.swap_remove(at).maker).or_default() -= 1;
             cx.replicas.unpin(target);
         }
         if groups.is_empty() {
             self.watches.by_target.remove(target);
         }
-        true
+        Some(watcher)
     }
 
     /// A pinned replica has a newer view.
@@ -197,6 +227,9 @@ impl Owner {
     pub(super) fn take_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Handler> {
         let groups = self.watches.by_target.get(&target)?;
         let (at, watcher) = groups.iter().enumerate().find_map(|(at, group)| Some((at, group.watchers.get(&id)?)))?;
+        if self.queues.serving != Some(watcher.queue) {
+            return None;
+        }
         if self.queues.is_parked(&id) {
             self.queues.park(&id).push(Work::Watch { object: id.clone(), target });
             return None;
@@ -209,6 +242,7 @@ impl Owner {
         let need = Need { part: Part::State, max_age_ms: Some(groups[at].max_age_ms), since: 0, is_new: false };
         let seen = self.look(&target, need, (&id, kind), &self.new_read(cx), &mut 0, cx);
 
+        self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");
         let script = self.scripts.kinds[kind as usize].script.clone().expect("only a script can have set a watch");

@@ -1,0 +1,101 @@
+//! One creator tries to take the time, the queues or the places that another needs.
+
+use crate::strangers::{Plaza, code, event, request};
+use crate::world::{World, buy};
+use lanternfall_model::protocol::{Batch, Create, Op, ToNode};
+use lanternfall_model::{Code, Items, MS, SECOND, script_object_id, wire};
+use lanternfall_sim::cluster::Fate;
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+/// How long each of twenty events, 20 ms apart, takes.
+fn ping_times(plaza: &mut Plaza, door: &str) -> Vec<u64> {
+    let times = (0..20).map(|_| {
+        plaza.cluster.run_for(20 * MS);
+        let asked = plaza.cluster.now();
+        assert_eq!(plaza.cluster.event(door, "ping", json!(null)), Ok(json!("pong")));
+        (plaza.cluster.now() - asked) / MS
+    });
+    times.collect()
+}
+
+#[test]
+fn endless_loops_do_not_delay_a_neighbour() {
+    let mut plaza = Plaza::new();
+    let (door, hog) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "hog", json!({})));
+    (0..100).for_each(|_| _ = plaza.as_mallory(&hog, event("work", json!(1e12))));
+    let times = ping_times(&mut plaza, &door);
+    assert!(plaza.gauges().queued_tasks > 50);
+    assert!(times.iter().all(|ms| *ms <= 10), "{times:?}");
+}
+
+#[test]
+fn a_flood_of_sends_to_a_neighbours_object_does_not_delay_its_other_events() {
+    let mut plaza = Plaza::new();
+    let (door, pest) = (plaza.object("alice", "door", json!({})), plaza.object("mallory", "pest", json!({})));
+    for _ in 0..10 {
+        plaza.as_mallory(&pest, event("pester", json!({ "id": door, "name": "work", "args": 50_000 })));
+    }
+    let times = ping_times(&mut plaza, &door);
+    assert!(plaza.gauges().queued_messages > 1_000);
+    assert!(times.iter().all(|ms| *ms <= 20), "{times:?}");
+}
+
+#[test]
+fn undecided_gifts_leave_room_for_a_purchase() {
+    let mut plaza = Plaza::new();
+    let buyer = plaza.cluster.object_on(2, "buyer", &[("coins", 10)]);
+    let stall = plaza.cluster.object_on(3, "stall", &[("apple", 1)]);
+    let (giver, dusty) = (plaza.id("giver"), crate::strangers::made_by("mallory", "rogue", json!({})));
+    plaza.cluster.call(&giver, Op::Create(Box::new(Create { items: Items::of([("dust", 2_000)]), ..dusty }))).unwrap();
+    let slow = giver.clone();
+    plaza.cluster.steer(move |message| match message {
+        PeerMessage::Vote { coordinator, .. } if *coordinator == slow => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    (0..2).for_each(|_| _ = plaza.as_mallory(&giver, event("shower", json!(buyer))));
+    plaza.cluster.run_for(100 * MS);
+    plaza.cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    assert_eq!(plaza.cluster.count(&stall, "coins"), 10);
+}
+
+#[test]
+fn one_creator_cannot_fill_the_line_for_the_compiler() {
+    let mut plaza = Plaza::new();
+    let script = script_object_id("mallory", "slow");
+    let deploys: Vec<_> =
+        (0..300).map(|_| plaza.as_mallory(&script, Op::Deploy { source: "return {}".into() })).collect();
+    let refused = deploys.into_iter().filter(|deploy| code(plaza.cluster.wait(*deploy)) == Some(Code::Overloaded));
+    assert!((40..=44).contains(&refused.count()));
+}
+
+#[test]
+fn a_small_frame_cannot_ask_for_a_mountain_of_answers_at_once() {
+    let mut plaza = Plaza::new();
+    let id = plaza.object("mallory", "tome", json!({ "text": "x".repeat(60_000) }));
+    let (batch, clock_ms) = plaza.batch();
+    let get = |seq| request(seq, clock_ms, &id, Op::Get { items: false });
+    let peek = ToNode::Peek { number: 1 << 40, id: id.clone(), max_age_ms: 60_000, min_version: 0, timeout_ms: 1_000 };
+    let frames = [
+        ("reads", wire::encode(&ToNode::Batch(Batch { requests: (1..=500).map(get).collect(), ..batch.clone() }))),
+        ("resends", wire::encode(&ToNode::Batch(Batch { requests: vec![get(1)], ..batch.clone() })).repeat(500)),
+        ("peeks", wire::encode(&peek).repeat(500)),
+        (
+            "follows",
+            wire::encode(&ToNode::Follow { shard: batch.shard, reign: batch.reign, ids: vec![id.clone(); 500] }),
+        ),
+        ("maps", wire::encode(&ToNode::WantMap).repeat(500_000)),
+    ];
+    let heard = plaza.listen();
+    let bursts = frames.map(|(name, frame)| {
+        plaza.cluster.send_raw(plaza.mallory, 1, frame);
+        let steps = (0..100).map(|_| {
+            plaza.cluster.run_for(4 * MS);
+            heard.borrow_mut().drain(..).map(|frame| frame.len()).sum::<usize>()
+        });
+        (name, steps.max().unwrap())
+    });
+    assert!(bursts.iter().all(|(_, bytes)| (1..5 << 20).contains(bytes)), "{bursts:?}");
+    plaza.cluster.run_for(SECOND);
+    assert_eq!(plaza.cluster.event(&id, "ping", json!(null)), Ok(json!("pong")));
+}

@@ -1,0 +1,56 @@
+//! About how much memory each creator's objects, timers and watches take in a shard, for its quota.
+
+use super::{Ledger, Plans};
+use lanternfall_model::{Name, Packed};
+
+pub const WATCH_BYTES: usize = 256;
+
+pub fn object_bytes(state: &Packed) -> usize {
+    128 + state.bytes().len()
+}
+
+pub fn timer_bytes(args: &Packed) -> usize {
+    128 + args.bytes().len()
+}
+
+impl Plans {
+    pub(super) fn bytes(&self) -> usize {
+        self.timers.iter().map(|timer| timer_bytes(&timer.args)).sum::<usize>() + self.watches.len() * WATCH_BYTES
+    }
+}
+
+impl Ledger {
+    pub(crate) fn bytes_of(&self, creator: &Name) -> usize {
+        self.sizes.get(creator).copied().unwrap_or(0)
+    }
+
+    /// Something of an object of this kind has changed its size.
+    #[inline]
+    pub(super) fn resize(&mut self, kind: u32, old: usize, new: usize) {
+        if old != new {
+            let size = self.sizes.entry(self.kinds[kind as usize].creator.clone()).or_default();
+            *size = *size + new - old;
+        }
+    }
+
+    #[inline]
+    pub(super) fn resize_plans(&mut self, id: &Name, old: usize, new: usize) {
+        if old != new {
+            self.resize(self.objects.get(id).expect("plans go with their object").kind, old, new);
+        }
+    }
+
+    /// For a snapshot or a split. Returns false if an object has no kind.
+    pub(super) fn count_sizes(&mut self) -> bool {
+        let mut by_kind = vec![0; self.kinds.len()];
+        let objects = self.objects.iter().map(|(_, object)| (object.kind, object_bytes(&object.state)));
+        let plans = self.plans.iter().filter_map(|(id, plans)| Some((self.objects.get(id)?.kind, plans.bytes())));
+        for (kind, bytes) in objects.chain(plans) {
+            let Some(size) = by_kind.get_mut(kind as usize) else { return false };
+            *size += bytes;
+        }
+        self.sizes.clear();
+        (0..).zip(by_kind).for_each(|(kind, bytes)| self.resize(kind, 0, bytes));
+        true
+    }
+}
