@@ -1,16 +1,19 @@
 //! Everything that reaches a handler from outside passes through here, from the host or from the notes.
 
-use crate::luau::{Slot, Stack};
+use crate::luau::{Flow, Slot, Stack};
 use crate::meter::Stop;
-use crate::notes::{self, Tag};
+use crate::notes::{Held, Tag};
 use crate::run::Run;
-use crate::{Answer, Answered, Call, Host, Ticket, budget, value};
-use lanternfall_model::{Code, Error, Packed};
+use crate::value::Refusal;
+use crate::{Answer, Answered, Call, Host, Ticket, budget, fingerprint, value, world};
+use lanternfall_model::{Code, Error, Items, Packed};
 use serde::{Serialize, de::DeserializeOwned};
 use std::fmt::Display;
 
 /// What the host's side of a call costs, roughly.
 const CALL_COST: usize = 150;
+/// The note of a call, without its answer.
+const CALL_NOTE_BYTES: usize = 10;
 
 pub struct Context<'a> {
     pub run: &'a mut Run,
@@ -18,20 +21,32 @@ pub struct Context<'a> {
     pub host: Option<&'a mut dyn Host>,
 }
 
+#[cold]
 pub fn outside_handler() -> Error {
     Code::Invalid.because("world calls and math.random work only inside a handler, not at the top of a script")
 }
 
-/// Refuses an answer before the work of copying it.
-pub fn check_size(answer: &Answer) -> Result<(), Stop> {
-    match answer {
-        Ok(Answered::Views(views))
-            if views.iter().map(|view| view.state.bytes().len()).sum::<usize>() > budget::ANSWER_BYTES =>
-        {
-            Err(Stop::Answer)
+/// Refuses a large answer before the work of copying it. Returns about the size of its note.
+#[inline]
+pub fn check_size(answer: &Answer) -> Result<usize, Stop> {
+    Ok(match answer {
+        Ok(Answered::Value(value) | Answered::Items { items: Items(value), .. }) => value.bytes().len(),
+        Ok(Answered::View(view)) => view.id.len() + view.state.bytes().len(),
+        Ok(Answered::Views(views)) => {
+            let state_bytes = views.iter().map(|view| view.state.bytes().len()).sum::<usize>();
+            if state_bytes > budget::ANSWER_BYTES {
+                return Err(Stop::Answer);
+            }
+            state_bytes + views.iter().map(|view| view.id.len() + 4).sum::<usize>()
         }
-        _ => Ok(()),
-    }
+        Ok(Answered::Count { .. }) => 2,
+        Err(error) => error.message.len(),
+    })
+}
+
+#[inline]
+fn results(stack: Stack, answer: &Answer) -> Result<Flow, Error> {
+    Ok(Flow::Return(world::push_answer(stack, answer.as_ref().map_err(Error::clone)?)?))
 }
 
 impl Context<'_> {
@@ -52,33 +67,54 @@ impl Context<'_> {
         Ok(input)
     }
 
-    /// The answer is `None` if the call must wait.
+    /// Makes a call, and pushes its results unless it must wait.
     #[inline(always)]
-    pub fn call(&mut self, stack: Stack, call: Call) -> Result<(Ticket, Option<Answer>), Error> {
-        stack.meter().work(CALL_COST)?;
-        let ticket = self.run.next_ticket;
+    pub fn call(&mut self, stack: Stack, call: Call) -> Result<Flow, Error> {
+        let (meter, ticket, fingerprint) = (stack.meter(), self.run.next_ticket, fingerprint::of_call(&call));
+        meter.work(CALL_COST)?;
         self.run.next_ticket += 1;
-        let fingerprint = notes::fingerprint(&call);
-        let (noted, answer) = self.input(stack, Tag::Call, |host| {
-            let answer = host.call(ticket, call);
-            answer.as_ref().map_or(Ok(()), check_size)?;
-            Ok((fingerprint, answer))
-        })?;
-        if noted != fingerprint {
-            return Err(stack.meter().stop(Stop::Diverged).into());
+        if self.run.notes.replaying() {
+            return self.replay_call(stack, ticket, fingerprint);
         }
-        Ok((ticket, answer))
+        let answer = self.host.as_deref_mut().ok_or_else(outside_handler)?.call(ticket, call);
+        let answer_bytes = answer.as_ref().map_or(Ok(0), check_size).map_err(|stop| meter.stop(stop))?;
+        meter.allocated_outside(CALL_NOTE_BYTES + answer_bytes);
+        // A `pcall` may catch a failure to push the answer, so it is noted first.
+        let Held::Call(_, answer) = self.run.notes.hold(Held::Call(fingerprint, answer)) else { unreachable!() };
+        match answer {
+            Some(answer) => results(stack, answer),
+            None => Ok(self.run.wait_for(ticket)),
+        }
+    }
+
+    #[cold]
+    fn replay_call(&mut self, stack: Stack, ticket: Ticket, fingerprint: [u8; 4]) -> Result<Flow, Error> {
+        match self.run.notes.replay::<([u8; 4], Option<Answer>)>(Tag::Call) {
+            Ok((noted, Some(answer))) if noted == fingerprint => results(stack, &answer),
+            Ok((noted, None)) if noted == fingerprint => Ok(self.run.wait_for(ticket)),
+            _ => Err(stack.meter().stop(Stop::Diverged).into()),
+        }
     }
 
     /// Encodes a value that leaves the handler. It may hold `self.state`.
+    #[inline]
     pub fn encode(&mut self, stack: Stack, slot: Slot, what: impl Display) -> Result<Packed, Error> {
-        match value::encode(stack, stack.at(slot), 0, None) {
-            Err(refusal) if refusal.wants_state() => {
-                value::encode(stack, stack.at(slot), 0, Some(&self.read_whole_state(stack)?))
-            }
-            encoded => encoded,
+        value::encode(stack, stack.at(slot), 0, None).or_else(|refusal| self.encode_again(stack, slot, *refusal, &what))
+    }
+
+    #[cold]
+    fn encode_again(
+        &mut self,
+        stack: Stack,
+        slot: Slot,
+        refusal: Refusal,
+        what: &dyn Display,
+    ) -> Result<Packed, Error> {
+        if !refusal.wants_state() {
+            return Err(refusal.into_error(what));
         }
-        .map_err(|refusal| refusal.into_error(what))
+        let state = self.read_whole_state(stack)?;
+        value::encode(stack, stack.at(slot), 0, Some(&state)).map_err(|refusal| refusal.into_error(what))
     }
 
     /// SplitMix64, seeded by the host at first use.

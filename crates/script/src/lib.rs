@@ -13,6 +13,7 @@ mod compile;
 mod context;
 mod engine;
 mod failure;
+mod fingerprint;
 mod heap;
 mod isolated;
 mod library;

@@ -13,6 +13,8 @@ const STEP_COST: u64 = 10;
 const READING_COST_MAX: u64 = 1_500_000;
 /// Replay only has to end, so its budgets are this many times larger.
 const UNENFORCED_FACTOR: u64 = 8;
+/// Far past every budget, and too small for the count to overflow before the next check.
+const CHARGE_MAX: usize = u32::MAX as usize;
 /// A block's header, which its limit does not count.
 const HEADER_BYTES: usize = 256;
 
@@ -32,6 +34,7 @@ pub enum Stop {
 }
 
 impl From<Stop> for Error {
+    #[cold]
     fn from(stop: Stop) -> Error {
         let ms = |cost: u64| cost / 1_000_000;
         Code::Limit.because(match stop {
@@ -142,7 +145,7 @@ impl Meter {
 
     #[inline]
     pub fn charge(&self, cost: usize) {
-        self.spent.set(self.spent.get().saturating_add(cost as u64).min(u64::MAX >> 1));
+        self.spent.set(self.spent.get() + cost.min(CHARGE_MAX) as u64);
     }
 
     /// Counts a safepoint, and says whether `check` is due.

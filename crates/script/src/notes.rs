@@ -7,12 +7,18 @@
 //!
 //! Each note is a tag and one postcard value. `Call` and `End` hold fingerprints of what the handler asked and wrote,
 //! so that a replay which takes another path is noticed.
+//!
+//! Most handlers end without waiting, and their notes are never needed. So the common notes are held as they came,
+//! and encoded only when another kind follows, as `End` does.
 
+use crate::Answer;
 use crate::meter::Stop;
+use lanternfall_model::Packed;
 use serde::{Serialize, de::DeserializeOwned};
 use std::mem;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+const HELD_NOTES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum Tag {
@@ -27,8 +33,16 @@ pub enum Tag {
     Resume,
 }
 
+pub enum Held {
+    Field(Packed),
+    /// The call's fingerprint, and its answer unless it had to wait.
+    Call([u8; 4], Option<Answer>),
+}
+
 #[derive(Default)]
 pub struct Notes {
+    /// They come after `fresh`.
+    held: Vec<Held>,
     /// Notes that the host has not taken. The first `whole_bytes` belong to finished turns.
     fresh: Vec<u8>,
     whole_bytes: usize,
@@ -63,34 +77,9 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
     }
 }
 
-/// Hashes a value's encoding without storing it.
-struct Digest(u64);
-
-impl postcard::ser_flavors::Flavor for Digest {
-    type Output = [u8; 4];
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0 = (self.0.rotate_left(23) ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if bytes.len() <= 2 {
-            return bytes.iter().try_for_each(|byte| self.try_push(*byte));
-        }
-        self.0 = xxhash_rust::xxh3::xxh3_64_with_seed(bytes, self.0);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<[u8; 4]> {
-        Ok(((self.0 >> 32) as u32).to_le_bytes())
-    }
-}
-
-pub fn fingerprint(value: &impl Serialize) -> [u8; 4] {
-    postcard::serialize_with_flavor(value, Digest(1)).expect("hashing cannot fail")
+fn append(notes: &mut Vec<u8>, tag: Tag, value: &impl Serialize) {
+    notes.push(tag as u8);
+    postcard::serialize_with_flavor(value, Append(notes)).expect("writing to memory cannot fail");
 }
 
 impl Notes {
@@ -121,11 +110,36 @@ impl Notes {
         }
     }
 
+    #[inline]
+    pub fn hold(&mut self, note: Held) -> &Held {
+        if self.held.len() == HELD_NOTES {
+            self.encode_held();
+        }
+        self.held.push_mut(note)
+    }
+
+    #[inline]
+    pub fn drop_held(&mut self) {
+        self.held.clear();
+    }
+
+    fn encode_held(&mut self) {
+        for note in &self.held {
+            match note {
+                Held::Field(value) => append(&mut self.fresh, Tag::Field, value),
+                Held::Call(fingerprint, answer) => append(&mut self.fresh, Tag::Call, &(fingerprint, answer)),
+            }
+        }
+        self.held.clear();
+    }
+
     /// Returns the size of the note.
     pub fn put(&mut self, tag: Tag, value: &impl Serialize) -> usize {
+        if !self.held.is_empty() {
+            self.encode_held();
+        }
         let before = self.fresh.len();
-        self.fresh.push(tag as u8);
-        postcard::serialize_with_flavor(value, Append(&mut self.fresh)).expect("writing to memory cannot fail");
+        append(&mut self.fresh, tag, value);
         self.fresh.len() - before
     }
 
@@ -149,6 +163,8 @@ impl Notes {
     pub fn take(&mut self) -> Vec<u8> {
         let whole_bytes = mem::take(&mut self.whole_bytes);
         self.earlier_bytes += whole_bytes;
-        self.fresh.drain(..whole_bytes).collect()
+        let taken = self.fresh[..whole_bytes].to_vec();
+        self.fresh.drain(..whole_bytes);
+        taken
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
-use crate::luau::{Known, Ref, Resumed, Stack, Table, Thread, Val, Wake};
+use crate::luau::{Flow, Known, Ref, Resumed, Stack, Table, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
@@ -106,8 +106,9 @@ impl Run {
         self.usage.bytes + self.records.bytes
     }
 
-    pub fn wait_for(&mut self, ticket: Ticket) {
+    pub fn wait_for(&mut self, ticket: Ticket) -> Flow {
         self.waiting.push((ticket, self.current));
+        Flow::Wait
     }
 
     pub fn fork(&mut self, functions: Ref, count: usize) {
@@ -150,6 +151,7 @@ impl Run {
         }
         self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
         self.state.clear(heap.vm.main());
+        self.notes.drop_held();
         self.ready.clear();
         self.waiting.clear();
         self.prefetch = Prefetch::default();

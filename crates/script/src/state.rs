@@ -5,15 +5,16 @@
 //! again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change in a
 //! later turn would be lost.
 
-use crate::context::Context;
+use crate::context::{Context, outside_handler};
+use crate::fingerprint::Fingerprint;
 use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack};
 use crate::meter::Stop;
-use crate::notes::Tag;
+use crate::notes::{Held, Tag};
 use crate::value::{self, look_alike};
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
+use std::cmp::Ordering;
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const ACCESS_COST: usize = 40;
 /// A state is scanned for this many fields in a turn, and then indexed.
@@ -30,8 +31,10 @@ struct Sighting {
 #[derive(Default)]
 struct Field {
     key: Name,
-    /// The turn for which the next three hold.
+    /// The turn for which the next four hold.
     turn: Option<u32>,
+    /// Where the object's state has the value, if it has been looked up.
+    stored: Option<Range<u32>>,
     value: Packed,
     table: Option<Ref>,
     assigned: bool,
@@ -42,6 +45,7 @@ struct Field {
 }
 
 impl Field {
+    #[inline]
     fn sight(&mut self, sighting: Sighting) {
         let branch = sighting.branch;
         let replaced = self.latest.replace(sighting);
@@ -77,25 +81,29 @@ struct Lookup {
     index: Vec<(Range<u32>, Range<u32>)>,
 }
 
+fn part(state: &Packed, range: Range<u32>) -> &[u8] {
+    &state.bytes()[range.start as usize..range.end as usize]
+}
+
 impl Lookup {
-    fn find<'a>(&mut self, stack: Stack, state: &'a Packed, key: &str) -> &'a [u8] {
+    fn find(&mut self, stack: Stack, state: &Packed, key: &str) -> Range<u32> {
         let bytes = state.bytes();
+        let range = |part: &[u8]| {
+            let start = (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
+            start..start + part.len() as u32
+        };
         self.scans += 1;
         if self.scans <= SCANS_BEFORE_INDEX {
             stack.meter().charge(bytes.len() / 8);
-            return state.field(key.as_bytes());
+            let value = state.field(key.as_bytes());
+            return if value.is_empty() { 0..0 } else { range(value) };
         }
         if self.index.is_empty() {
-            let range = |part: &[u8]| {
-                let start = (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
-                start..start + part.len() as u32
-            };
             self.index.extend(state.fields().map(|(key, value)| (range(key), range(value))));
             stack.meter().allocated_outside(size_of_val(&self.index[..]));
         }
-        let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
-        let found = self.index.binary_search_by(|(name, _)| part(name).cmp(key.as_bytes()));
-        found.map_or(&[], |at| part(&self.index[at].1))
+        let found = self.index.binary_search_by(|(name, _)| part(state, name.clone()).cmp(key.as_bytes()));
+        found.map_or(0..0, |at| self.index[at].1.clone())
     }
 }
 
@@ -113,9 +121,15 @@ pub struct State {
 }
 
 impl State {
+    #[inline]
     fn entry(&mut self, stack: Stack, key: &str) -> usize {
         stack.meter().charge(ACCESS_COST + key.len() / 4);
-        self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).unwrap_or_else(|at| {
+        // Keys mostly differ in their first byte, so this is quicker than a call to `memcmp`.
+        let found = self.fields.binary_search_by(|field| match field.key.bytes().next().cmp(&key.bytes().next()) {
+            Ordering::Equal => field.key.as_str().cmp(key),
+            unequal => unequal,
+        });
+        found.unwrap_or_else(|at| {
             stack.meter().charge((self.fields.len() - at) * 4);
             stack.meter().allocated_outside(size_of::<Field>() + key.len());
             self.fields.insert(at, Field { key: Name::new(key), ..Field::default() });
@@ -128,9 +142,11 @@ impl State {
         self.fields.iter().map(|field| &field.value)
     }
 
+    #[inline]
     pub fn clear(&mut self, stack: Stack) {
-        for table in self.fields.drain(..).filter_map(|field| field.table) {
-            stack.release(table);
+        if !self.fields.is_empty() {
+            self.fields.iter_mut().filter_map(|field| field.table.take()).for_each(|table| stack.release(table));
+            self.fields.clear();
         }
         self.forget_turn();
         (self.listing, self.has_frozen_tables) = (None, false);
@@ -149,18 +165,24 @@ impl Context<'_> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;
         let at = state.entry(stack, key);
-        if state.fields[at].turn != Some(turn) {
-            let mut lookup = std::mem::take(&mut state.lookup);
-            let value = match &state.whole {
-                Some(whole) => Ok(Packed::from_bytes(lookup.find(stack, whole, key))),
-                None => self
-                    .input(stack, Tag::Field, |host| Ok(Packed::from_bytes(lookup.find(stack, host.object().0, key)))),
+        let field = &mut state.fields[at];
+        if field.turn != Some(turn) {
+            let (notes, meter) = (&mut self.run.notes, stack.meter());
+            field.stored = None;
+            field.value = match &state.whole {
+                Some(whole) => Packed::from_bytes(part(whole, state.lookup.find(stack, whole, key))),
+                None if notes.replaying() => notes.replay(Tag::Field).map_err(|stop| meter.stop(stop))?,
+                None => {
+                    let (object, _) = self.host.as_deref().ok_or_else(outside_handler)?.object();
+                    let bytes = part(object, field.stored.insert(state.lookup.find(stack, object, key)).clone());
+                    meter.allocated_outside(2 + bytes.len());
+                    let value = Packed::from_bytes(bytes);
+                    notes.hold(Held::Field(value.clone()));
+                    value
+                }
             };
-            self.run.state.lookup = lookup;
-            let field = &mut self.run.state.fields[at];
-            (field.value, field.turn, field.assigned) = (value?, Some(turn), false);
+            (field.turn, field.assigned) = (Some(turn), false);
         }
-        let field = &mut self.run.state.fields[at];
         if !field.latest.as_ref().is_some_and(|seen| seen.turn == turn && seen.branch == branch) {
             stack.meter().allocated_outside(field.earlier.len().min(1) * size_of::<Sighting>());
             stack.meter().charge(field.earlier.len());
@@ -179,8 +201,11 @@ impl Context<'_> {
         match &field.table {
             Some(table) => stack.push_ref(table),
             None => {
-                value::push(stack, field.value.bytes())?;
-                field.table = (stack.kind(-1) == Kind::Table).then(|| stack.keep(-1));
+                let value = value::decode(stack, field.value.bytes())?;
+                stack.push(value);
+                if value.table().is_some() {
+                    field.table = Some(stack.keep(-1));
+                }
             }
         }
         Ok(())
@@ -210,6 +235,9 @@ impl Context<'_> {
         if let Some(old) = std::mem::replace(&mut field.table, table) {
             stack.release(old);
         }
+        if field.turn != Some(turn) {
+            field.stored = None;
+        }
         (field.value, field.turn, field.assigned) = (value, Some(turn), true);
         Ok(())
     }
@@ -217,7 +245,8 @@ impl Context<'_> {
     fn refuse_lost_update(&mut self, stack: Stack, key: &str, seen: &Packed) -> Result<(), Error> {
         let mut lookup = std::mem::take(&mut self.run.state.lookup);
         let clashes = self.input(stack, Tag::Clash, |host| {
-            let changed = !look_alike(lookup.find(stack, host.object().0, key), seen.bytes());
+            let (object, _) = host.object();
+            let changed = !look_alike(part(object, lookup.find(stack, object, key)), seen.bytes());
             if changed && !host.has_had_effect() { Err(Stop::Restart) } else { Ok(changed) }
         });
         self.run.state.lookup = lookup;
@@ -303,14 +332,19 @@ impl Context<'_> {
     }
 
     /// Returns the turn's patch, and a fingerprint of what it wrote. A replay has no use for the patch.
+    #[inline]
     pub fn end_state_turn(&mut self, stack: Stack, will_resume: bool) -> Result<(Packed, u32), Error> {
-        let (turn, state) = (self.run.turn, &mut self.run.state);
-        if state.fields.is_empty() {
-            state.forget_turn();
+        if self.run.state.fields.is_empty() {
+            self.run.state.forget_turn();
             return Ok((Packed::EMPTY_MAP, 0));
         }
+        self.patch_fields(stack, will_resume)
+    }
+
+    fn patch_fields(&mut self, stack: Stack, will_resume: bool) -> Result<(Packed, u32), Error> {
+        let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
-        let (mut fingerprint, mut bytes) = (0, 0);
+        let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
                 let value = field.current(stack)?;
@@ -325,9 +359,9 @@ impl Context<'_> {
                 check_state_size(bytes)?;
             }
             if will_resume && field.assigned {
-                fingerprint = xxh3_64_with_seed(field.key.as_bytes(), fingerprint);
-                fingerprint = xxh3_64_with_seed(field.value.bytes(), fingerprint);
+                fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
+            any_assigned |= field.assigned;
             if let Some(table) = field.table.take() {
                 if will_resume {
                     stack.push_ref(&table);
@@ -338,11 +372,13 @@ impl Context<'_> {
                 stack.release(table);
             }
         }
-        let patch = self.host.as_deref().map_or(Packed::EMPTY_MAP, |host| {
+        let patch = self.host.as_deref().filter(|_| any_assigned).map_or(Packed::EMPTY_MAP, |host| {
+            let (object, _) = host.object();
             Packed::build(|writer| {
                 writer.map();
                 for field in state.fields.iter().filter(|field| field.turn == Some(turn) && field.assigned) {
-                    if !look_alike(state.lookup.find(stack, host.object().0, &field.key), field.value.bytes()) {
+                    let stored = field.stored.clone().unwrap_or_else(|| state.lookup.find(stack, object, &field.key));
+                    if !look_alike(part(object, stored), field.value.bytes()) {
                         writer.chunk(field.key.as_bytes());
                         writer.chunk(field.value.bytes());
                     }
@@ -350,7 +386,7 @@ impl Context<'_> {
             })
         });
         state.forget_turn();
-        Ok((patch, fingerprint as u32))
+        Ok((patch, fingerprint.finish()))
     }
 }
 

@@ -36,17 +36,6 @@ fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> R
     Ok(arguments)
 }
 
-#[inline(always)]
-fn perform(stack: Stack, context: &mut Context, call: Call) -> Called {
-    match context.call(stack, call)? {
-        (_, Some(answer)) => Ok(Flow::Return(push_answer(stack, &answer?)?)),
-        (ticket, None) => {
-            context.run.wait_for(ticket);
-            Ok(Flow::Wait)
-        }
-    }
-}
-
 pub fn view_table<'a>(stack: Stack<'a>, view: &View) -> Result<Table<'a>, Stop> {
     let table = records::map(stack, 4);
     table.insert(stack, stack.known(Known::Id), stack.new_text(view.id.as_bytes()));
@@ -57,6 +46,7 @@ pub fn view_table<'a>(stack: Stack<'a>, view: &View) -> Result<Table<'a>, Stop> 
 }
 
 /// Returns the number of results.
+#[inline]
 pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
     let (version, age_ms) = match answer {
         Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
@@ -94,7 +84,7 @@ fn query(arguments: Arguments, context: &mut Context, query: Query, options_slot
         return Err(arguments.refuse(Code::Invalid, "opts may have fresh or max_age_ms, not both"));
     }
     let max_age_ms = (!fresh).then(|| max_age_ms.unwrap_or(context.run.max_age_ms));
-    let flow = perform(arguments.stack, context, Call::Read { query, max_age_ms, timeout_ms })?;
+    let flow = context.call(arguments.stack, Call::Read { query, max_age_ms, timeout_ms })?;
     if let (Flow::Wait, false, Some(id)) = (&flow, fresh, arguments.stack.text(1)) {
         prefetch::after_miss(arguments.stack, context, id);
     }
@@ -164,7 +154,7 @@ fn write(stack: Stack, context: &mut Context) -> Called {
     };
     let write = Write { set, add, if_version: if_version.map(version).transpose()? };
     let Options { timeout_ms, key, .. } = arguments.options(context, 3, ["timeout_ms", "key"])?;
-    perform(stack, context, Call::Write { id, write, key, timeout_ms })
+    context.call(stack, Call::Write { id, write, key, timeout_ms })
 }
 
 fn call(stack: Stack, context: &mut Context) -> Called {
@@ -172,7 +162,7 @@ fn call(stack: Stack, context: &mut Context) -> Called {
     let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
     let args = arguments.value(context, 3, "args")?;
     let Options { timeout_ms, key, offer, .. } = arguments.options(context, 4, ["timeout_ms", "key", "offer"])?;
-    perform(stack, context, Call::Call { id, name, args, offer, key, timeout_ms })
+    context.call(stack, Call::Call { id, name, args, offer, key, timeout_ms })
 }
 
 fn send(stack: Stack, context: &mut Context) -> Called {
@@ -182,7 +172,7 @@ fn send(stack: Stack, context: &mut Context) -> Called {
     }
     let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
     let args = arguments.value(context, 3, "args")?;
-    perform(stack, context, Call::Send { id, name, args })
+    context.call(stack, Call::Send { id, name, args })
 }
 
 fn trade(stack: Stack, context: &mut Context) -> Called {
@@ -193,7 +183,7 @@ fn trade(stack: Stack, context: &mut Context) -> Called {
     let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| arguments.items(context, slot, what));
     let (give, take) = (side(give, "give")?, side(take, "take")?);
     let timeout_ms = arguments.options(context, 2, ["timeout_ms"])?.timeout_ms;
-    perform(stack, context, Call::Trade { with, give, take, timeout_ms })
+    context.call(stack, Call::Trade { with, give, take, timeout_ms })
 }
 
 fn watch(stack: Stack, context: &mut Context) -> Called {
@@ -201,11 +191,11 @@ fn watch(stack: Stack, context: &mut Context) -> Called {
     let (id, name) = (arguments.id(1, "id")?, arguments.name(2, "handler")?);
     let Options { max_age_ms, max_hz, .. } = arguments.options(context, 3, ["max_age_ms", "max_hz"])?;
     let max_age_ms = max_age_ms.unwrap_or(context.run.max_age_ms);
-    perform(stack, context, Call::Watch { id, name, max_age_ms, max_hz })
+    context.call(stack, Call::Watch { id, name, max_age_ms, max_hz })
 }
 
 fn unwatch(stack: Stack, context: &mut Context) -> Called {
-    perform(stack, context, Call::Unwatch { id: arguments(stack, "unwatch", 1)?.id(1, "id")? })
+    context.call(stack, Call::Unwatch { id: arguments(stack, "unwatch", 1)?.id(1, "id")? })
 }
 
 fn timer(arguments: Arguments, context: &mut Context, repeats: bool) -> Called {
@@ -214,20 +204,20 @@ fn timer(arguments: Arguments, context: &mut Context, repeats: bool) -> Called {
         return Err(arguments.refuse(Code::Limit, format_args!("ms must be at least {TIMER_PERIOD_MS_MIN}")));
     }
     let args = arguments.value(context, 3, "args")?;
-    perform(arguments.stack, context, Call::Timer { name, ms, repeats, args })
+    context.call(arguments.stack, Call::Timer { name, ms, repeats, args })
 }
 
 fn cancel(stack: Stack, context: &mut Context) -> Called {
-    perform(stack, context, Call::Cancel { name: arguments(stack, "cancel", 1)?.name(1, "timer")? })
+    context.call(stack, Call::Cancel { name: arguments(stack, "cancel", 1)?.name(1, "timer")? })
 }
 
 fn lock(stack: Stack, context: &mut Context) -> Called {
-    perform(stack, context, Call::Lock { name: waiting_arguments(stack, "lock", 1)?.name(1, "lock")? })
+    context.call(stack, Call::Lock { name: waiting_arguments(stack, "lock", 1)?.name(1, "lock")? })
 }
 
 fn sleep(stack: Stack, context: &mut Context) -> Called {
     let ms = waiting_arguments(stack, "sleep", 1)?.milliseconds(1, "ms", budget::SLEEP_MS)?;
-    perform(stack, context, Call::Sleep { ms })
+    context.call(stack, Call::Sleep { ms })
 }
 
 fn now(stack: Stack, context: &mut Context) -> Called {
@@ -238,7 +228,7 @@ fn now(stack: Stack, context: &mut Context) -> Called {
 fn emit(stack: Stack, context: &mut Context) -> Called {
     let arguments = arguments(stack, "emit", 2)?;
     let call = Call::Emit { name: arguments.name(1, "event")?, data: arguments.value(context, 2, "data")? };
-    perform(stack, context, call)
+    context.call(stack, call)
 }
 
 fn spawn(stack: Stack, context: &mut Context) -> Called {
@@ -250,7 +240,7 @@ fn spawn(stack: Stack, context: &mut Context) -> Called {
         script: script.map(|slot| arguments.name(slot, "script")).transpose()?,
         state: state.map_or(Ok(Packed::EMPTY_MAP), |slot| arguments.map(context, slot, "state"))?,
     };
-    perform(stack, context, call)
+    context.call(stack, call)
 }
 
 fn missing(stack: Stack, _: &mut Context) -> Called {
@@ -281,7 +271,7 @@ pub fn push_library(stack: Stack) {
     define(stack, c"now", now);
     define(stack, c"emit", emit);
     define(stack, c"spawn", spawn);
-    define(stack, c"destroy", |stack: Stack, context: &mut Context| perform(stack, context, Call::Destroy));
+    define(stack, c"destroy", |stack: Stack, context: &mut Context| context.call(stack, Call::Destroy));
 
     stack.push_table(0, 1);
     define(stack, c"__index", missing);

@@ -15,6 +15,7 @@ mod layout;
 mod stack;
 mod vm;
 
+pub use keys::ends;
 pub use layout::{Room, Table, Val};
 pub use stack::{Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};

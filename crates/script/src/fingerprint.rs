@@ -1,0 +1,84 @@
+//! A short hash of what a handler asked for, by which a replay notices that it has taken another path.
+//!
+//! Every call pays for it, so it takes whole words. Hashing the call's encoding cost five times as much.
+
+use crate::luau::ends;
+use crate::{Call, Query};
+use lanternfall_model::{Name, Offer, protocol::Write};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Copy)]
+pub struct Fingerprint(pub u64);
+
+impl Fingerprint {
+    #[inline]
+    fn word(self, word: impl Into<u64>) -> Fingerprint {
+        Fingerprint((self.0.rotate_left(23) ^ word.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    #[inline]
+    pub fn bytes(self, bytes: &[u8]) -> Fingerprint {
+        if bytes.len() > 16 {
+            return Fingerprint(xxh3_64_with_seed(bytes, self.0));
+        }
+        let [first, last] = ends(bytes);
+        self.word(bytes.len() as u64).word(first).word(last)
+    }
+
+    #[inline]
+    fn name(self, name: &Name) -> Fingerprint {
+        self.bytes(name.as_bytes())
+    }
+
+    #[inline]
+    fn option<T>(self, value: Option<T>, add: impl FnOnce(Fingerprint, T) -> Fingerprint) -> Fingerprint {
+        value.map_or(self.word(false), |value| add(self.word(true), value))
+    }
+
+    pub fn finish(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
+#[inline]
+pub fn of_call(call: &Call) -> [u8; 4] {
+    let (kind, name) = (Fingerprint, Fingerprint::name);
+    let fingerprint = match call {
+        Call::Read { query, max_age_ms, timeout_ms } => match query {
+            Query::State(id) => kind(1).name(id),
+            Query::States(ids) => ids.iter().fold(kind(2), name),
+            Query::Count(id, item) => kind(3).name(id).name(item),
+            Query::Items(id) => kind(4).name(id),
+        }
+        .word(max_age_ms.map_or(u64::MAX, u64::from))
+        .word(*timeout_ms),
+        Call::Write { id, write: Write { set, add, if_version }, key, timeout_ms } => {
+            let write = kind(5).name(id).bytes(set.bytes()).bytes(add.bytes()).option(*if_version, Fingerprint::word);
+            write.option(key.as_ref(), name).word(*timeout_ms)
+        }
+        Call::Call { id, name: handler, args, offer, key, timeout_ms } => {
+            let sides =
+                |so_far: Fingerprint, offer: &Offer| so_far.bytes(offer.give.0.bytes()).bytes(offer.want.0.bytes());
+            let call = kind(6).name(id).name(handler).bytes(args.bytes()).option(offer.as_deref(), sides);
+            call.option(key.as_ref(), name).word(*timeout_ms)
+        }
+        Call::Trade { with, give, take, timeout_ms } => {
+            kind(7).name(with).bytes(give.0.bytes()).bytes(take.0.bytes()).word(*timeout_ms)
+        }
+        Call::Lock { name } => kind(8).name(name),
+        Call::Sleep { ms } => kind(9).word(*ms),
+        Call::Send { id, name, args } => kind(10).name(id).name(name).bytes(args.bytes()),
+        Call::Watch { id, name, max_age_ms, max_hz } => {
+            kind(11).name(id).name(name).word(*max_age_ms).option(max_hz.map(f64::to_bits), Fingerprint::word)
+        }
+        Call::Unwatch { id } => kind(12).name(id),
+        Call::Timer { name, ms, repeats, args } => kind(13).name(name).word(*ms).word(*repeats).bytes(args.bytes()),
+        Call::Cancel { name } => kind(14).name(name),
+        Call::Emit { name, data } => kind(15).name(name).bytes(data.bytes()),
+        Call::Spawn { name: object, script, state } => {
+            kind(16).name(object).option(script.as_ref(), name).bytes(state.bytes())
+        }
+        Call::Destroy => kind(17).word(false),
+    };
+    fingerprint.finish().to_le_bytes()
+}
