@@ -1,7 +1,7 @@
 //! Reads and checks the arguments of `world` calls. Every refusal names the call and the argument.
 
 use crate::context::Context;
-use crate::luau::{Kind, Known, Slot, Stack};
+use crate::luau::{Kind, Known, Slot, Stack, Val};
 use crate::value;
 use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, KEY_BYTES, TIMEOUT_MS};
 use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Value, check_id, check_name};
@@ -30,6 +30,7 @@ impl<'a> Arguments<'a> {
         code.because(format!("world.{}: {problem}", self.call))
     }
 
+    #[cold]
     fn own(self, error: Error) -> Error {
         self.refuse(error.code, error.message)
     }
@@ -41,12 +42,17 @@ impl<'a> Arguments<'a> {
         self.refuse(Code::Invalid, format_args!("{what} must be {kind}, got {}", found.trim_end_matches(".0")))
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
-        self.stack.at(slot).utf8().ok_or_else(|| match self.stack.kind(slot) {
+        self.stack.at(slot).utf8().ok_or_else(|| self.not_text(slot, what))
+    }
+
+    #[cold]
+    fn not_text(self, slot: Slot, what: &str) -> Error {
+        match self.stack.kind(slot) {
             Kind::Text => self.refuse(Code::Invalid, format_args!("{what} is not UTF-8 text")),
             _ => self.expected(slot, what, "a string"),
-        })
+        }
     }
 
     #[inline]
@@ -108,21 +114,24 @@ impl<'a> Arguments<'a> {
     }
 
     /// Pushes the fields of a table, and returns the slots of those that it has, in the order of `names`.
+    #[inline(always)]
     pub fn fields<const N: usize>(self, table: Slot, what: &str, names: [&str; N]) -> Result<[Option<Slot>; N], Error> {
         let stack = self.stack;
-        if stack.kind(table) != Kind::Table || stack.is(table, Known::StateProxy) {
+        let Some(fields) = stack.at(table).table().filter(|_| !stack.is(table, Known::StateProxy)) else {
             return Err(self.expected(table, what, "a plain table"));
-        }
-        stack.reserve(2 * N as Slot + 8);
-        let (mut slots, mut cursor, mut unknown) = ([None; N], 0, None);
-        while stack.next_entry(table, &mut cursor) {
-            let key = stack.text(-2).unwrap_or(b"[1]");
+        };
+        let (mut slots, mut unknown) = ([None; N], None);
+        let elements = (0..).map_while(|at| fields.element(at)).filter(|element| !element.is_nil());
+        for (key, value) in fields.fields().chain(elements.map(|element| (Val::NIL, element))) {
+            let key = key.text().unwrap_or(b"[1]");
             match names.iter().position(|name| name.as_bytes() == key) {
-                Some(position) => slots[position] = Some(stack.top()),
+                Some(position) => {
+                    stack.push(value);
+                    slots[position] = Some(stack.top());
+                }
                 None => {
                     // The least one, because the order of entries can differ in a replay.
                     unknown = Some(unknown.map_or(key, |least: &[u8]| least.min(key)));
-                    stack.pop(2);
                     stack.meter().work(50)?;
                 }
             }
@@ -138,7 +147,7 @@ impl<'a> Arguments<'a> {
         Ok(Offer { give: side(give, "opts.offer.give")?, want: side(want, "opts.offer.want")? })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn options<const N: usize>(
         self,
         context: &mut Context,
@@ -147,11 +156,21 @@ impl<'a> Arguments<'a> {
     ) -> Result<Options, Error> {
         let mut options = Options { timeout_ms: DEFAULT_TIMEOUT_MS, ..Options::default() };
         if self.stack.kind(slot) != Kind::Nil {
-            for (name, slot) in names.into_iter().zip(self.fields(slot, "opts", names)?) {
-                slot.map_or(Ok(()), |slot| self.option(context, name, slot, &mut options))?;
-            }
+            self.given_options(context, slot, names, &mut options)?;
         }
         Ok(options)
+    }
+
+    #[inline(never)]
+    fn given_options<const N: usize>(
+        self,
+        context: &mut Context,
+        slot: Slot,
+        names: [&str; N],
+        options: &mut Options,
+    ) -> Result<(), Error> {
+        let mut given = names.into_iter().zip(self.fields(slot, "opts", names)?);
+        given.try_for_each(|(name, slot)| slot.map_or(Ok(()), |slot| self.option(context, name, slot, options)))
     }
 
     fn option(self, context: &mut Context, name: &str, slot: Slot, options: &mut Options) -> Result<(), Error> {

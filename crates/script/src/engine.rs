@@ -127,13 +127,14 @@ impl Engine {
         self.store.heaps.iter().map(|heap| heap.vm.heap_bytes()).sum()
     }
 
+    #[inline]
     fn new_handler(&mut self, script: &Script, event: &Invocation) -> Result<Handler, Error> {
         let (module, load_cost) = self.store.module_for(script)?;
         let mut handler = self.spare.pop().unwrap_or_else(|| Handler(Box::default()));
         let parts = &mut *handler.0;
         (parts.engine, parts.module, parts.unreported_cost) = (self.id, module, load_cost);
-        parts.run.handlers = self.store.modules[module].handlers.alias();
-        parts.run.usage.longest_string = self.store.modules[module].longest_string;
+        let module = &self.store.modules[module];
+        (parts.run.handlers, parts.run.usage.longest_string) = (module.handlers.alias(), module.longest_string);
         parts.run.object = event.object.clone();
         parts.run.script = script.name.clone();
         parts.run.max_age_ms = script.max_age_ms;
@@ -148,13 +149,13 @@ impl Engine {
         let is_live = !run.notes.replaying();
         heap.vm.meter().begin_slice(run.usage, module.bytes, if is_live { Mode::Live } else { Mode::Replay });
 
-        heap.vm.main().records().swap_lent(&mut run.records);
+        heap.vm.records().swap_lent(&mut run.records);
         let mut context = Context { run, host: host.filter(|_| is_live).map(|host| host as &mut dyn Host) };
-        let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event));
+        let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.event_fields));
         let mut end = begun.and_then(|()| context.run_slice(heap));
         let (Context { run, host }, meter) = (context, heap.vm.meter());
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
-        heap.vm.main().records().swap_lent(&mut run.records);
+        heap.vm.records().swap_lent(&mut run.records);
         run.usage = meter.usage();
         if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. })) {
             run.usage.turn_cost = 0;
@@ -188,6 +189,7 @@ impl Engine {
         Turn { end, cost }
     }
 
+    #[inline]
     fn retire(&mut self, mut handler: Handler, returned: bool) {
         let Parts { module, holding, run, .. } = &mut *handler.0;
         let is_reusable = run.usage.bytes < FREE_HELD_BYTES && !run.notes.replaying();

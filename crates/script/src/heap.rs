@@ -71,11 +71,13 @@ impl Heap {
         self.next_step_at_bytes = self.next_step_at_bytes.saturating_sub(2 * bytes);
     }
 
+    #[inline]
     pub fn take_thread(&mut self) -> Thread {
         self.spare_threads.pop().unwrap_or_else(|| self.vm.new_thread())
     }
 
     /// A thread that `is_plain` has returned, and its stack has not grown much.
+    #[inline]
     pub fn return_thread(&mut self, thread: Thread, is_plain: bool) {
         if self.spare_threads.len() == SPARE_THREADS {
             return self.vm.drop_thread(thread);

@@ -21,6 +21,14 @@ pub struct Prefetch {
     fruitless: u8,
 }
 
+impl Prefetch {
+    #[inline]
+    pub fn clear(&mut self) {
+        (self.args, self.fruitless) = (Packed::NIL, 0);
+        self.asked.clear();
+    }
+}
+
 fn text(bytes: &[u8]) -> Option<&[u8]> {
     if let Value::Text(text) = Value::read(bytes) { Some(text) } else { None }
 }

@@ -5,12 +5,12 @@
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
-use crate::luau::{Flow, Known, Ref, Resumed, Stack, Table, Thread, Val, Wake};
+use crate::luau::{Flow, Known, Ref, Resumed, Stack, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
-use crate::{Answer, Invocation, Ticket, budget, failure, records, value, world};
+use crate::{Answer, EventFields, Invocation, Ticket, budget, event, failure, records, world};
 use lanternfall_model::{Code, Error, Name, Packed};
 
 const TURN_COST: usize = 150;
@@ -67,35 +67,6 @@ pub enum SliceEnd {
     Preempted,
 }
 
-fn event_table<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>) -> Result<Table<'a>, Stop> {
-    let present = [!event.args.is_nil(), event.avatar.is_some(), event.offer.is_some(), event.view.is_some()];
-    let count = 1 + present.into_iter().filter(|present| *present).count() + 2 * usize::from(event.from.is_some());
-    let table = records::map(stack, count);
-    table.insert(stack, stack.known(Known::Name), name);
-    if let Some(avatar) = &event.avatar {
-        table.insert(stack, stack.known(Known::Avatar), stack.new_text(avatar.as_bytes()));
-    }
-    if !event.args.is_nil() {
-        table.insert(stack, stack.known(Known::Args), value::decode(stack, event.args.bytes())?);
-    }
-    if let Some(offer) = &event.offer {
-        let sides = records::map(stack, 2);
-        for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
-            sides.insert(stack, stack.known(key), value::decode_map(stack, items.0.fields())?.value());
-        }
-        table.insert(stack, stack.known(Known::Offer), sides.value());
-    }
-    if let Some(from) = &event.from {
-        for (key, name) in [("from", &from.0), ("from_creator", &from.1)] {
-            table.insert(stack, stack.key(key.as_bytes()), stack.new_text(name.as_bytes()));
-        }
-    }
-    if let Some(view) = &event.view {
-        table.insert(stack, stack.key(b"view"), world::view_table(stack, view)?.value());
-    }
-    Ok(table)
-}
-
 impl Run {
     pub fn branch_id(&self) -> u32 {
         self.current as u32
@@ -120,9 +91,11 @@ impl Run {
     }
 
     /// Readies the first branch to call the event's handler.
-    pub fn begin(&mut self, heap: &mut Heap, event: &Invocation) -> Result<(), Error> {
+    pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, seen: EventFields) -> Result<(), Error> {
         self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
-        self.prefetch.args = event.args.clone();
+        if !event.args.is_nil() {
+            self.prefetch.args = event.args.clone();
+        }
         let stack = self.stack(heap, 0);
         let name = stack.key(event.name.as_bytes());
         let handler = stack.kept(&self.handlers).table().map_or(Val::NIL, |handlers| handlers.field(name));
@@ -131,7 +104,7 @@ impl Run {
         };
         stack.push(handler);
         stack.push_known(Known::SelfProxy);
-        stack.push(if parameters >= 2 { event_table(stack, event, name)?.value() } else { Val::NIL });
+        stack.push(if parameters >= 2 { event::table(stack, event, name, seen)?.value() } else { Val::NIL });
         self.ready.push((0, Wake::With(2)));
         Ok(())
     }
@@ -140,7 +113,7 @@ impl Run {
     pub fn end(&mut self, heap: &mut Heap, returned: bool) {
         let is_small = self.usage.bytes < budget::FREE_HELD_BYTES;
         records::take_back(heap.vm.main(), &mut self.records);
-        for branch in self.branches.drain(..) {
+        while let Some(branch) = self.branches.pop() {
             if let Some(thread) = branch.thread {
                 heap.return_thread(thread, returned && is_small);
             }
@@ -154,7 +127,7 @@ impl Run {
         self.notes.drop_held();
         self.ready.clear();
         self.waiting.clear();
-        self.prefetch = Prefetch::default();
+        self.prefetch.clear();
         (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
         (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
         self.failed_in_world = false;

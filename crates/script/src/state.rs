@@ -7,16 +7,16 @@
 
 use crate::context::{Context, outside_handler};
 use crate::fingerprint::Fingerprint;
-use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack};
+use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
 use crate::notes::{Held, Tag};
 use crate::value::{self, look_alike};
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
-use std::cmp::Ordering;
 use std::ops::Range;
 
 const ACCESS_COST: usize = 40;
+const FEW_FIELDS: usize = 8;
 /// A state is scanned for this many fields in a turn, and then indexed.
 const SCANS_BEFORE_INDEX: u32 = 8;
 
@@ -31,6 +31,7 @@ struct Sighting {
 #[derive(Default)]
 struct Field {
     key: Name,
+    ends: [u64; 2],
     /// The turn for which the next four hold.
     turn: Option<u32>,
     /// Where the object's state has the value, if it has been looked up.
@@ -124,15 +125,19 @@ impl State {
     #[inline]
     fn entry(&mut self, stack: Stack, key: &str) -> usize {
         stack.meter().charge(ACCESS_COST + key.len() / 4);
-        // Keys mostly differ in their first byte, so this is quicker than a call to `memcmp`.
-        let found = self.fields.binary_search_by(|field| match field.key.bytes().next().cmp(&key.bytes().next()) {
-            Ordering::Equal => field.key.as_str().cmp(key),
-            unequal => unequal,
-        });
-        found.unwrap_or_else(|at| {
+        // The ends of two keys nearly always settle it, with no call to `memcmp`.
+        let ends = ends(key.as_bytes());
+        let mut few = self.fields.iter().take(FEW_FIELDS);
+        let found =
+            few.position(|field| field.ends == ends && field.key.len() == key.len()).filter(|_| key.len() <= 16);
+        found.unwrap_or_else(|| self.search_or_add(stack, key))
+    }
+
+    fn search_or_add(&mut self, stack: Stack, key: &str) -> usize {
+        self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).unwrap_or_else(|at| {
             stack.meter().charge((self.fields.len() - at) * 4);
             stack.meter().allocated_outside(size_of::<Field>() + key.len());
-            self.fields.insert(at, Field { key: Name::new(key), ..Field::default() });
+            self.fields.insert(at, Field { key: Name::new(key), ends: ends(key.as_bytes()), ..Field::default() });
             at
         })
     }
@@ -161,6 +166,7 @@ impl State {
 
 impl Context<'_> {
     /// Loads a field for this turn, and records that the running branch has read it.
+    #[inline]
     fn read_field(&mut self, stack: Stack, key: &str) -> Result<&mut Field, Error> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;

@@ -36,9 +36,11 @@ fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> R
     Ok(arguments)
 }
 
-pub fn view_table<'a>(stack: Stack<'a>, view: &View) -> Result<Table<'a>, Stop> {
+/// `asked` may be the string of the view's id, which is then not looked up again.
+pub fn view_table<'a>(stack: Stack<'a>, view: &View, asked: Val<'a>) -> Result<Table<'a>, Stop> {
     let table = records::map(stack, 4);
-    table.insert(stack, stack.known(Known::Id), stack.new_text(view.id.as_bytes()));
+    let id = if asked.text() == Some(view.id.as_bytes()) { asked } else { stack.new_text(view.id.as_bytes()) };
+    table.insert(stack, stack.known(Known::Id), id);
     table.insert(stack, stack.known(Known::State), value::decode_map(stack, view.state.fields())?.value());
     table.insert(stack, stack.known(Known::Version), Val::of_number(view.version as f64));
     table.insert(stack, stack.known(Known::AgeMs), Val::of_number(view.age_ms.into()));
@@ -51,13 +53,14 @@ pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
     let (version, age_ms) = match answer {
         Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
         Answered::View(view) => {
-            stack.push(view_table(stack, view)?.value());
+            stack.push(view_table(stack, view, stack.at(1))?.value());
             return Ok(1);
         }
         Answered::Views(views) => {
             let list = records::list(stack, views.len());
             for (at, view) in views.iter().enumerate() {
-                list.set_element(stack, at, view_table(stack, view)?.value());
+                let asked = stack.at(1).table().and_then(|ids| ids.element(at)).unwrap_or(Val::NIL);
+                list.set_element(stack, at, view_table(stack, view, asked)?.value());
             }
             stack.push(list.value());
             return Ok(1);

@@ -1,6 +1,8 @@
 //! Luau's instructions, numbered as in `Bytecode.h`.
 
+pub const LOADNIL: u8 = 2;
 pub const LOADB: u8 = 3;
+pub const LOADK: u8 = 5;
 pub const MOVE: u8 = 6;
 pub const GETGLOBAL: u8 = 7;
 pub const SETGLOBAL: u8 = 8;
@@ -19,9 +21,14 @@ pub const CALL: u8 = 21;
 pub const RETURN: u8 = 22;
 pub const JUMP: u8 = 23;
 pub const JUMPBACK: u8 = 24;
+pub const JUMPIF: u8 = 25;
+pub const JUMPIFNOT: u8 = 26;
 pub const JUMPIFEQ: u8 = 27;
 pub const JUMPIFNOTLT: u8 = 32;
+pub const ADDK: u8 = 39;
 pub const POWK: u8 = 44;
+pub const ANDK: u8 = 47;
+pub const ORK: u8 = 48;
 pub const CONCAT: u8 = 49;
 pub const MINUS: u8 = 51;
 pub const NEWTABLE: u8 = 53;

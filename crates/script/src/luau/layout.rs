@@ -3,7 +3,7 @@
 //! A call to the C API costs 15 to 60 instructions, and an event would make hundreds. These structs copy the leading
 //! fields of those in `lobject.h` and `lstate.h`. [`check`] compares them with the C API's answers in every new VM.
 
-use super::{Kind, Known, Stack};
+use super::{Kind, Known, Stack, ends};
 use mlua::ffi;
 use std::ffi::{c_int, c_void};
 use std::marker::PhantomData;
@@ -137,7 +137,12 @@ impl<'a> Val<'a> {
     #[inline]
     pub fn utf8(self) -> Option<&'a str> {
         let text = self.text()?;
-        if text.is_ascii() { Some(unsafe { str::from_utf8_unchecked(text) }) } else { str::from_utf8(text).ok() }
+        let [first, last] = ends(text);
+        if (first | last) & 0x8080_8080_8080_8080 == 0 && (text.len() <= 16 || text.is_ascii()) {
+            Some(unsafe { str::from_utf8_unchecked(text) })
+        } else {
+            str::from_utf8(text).ok()
+        }
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use super::{Ref, Shared, Slot, Stack, layout};
 use crate::context::Context;
 use crate::failure;
 use crate::meter::{Meter, Stop};
+use crate::records::Records;
 use lanternfall_model::Error;
 use mlua::ffi::{self, lua_State};
 use std::ffi::{CStr, c_int, c_void};
@@ -228,6 +229,10 @@ impl Vm {
 
     fn shared(&self) -> &Shared {
         unsafe { &*self.shared }
+    }
+
+    pub fn records(&self) -> &Records {
+        &self.shared().records
     }
 
     pub fn meter(&self) -> &Meter {

@@ -6,4 +6,5 @@ mod compiling;
 mod determinism;
 mod fuzz;
 mod rig;
+mod shortcuts;
 mod state;

@@ -1,0 +1,69 @@
+//! Makes a handler's `event` table, with only the fields that its script can see.
+
+use crate::luau::{Known, Stack, Table, Val};
+use crate::meter::Stop;
+use crate::{Invocation, records, value, world};
+use serde::{Deserialize, Serialize};
+
+/// A set of the fields of `event`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EventFields(u8);
+
+const NAME: u8 = 1;
+const AVATAR: u8 = 2;
+const ARGS: u8 = 4;
+const OFFER: u8 = 8;
+const FROM: u8 = 16;
+const VIEW: u8 = 32;
+
+impl EventFields {
+    pub const NONE: EventFields = EventFields(0);
+    pub const ALL: EventFields = EventFields(u8::MAX);
+
+    pub fn named(field: &str) -> EventFields {
+        EventFields(match field {
+            "name" => NAME,
+            "avatar" => AVATAR,
+            "args" => ARGS,
+            "offer" => OFFER,
+            "from" | "from_creator" => FROM,
+            "view" => VIEW,
+            _ => 0,
+        })
+    }
+
+    pub fn with(self, other: EventFields) -> EventFields {
+        EventFields(self.0 | other.0)
+    }
+}
+
+#[inline]
+pub fn table<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, seen: EventFields) -> Result<Table<'a>, Stop> {
+    let sees = |field| seen.0 & field != 0;
+    let table = records::map(stack, if sees(FROM) && event.from.is_some() { 8 } else { 4 });
+    if sees(NAME) {
+        table.insert(stack, stack.known(Known::Name), name);
+    }
+    if let Some(avatar) = event.avatar.as_ref().filter(|_| sees(AVATAR)) {
+        table.insert(stack, stack.known(Known::Avatar), stack.new_text(avatar.as_bytes()));
+    }
+    if sees(ARGS) && !event.args.is_nil() {
+        table.insert(stack, stack.known(Known::Args), value::decode(stack, event.args.bytes())?);
+    }
+    if let Some(offer) = event.offer.as_ref().filter(|_| sees(OFFER)) {
+        let sides = records::map(stack, 2);
+        for (key, items) in [(Known::Give, &offer.give), (Known::Want, &offer.want)] {
+            sides.insert(stack, stack.known(key), value::decode_map(stack, items.0.fields())?.value());
+        }
+        table.insert(stack, stack.known(Known::Offer), sides.value());
+    }
+    if let Some(from) = event.from.as_ref().filter(|_| sees(FROM)) {
+        for (key, name) in [("from", &from.0), ("from_creator", &from.1)] {
+            table.insert(stack, stack.key(key.as_bytes()), stack.new_text(name.as_bytes()));
+        }
+    }
+    if let Some(view) = event.view.as_ref().filter(|_| sees(VIEW)) {
+        table.insert(stack, stack.key(b"view"), world::view_table(stack, view, Val::NIL)?.value());
+    }
+    Ok(table)
+}
