@@ -63,6 +63,21 @@ fn up_outlives_a_node_and_no_node_outlives_up() {
 }
 
 #[test]
+fn a_cluster_of_several_cells_serves_over_datagrams_through_a_restart() {
+    let mut cluster = Cluster::start_with(&["--nodes", "6", "--cell-size", "3", "--tls"]);
+    cluster.ok(1, "PUT", "/v1/objects/a", json!({"items": {"coins": 10}}));
+    cluster.ok(1, "PUT", "/v1/objects/b", json!({"state": {"large": "x".repeat(50_000)}}));
+    let owner = cluster.owner(1, "a");
+    cluster.kill(owner);
+    cluster.restart(owner);
+    cluster.ok(2, "POST", "/v1/transfers", json!({"from": "a", "to": "b", "give": {"coins": 3}}));
+    for id in cluster.ids() {
+        let view = cluster.ok(id, "GET", "/v1/objects/b?max_age_ms=250", "");
+        assert_eq!((&view["items"]["coins"], view["state"]["large"].as_str().unwrap().len()), (&json!(3), 50_000));
+    }
+}
+
+#[test]
 fn distance_delays_a_commit_by_a_round_trip() {
     let cluster = Cluster::start_with(&["--nodes", "4", "--rtt-ms", "60"]);
     cluster.ok(1, "PUT", "/v1/objects/a", "{}");

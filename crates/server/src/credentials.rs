@@ -10,6 +10,7 @@ use lanternfall_gateway::Tokens;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{KeyPair, KeyUsagePurpose};
 use ring::digest::{SHA256, digest};
+use ring::hkdf;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use rustls::{ClientConfig, ServerConfig, server::WebPkiClientVerifier};
 use std::fs::{self, DirBuilder};
@@ -87,6 +88,11 @@ impl Credentials {
 
     pub fn tokens(&self) -> Tokens {
         Tokens::new(&self.secret)
+    }
+
+    /// What nodes derive their datagrams' keys from. Unlike a token, it is never sent anywhere.
+    pub fn datagram_secret(&self) -> hkdf::Prk {
+        hkdf::Salt::new(hkdf::HKDF_SHA256, b"lanternfall datagrams").extract(&self.secret)
     }
 
     /// Names the cluster, and gives nothing away.

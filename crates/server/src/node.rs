@@ -32,6 +32,8 @@ pub struct Config {
     pub http: SocketAddr,
     /// Addresses to dial in place of those in the map.
     pub via: BTreeMap<String, String>,
+    /// Whether light traffic between nodes may go by UDP.
+    pub datagrams: bool,
     /// Added between every two nodes.
     pub round_trip: Micros,
     /// The longest that a busy node lets input gather between turns.
@@ -92,8 +94,12 @@ pub fn run(config: Config) -> Result<()> {
         via: config.via.clone().into_iter().collect(),
     };
     let resolver = resolver(start_gateway(http_listener, gateway)?, mailer.clone());
-    let identity = Identity { node, layout, tokens, tls };
+    let identity = Identity { node, layout, tokens, tls, datagram_secret: config.credentials.datagram_secret() };
     let mut network = Network::new(listener, poll.registry(), identity, config.via, resolver)?;
+    if config.datagrams {
+        let listening = network.listen_for_datagrams(config.listen);
+        listening.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
+    }
     network.set_map(core.map().clone());
     let distance = (config.round_trip > 0).then(|| Distance::new(config.round_trip, poll.registry(), DISTANCE_TIMER));
     // Never dropped: freeing a large world piece by piece would only delay the exit.

@@ -95,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         listen: address(args.listen, place.port)?,
         http: address(args.http, place.http_port)?,
         via: args.via.iter().cloned().collect(),
+        datagrams: !tuning.no_datagrams,
         round_trip: micros(tuning.rtt_ms.unwrap_or_default()),
         gather: micros(tuning.gather_ms.unwrap_or(GATHER_MS)),
         snapshot_after_bytes: u64::from(tuning.snapshot_kib.unwrap_or(SNAPSHOT_KIB)) << 10,

@@ -39,6 +39,9 @@ pub struct Tuning {
     /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
+    /// Keep to TCP. Otherwise, in a cluster of several cells, light traffic between nodes goes by encrypted UDP
+    #[arg(long)]
+    pub no_datagrams: bool,
 }
 
 fn milliseconds(text: &str) -> Result<f64> {
@@ -81,6 +84,7 @@ impl Founding {
         ];
         node.command.extend(options.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).flatten());
         node.command.extend(self.plaintext.then(|| "--plaintext".into()));
+        node.command.extend(tuning.no_datagrams.then(|| "--no-datagrams".into()));
         Ok(())
     }
 }

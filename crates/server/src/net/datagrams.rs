@@ -1,84 +1,130 @@
-//! On trial: peer frames as sealed UDP datagrams, with no acknowledgements. Larger frames stay on TCP.
+//! Light traffic between nodes, as sealed UDP datagrams on the binary port.
+//!
+//! In a large cluster most pairs exchange a small frame now and then. TCP would add a handshake for each pair and a bare
+//! acknowledgement for most frames, and packets are what small machines run out of. The core resends what is lost.
+//!
+//! Datagrams have no congestion control, so each peer gets only a small allowance of them. While a peer's frames exceed
+//! it, or its pings go unanswered as behind a firewall, all of its frames take TCP, which keeps them in order.
 
-use super::Identity;
-use lanternfall_model::{Map, NodeId, Set, ShardMap};
+use super::{Identity, seal::Seal};
+use crate::clock;
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 use mio::net::UdpSocket;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use ring::digest::{SHA256, digest};
-use std::{collections::BTreeMap, io, mem, net::SocketAddr};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+use std::{io, net::SocketAddr};
 
-const FRAME_BYTES: usize = 60_000;
-const READS_PER_TURN: usize = 2_000;
+const FRAME_BYTES: usize = 16 << 10;
+const BYTES_PER_SECOND: u64 = 128 << 10;
+/// How much of its allowance a peer may use at once.
+const BURST: Micros = 500 * MS;
+/// How long a peer stays on TCP after its last frame that did not fit.
+const HEAVY_TIME: Micros = 2 * SECOND;
+/// How long datagrams may go unanswered before pings start, and pings before TCP takes over.
+const PATIENCE: Micros = SECOND;
+const PING_INTERVAL: Micros = 300 * MS;
+const READS_PER_TURN: usize = 1_000;
+/// The kernel grants at most `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+const FRAME: u8 = 0;
+const PING: u8 = 1;
+const PONG: u8 = 2;
+
+#[derive(Default)]
+struct Path {
+    /// The time up to which the allowance is spent.
+    spent_until: Micros,
+    heavy_until: Micros,
+    unanswered_since: Option<Micros>,
+    pinged_since: Option<Micros>,
+    next_ping: Micros,
+}
 
 pub struct Datagrams {
     pub socket: UdpSocket,
     pub is_readable: bool,
-    me: NodeId,
-    spares_neighbours: bool,
-    key: LessSafeKey,
-    nonce: u128,
-    addresses: Map<NodeId, SocketAddr>,
-    arrived: Vec<(NodeId, Vec<u8>)>,
+    seal: Seal,
+    paths: Map<NodeId, Path>,
+    outgoing: Vec<u8>,
+    /// The senders and lengths of the frames in `arrived_bytes`.
+    arrived: Vec<(NodeId, usize)>,
+    arrived_bytes: Vec<u8>,
 }
 
 impl Datagrams {
-    /// With `spares_neighbours`, the members of this node's groups are left to TCP.
-    pub fn new(address: SocketAddr, identity: &Identity, spares_neighbours: bool) -> io::Result<Datagrams> {
-        let key = UnboundKey::new(&AES_256_GCM, digest(&SHA256, identity.tokens.peer().as_bytes()).as_ref());
+    pub fn bind(address: SocketAddr, identity: &Identity) -> io::Result<Datagrams> {
         let socket = UdpSocket::bind(address)?;
-        socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20)?;
-        Ok(Datagrams {
-            socket,
-            is_readable: true,
-            me: identity.node,
-            spares_neighbours,
-            key: LessSafeKey::new(key.expect("the digest has the key's length")),
-            nonce: u128::from(getrandom::u64()?) << 32,
-            addresses: Map::default(),
-            arrived: Vec::new(),
-        })
+        sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+        // A frame too large for the path is then refused, not cut into fragments.
+        sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+        if address.is_ipv6() {
+            sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
+        }
+        let seal = Seal::new(identity, clock::unix_ms(), getrandom::u64()?);
+        let (paths, outgoing, arrived, arrived_bytes) = Default::default();
+        Ok(Datagrams { socket, is_readable: false, seal, paths, outgoing, arrived, arrived_bytes })
     }
 
-    pub fn set_map(&mut self, map: &ShardMap, via: &BTreeMap<String, String>) {
-        let groups = map.shards.iter().filter(|shard| self.spares_neighbours && shard.members.contains(&self.me));
-        let spared: Set<_> = groups.flat_map(|shard| &shard.members).collect();
-        let nodes = map.nodes.iter().filter(|node| !spared.contains(&node.id));
-        let addresses =
-            nodes.filter_map(|node| Some((node.id, via.get(&node.address).unwrap_or(&node.address).parse().ok()?)));
-        self.addresses = addresses.collect();
+    /// Returns false if the frame must go by TCP.
+    pub fn send(&mut self, now: Micros, to: NodeId, address: SocketAddr, frame: &[u8]) -> bool {
+        let path = self.paths.entry(to).or_default();
+        path.spent_until = path.spent_until.clamp(now, now + BURST) + frame.len() as u64 * SECOND / BYTES_PER_SECOND;
+        if frame.len() > FRAME_BYTES || path.spent_until > now + BURST {
+            path.heavy_until = now + HEAVY_TIME;
+        }
+        if now < path.heavy_until {
+            return false;
+        }
+        let is_blocked = path.pinged_since.is_some_and(|since| now >= since + PATIENCE);
+        if now >= *path.unanswered_since.get_or_insert(now) + PATIENCE && now >= path.next_ping {
+            path.pinged_since.get_or_insert(now);
+            path.next_ping = now + if is_blocked { PATIENCE } else { PING_INTERVAL };
+            self.transmit(to, address, PING, &[]);
+        }
+        if is_blocked {
+            return false;
+        }
+        let is_sent = self.transmit(to, address, FRAME, frame);
+        if !is_sent {
+            self.paths.entry(to).or_default().heavy_until = now + HEAVY_TIME;
+        }
+        is_sent
     }
 
-    /// Gives the frame back if it must go by TCP.
-    pub fn send(&mut self, to: NodeId, mut frame: Vec<u8>) -> Option<Vec<u8>> {
-        let Some(address) = self.addresses.get(&to).filter(|_| frame.len() <= FRAME_BYTES) else { return Some(frame) };
-        self.nonce += 1;
-        let nonce = *self.nonce.to_le_bytes().first_chunk().expect("a nonce is shorter than 16 bytes");
-        frame.extend(self.me.to_le_bytes());
-        self.key
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(to.to_le_bytes()), &mut frame)
-            .ok()?;
-        frame.extend(nonce);
-        let _ = self.socket.send_to(&frame, *address);
-        None
+    fn transmit(&mut self, to: NodeId, address: SocketAddr, kind: u8, frame: &[u8]) -> bool {
+        self.seal.close(to, &[&[kind], frame], &mut self.outgoing);
+        self.socket.send_to(&self.outgoing, address).is_ok()
     }
 
     pub fn read(&mut self, scratch: &mut [u8]) {
         for _ in 0..if self.is_readable { READS_PER_TURN } else { 0 } {
-            let Ok(count) = self.socket.recv(scratch) else { return self.is_readable = false };
-            let opened = self.open(&mut scratch[..count]);
-            self.arrived.extend(opened);
+            let (count, source) = match self.socket.recv_from(scratch) {
+                Ok(received) => received,
+                Err(error) => {
+                    self.is_readable = error.kind() != io::ErrorKind::WouldBlock;
+                    return;
+                }
+            };
+            let Some((from, [kind, frame @ ..])) = self.seal.open(&mut scratch[..count]) else { continue };
+            // A ping is no answer: its sender is not hearing this node.
+            if *kind == PING {
+                self.transmit(from, source, PONG, &[]);
+                continue;
+            }
+            let path = self.paths.entry(from).or_default();
+            (path.unanswered_since, path.pinged_since) = (None, None);
+            if *kind == FRAME {
+                self.arrived.push((from, frame.len()));
+                self.arrived_bytes.extend_from_slice(frame);
+            }
         }
     }
 
-    fn open(&self, datagram: &mut [u8]) -> Option<(NodeId, Vec<u8>)> {
-        let (sealed, nonce) = datagram.split_last_chunk_mut()?;
-        let opened =
-            self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(self.me.to_le_bytes()), sealed);
-        let (frame, from) = opened.ok()?.split_last_chunk()?;
-        Some((NodeId::from_le_bytes(*from), frame.into()))
-    }
-
-    pub fn take_arrived(&mut self) -> Vec<(NodeId, Vec<u8>)> {
-        mem::take(&mut self.arrived)
+    pub fn deliver(&mut self, mut receive: impl FnMut(NodeId, &[u8])) {
+        let mut rest = &self.arrived_bytes[..];
+        for (from, length) in self.arrived.drain(..) {
+            receive(from, rest.split_off(..length).expect("the lengths add up"));
+        }
+        self.arrived_bytes.clear();
     }
 }

@@ -8,6 +8,7 @@ mod datagrams;
 mod lobby;
 mod peers;
 mod pool;
+mod seal;
 mod shared;
 mod stream;
 #[cfg(test)]
@@ -15,8 +16,9 @@ mod tests;
 
 use crate::credentials::Tls;
 use clients::Clients;
+use datagrams::Datagrams;
 use lanternfall_gateway::Tokens;
-use lanternfall_model::{Error, Micros, NodeId, Principal, ShardMap};
+use lanternfall_model::{Error, Micros, NodeId, Principal, Set, ShardMap};
 use lanternfall_world::ClientId;
 use lobby::{Caller, Lobby};
 use mio::net::{TcpListener, TcpStream};
@@ -42,6 +44,7 @@ pub struct Identity {
     pub layout: Option<u64>,
     pub tokens: Arc<Tokens>,
     pub tls: Option<Tls>,
+    pub datagram_secret: ring::hkdf::Prk,
 }
 
 /// What the network delivers to. An error closes the connection.
@@ -79,7 +82,10 @@ pub struct Network {
     via: BTreeMap<String, String>,
     scratch: Vec<u8>,
     shared: Option<shared::Shared>,
-    datagrams: Option<datagrams::Datagrams>,
+    datagrams: Option<Datagrams>,
+    /// The peers that may be sent datagrams.
+    datagram_peers: Set<NodeId>,
+    /// The time of this turn.
     now: Micros,
 }
 
@@ -93,18 +99,13 @@ impl Network {
     ) -> io::Result<Network> {
         let (mut listener, identity) = (TcpListener::from_std(listener), Arc::new(identity));
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        // The trials: `shared-MS`, `udp` or `udp-far`. Every node must be given the same.
+        // On trial: `shared-MS`. Every node must be given the same.
         let trial = std::env::var("LANTERNFALL_LINKS").unwrap_or_default();
         let hold_ms = trial.strip_prefix("shared-").and_then(|ms| ms.parse::<Micros>().ok());
-        let mut datagrams = None;
-        if trial.starts_with("udp") {
-            let made =
-                datagrams.insert(datagrams::Datagrams::new(listener.local_addr()?, &identity, trial == "udp-far")?);
-            registry.register(&mut made.socket, DATAGRAMS, Interest::READABLE)?;
-        }
         Ok(Network {
             shared: hold_ms.map(|ms| shared::Shared::new(identity.node, ms * 1_000)),
-            datagrams,
+            datagrams: None,
+            datagram_peers: Set::default(),
             now: 0,
             registrar: Registrar { registry: registry.try_clone()?, last: LISTENER.0 as StreamId },
             lobby: Lobby::new(listener, identity.clone()),
@@ -116,17 +117,29 @@ impl Network {
         })
     }
 
+    /// Without this call, all frames go by TCP, and peers that try datagrams fall back to it.
+    pub fn listen_for_datagrams(&mut self, address: SocketAddr) -> io::Result<()> {
+        let datagrams = self.datagrams.insert(Datagrams::bind(address, &self.identity)?);
+        self.registrar.registry.register(&mut datagrams.socket, DATAGRAMS, Interest::READABLE)
+    }
+
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
         for node in &map.nodes {
             self.peers.set_address(node.id, self.via.get(&node.address).unwrap_or(&node.address));
         }
         self.identity.tokens.revoke(map.revoked.iter().copied());
         self.shared.iter_mut().for_each(|shared| shared.set_map(&map));
-        self.datagrams.iter_mut().for_each(|datagrams| datagrams.set_map(&map, &self.via));
+        // One cell has few links, and busy ones, which TLS serves as well. A detour may be a proxy for TCP alone.
+        let has_cells = map.nodes.iter().any(|node| node.cell != map.nodes[0].cell);
+        let reachable = map.nodes.iter().filter(|node| has_cells && !self.via.contains_key(&node.address));
+        self.datagram_peers = reachable.map(|node| node.id).collect();
     }
 
     pub fn note_resolved(&mut self, now: Micros, peer: NodeId, addresses: io::Result<Vec<SocketAddr>>) {
-        self.peers.note_resolved(now, peer, addresses);
+        self.now = now;
+        for frame in self.peers.note_resolved(now, peer, addresses) {
+            self.transmit(peer, frame);
+        }
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -160,22 +173,32 @@ impl Network {
             }
         }
         self.now = now;
-        for (from, frame) in self.datagrams.iter_mut().flat_map(|datagrams| datagrams.take_arrived()) {
-            let _ = receiver.peer_frame(from, &frame);
-        }
-        self.peers.deliver(now, |from, frame| {
+        let mut receive = |from, frame: &[u8]| {
             let ours = self.shared.as_mut().map_or(Some((from, frame)), |shared| shared.receive(now, from, frame));
             ours.map_or(Ok(()), |(from, frame)| receiver.peer_frame(from, frame))
-        });
+        };
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.deliver(|peer, frame| {
+                receive(peer, frame).unwrap_or_else(|error| tracing::warn!(peer, %error, "bad frame"));
+            });
+        }
+        self.peers.deliver(now, receive);
         self.clients.deliver(receiver);
     }
 
     /// Drops the frame if the link has no room for it.
     pub fn send_to_peer(&mut self, to: NodeId, frame: Vec<u8>) {
-        match (&mut self.shared, &mut self.datagrams) {
-            (Some(shared), _) => shared.send(self.now, to, frame),
-            (_, Some(datagrams)) => datagrams.send(to, frame).into_iter().for_each(|frame| self.peers.send(to, frame)),
-            _ => self.peers.send(to, frame),
+        match &mut self.shared {
+            Some(shared) => shared.send(self.now, to, frame),
+            None => self.transmit(to, frame),
+        }
+    }
+
+    fn transmit(&mut self, to: NodeId, frame: Vec<u8>) {
+        let datagrams = self.datagrams.as_mut().filter(|_| self.datagram_peers.contains(&to));
+        let path = datagrams.and_then(|datagrams| Some((datagrams, self.peers.address(to)?)));
+        if !path.is_some_and(|(datagrams, address)| datagrams.send(self.now, to, address, &frame)) {
+            self.peers.send(to, frame);
         }
     }
 
@@ -187,7 +210,7 @@ impl Network {
     pub fn flush(&mut self, now: Micros) {
         if let Some(shared) = &mut self.shared {
             shared.release_due(now);
-            shared.outgoing.drain(..).for_each(|(to, frame)| self.peers.send(to, frame));
+            std::mem::take(&mut shared.outgoing).into_iter().for_each(|(to, frame)| self.transmit(to, frame));
         }
         self.peers.pool.flush();
         self.clients.flush(now);

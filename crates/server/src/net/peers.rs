@@ -3,8 +3,6 @@
 //! The core tolerates lost frames, so a link never waits for the past. TCP doubles its pause after each loss, and would
 //! stay silent for seconds after a partition has healed, so a connection that goes unacknowledged is dropped and
 //! dialled afresh. When both sides dial at once, both keep the lower id's connection, and read the other a while longer.
-//!
-//! Another transport would replace this file: the rest of the server uses only its public functions.
 
 use super::pool::{Pool, StreamId};
 use super::stream::Stream;
@@ -76,14 +74,21 @@ impl Peers {
         }
     }
 
-    pub fn note_resolved(&mut self, now: Micros, peer: NodeId, addresses: io::Result<Vec<SocketAddr>>) {
+    /// Where the peer is. None means that its name is being looked up, or has to be.
+    pub fn address(&self, peer: NodeId) -> Option<SocketAddr> {
+        self.links.get(&peer)?.address_to_try()
+    }
+
+    /// Gives back the frames that were waiting for a first answer, to be sent again.
+    pub fn note_resolved(&mut self, now: Micros, peer: NodeId, addresses: io::Result<Vec<SocketAddr>>) -> Vec<Vec<u8>> {
         let link = self.links.entry(peer).or_default();
         link.lookup_at = now + LOOKUP_INTERVAL;
+        let was_unknown = link.resolved.is_empty();
         match addresses {
             Ok(addresses) => link.resolved = addresses,
             Err(error) => link.note_failure(now, peer, &error.to_string()),
         }
-        self.timers.insert((now, peer));
+        if was_unknown { link.take_waiting() } else { Vec::new() }
     }
 
     pub fn send(&mut self, to: NodeId, frame: Vec<u8>) {
@@ -220,13 +225,13 @@ impl Peers {
             link.lookup_at = Micros::MAX;
             (self.resolver)(peer, link.address.clone());
         }
-        let Some(turn) = (link.failures as usize).checked_rem(link.resolved.len()) else {
+        let Some(address) = link.address_to_try() else {
             self.timers.insert((link.lookup_at.min(now + LOOKUP_INTERVAL), peer));
             return Ok(());
         };
-        let mut socket = TcpStream::connect(link.resolved[turn])?;
+        let mut socket = TcpStream::connect(address)?;
         let id = registrar.register(&mut socket)?;
-        let Identity { node, layout, tokens, tls } = &*self.identity;
+        let Identity { node, layout, tokens, tls, .. } = &*self.identity;
         let tls = tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.dial.clone(), server_name()));
         let mut stream = Stream::new(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into));
         stream.socket().set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
@@ -239,6 +244,10 @@ impl Peers {
 }
 
 impl Link {
+    fn address_to_try(&self) -> Option<SocketAddr> {
+        Some(self.resolved[(self.failures as usize).checked_rem(self.resolved.len())?])
+    }
+
     fn take_waiting(&mut self) -> Vec<Vec<u8>> {
         self.waiting_bytes = 0;
         mem::take(&mut self.waiting)

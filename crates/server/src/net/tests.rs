@@ -38,8 +38,9 @@ struct End {
     now: Micros,
 }
 
-fn identity(node: NodeId) -> Identity {
-    Identity { node, layout: Some(7), tokens: Tokens::new(b"ours").into(), tls: None }
+pub fn identity(node: NodeId) -> Identity {
+    let datagram_secret = ring::hkdf::Prk::new_less_safe(ring::hkdf::HKDF_SHA256, &[1; 32]);
+    Identity { node, layout: Some(7), tokens: Tokens::new(b"ours").into(), tls: None, datagram_secret }
 }
 
 fn tls() -> Tls {
@@ -58,7 +59,8 @@ impl End {
 
     fn learn(&mut self, id: NodeId, address: impl ToString) {
         let (http, machine, zone) = Default::default();
-        let nodes = vec![NodeInfo { id, address: address.to_string(), http, machine, zone, cell: 0 }];
+        let peer = NodeInfo { id, address: address.to_string(), http, machine, zone, cell: 0 };
+        let nodes = vec![NodeInfo { id: self.id, cell: 1, ..peer.clone() }, peer];
         self.network.set_map(ShardMap { nodes, ..ShardMap::default() }.into());
     }
 
@@ -185,10 +187,62 @@ fn a_peer_that_does_not_read_costs_bounded_memory_and_whole_frames() {
     one.network.send_to_peer(2, vec![]);
     run_both(&mut one, &mut two, |_, two| !two.seen.frames.is_empty());
     (0..100).for_each(|fill| one.network.send_to_peer(2, vec![fill; 1 << 20]));
-    let backlog = |end: &End| end.network.peers.pool.iter().map(|(_, member)| member.stream.backlog()).sum::<usize>();
     assert_eq!(backlog(&one) >> 20, 16);
     run_both(&mut one, &mut two, |_, two| two.seen.frames.len() == 17);
     assert!(two.seen.frames[1..].iter().zip(0..).all(|((_, frame), fill)| *frame == vec![fill; 1 << 20]));
+}
+
+/// Sends numbered frames 50 ms apart, each of which must arrive, in order, before the next.
+fn stream_frames(one: &mut End, two: &mut End, lengths: impl IntoIterator<Item = usize>) {
+    for length in lengths {
+        let frame = vec![two.seen.frames.len() as u8; length];
+        (one.now, two.now) = (one.now + 50 * MS, two.now + 50 * MS);
+        one.turn();
+        one.network.send_to_peer(2, frame.clone());
+        run_both(one, two, |_, two| two.seen.frames.last().is_some_and(|last| last.1 == frame));
+    }
+}
+
+fn backlog(end: &End) -> usize {
+    end.network.peers.pool.iter().map(|(_, member)| member.stream.backlog()).sum()
+}
+
+#[test]
+fn light_traffic_needs_no_connection_and_heavy_traffic_takes_one() {
+    for heavy in [vec![20_000], vec![12_000; 20]] {
+        let (mut one, mut two) = pair(identity(1), identity(2));
+        [&mut one, &mut two].into_iter().for_each(|end| end.network.listen_for_datagrams(end.address).unwrap());
+        stream_frames(&mut one, &mut two, [1_000; 100]);
+        assert_eq!(one.connections(), 0);
+        stream_frames(&mut one, &mut two, heavy);
+        assert_eq!(one.connections(), 1);
+
+        let takes_tcp = |one: &mut End| {
+            one.network.send_to_peer(2, vec![0]);
+            backlog(one) > 0
+        };
+        assert!(takes_tcp(&mut one), "a small frame must not overtake the large ones");
+        stream_frames(&mut one, &mut two, [1_000; 50]);
+        assert!(!takes_tcp(&mut one));
+    }
+}
+
+#[test]
+fn frames_take_tcp_while_datagrams_go_unanswered() {
+    let (mut one, mut two) = pair(identity(1), identity(2));
+    one.network.listen_for_datagrams(one.address).unwrap();
+    one.run_until(|one| {
+        one.now += 50 * MS;
+        one.network.send_to_peer(2, vec![1]);
+        two.turn();
+        !two.seen.frames.is_empty()
+    });
+    stream_frames(&mut one, &mut two, [100; 100]);
+
+    two.network.listen_for_datagrams(two.address).unwrap();
+    stream_frames(&mut one, &mut two, [100; 50]);
+    one.network.send_to_peer(2, vec![0]);
+    assert_eq!(backlog(&one), 0);
 }
 
 #[test]
