@@ -23,6 +23,11 @@ Only redb could run on a simulated disk. So we wrote a segmented log ([format](.
   damage, even if a power cut keeps sectors out of order.
 - **Zero late, then recycle.** A spare is zeroed only once a segment is half full, and old segments are renamed and
   overwritten. A busy node gets the cheaper sync, and a new, idle node's folder takes 72 KiB.
+- **Keep up to 32 spares.** The first limit was two. But segments are freed many at a time, so most were removed, and
+  zeroed afresh soon after. With 16 nodes on one disk and the standard mix at 360,000 events a second, the worst stream's
+  p99 in three pairs of 20 s runs went from 208, 128 and 73 ms to 118, 70 and 40 ms, and 13% less was written. The host
+  withheld CPU in the first two pairs. Purchases at 130,000 a second showed no clear change (33, 36 and 34 ms, then 103,
+  33 and 31).
 - **No reading back.** A member that is further behind than the owner's memory (8 MiB for each group) gets a snapshot.
   The log is then read only at start, and needs no index. While a snapshot is on its way the owner keeps up to 64 MiB, or
   the member would need another at once. In the simulator a 20 MiB shard that took 2 MB/s of writes caught up in 1.2 s,

@@ -16,7 +16,8 @@ use std::collections::VecDeque;
 
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 const SEGMENT_BYTES_MAX: u64 = 8 << 20;
-const SPARES_MAX: usize = 2;
+/// Segments are freed many at a time. Removing them, only to zero new ones soon after, stalls the disk's commits.
+const SPARES_MAX: usize = 32;
 const CALM_MAX: Micros = 24 * SECOND;
 
 pub struct Wal {
