@@ -1,8 +1,8 @@
 --!strict
 -- What the workloads share: the driver's types, and ways to pick avatars and judge errors.
 --
--- Workloads spell an id out each time they need it. A table of ids is slower: it misses the cache, and every
--- collection has to walk it.
+-- Workloads spell an id out each time they need it. A table of ids is no faster, since it misses the cache, and
+-- every collection has to walk it.
 
 export type Context = {
     n: number,

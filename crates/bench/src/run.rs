@@ -19,7 +19,7 @@ use std::{path::PathBuf, str::FromStr};
 
 const DEFAULT_WARM_UP_S: f64 = 2.0;
 /// What one lane sends with room to spare.
-const RATE_PER_LANE: f64 = 80_000.0;
+const RATE_PER_LANE: f64 = 60_000.0;
 /// A busy lane sends this often, and a quiet one sends each request when it is due.
 const BUSY_BATCH_MS: f64 = 5.0;
 const BUSY_RATE: f64 = 50_000.0;

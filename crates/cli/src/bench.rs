@@ -38,7 +38,7 @@ pub struct Args {
     /// Be one of N drivers, which start together. `bench merge` joins their --json lines
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
-    /// Driver threads [default: one for each 80,000 requests a second]
+    /// Driver threads [default: one for each 60,000 requests a second]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// How long requests wait to share frames. It counts as latency [default: 0 at light load, up to 5]

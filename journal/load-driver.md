@@ -1,0 +1,57 @@
+# The load driver
+
+The main number is a rate of right answers within a latency limit. A driver can flatter it in three ways: by slowing down
+when the cluster does, by not looking at the answers, and by sending easier traffic than the world has.
+[docs/workloads.md](../docs/workloads.md) says what was built against each. This is how it went.
+
+## Checks that know the answer
+
+Each avatar belongs to one driver thread, which therefore knows the last move that was acknowledged, and when. The `read` and
+`fresh-read` streams return the field that moves change, with its age. That makes 46% of the standard mix a test of the
+staleness promise, with no clock shared between machines.
+
+It paid off on the first overloaded run with failovers: 40 reads showed move 7 of an avatar whose move 8 had been
+acknowledged. The fault harness met the same symptom and found its cause: an outcome that was never logged let its request
+run again under a new owner, after a later one. A check of items alone passed that run. A later attempt to bring the
+symptom back on the old code, with pauses under overload, failed, so the simulator's story is what guards the fix.
+
+## How many avatars
+
+The full world has one avatar for each 133 objects. A million objects would have 7,500, and at a million events a second
+each would make twenty times as many events between moves as a real one. Nearly every read would be warm. So the number
+online follows the rate, and each keeps the real 6.7 events a second. The hit rate is then 96.8 to 96.9% at every rate
+from 100,000 to 636,000 a second on 16 nodes.
+
+## The driver's own cost
+
+The aim was 6 µs of CPU for each request. On a quiet 32-core EPYC virtual machine it was 9 µs for the standard mix, 8 for
+a purchase and 5 for a key check, client library included. That is 20 to 40% of what the nodes use on the standard
+mix, and as much as they use on key checks.
+
+Making and checking a request in Luau, through mlua's safe API, takes 2.0 µs in a loop over a tiny world and 3.4 µs over
+a million objects. The raw API could save only part of the first figure, so the driver has no `unsafe`.
+
+**A wrong guess:** the interpreter had a third of the profile, so the tables of ids and per-avatar arrays looked like the cost.
+They were replaced by ids spelt out on demand and one buffer of records. Side by side on one cluster, at 50,000 a second:
+
+| Workload state | CPU for each request, µs | The driver's worst lateness, ms |
+|---|---|---|
+| Tables of ids, and an array for each field | 10.6, 12.0 | 53, 42 |
+| Ids spelt out, and one buffer | 11.3, 11.3 | 15, 12 |
+
+The time only moved to making strings. The change stayed for its smaller stalls, which count against the cluster's p99.
+The profile is now flat, and even a histogram's update shows in it, which suggests that the cache is cold after each sleep.
+
+## Where the tail comes from
+
+On 16 nodes the standard mix broke its p99 limit at rates far below what the nodes could answer, with the median still near
+10 ms. Timing every phase of a turn and every disk job cleared the core: on a quiet host its longest phase was 8 ms. The slow
+ones were commit syncs, on all nodes at the same instant, because they share a disk with each other's snapshots and zeroed
+segments. [log-on-disk.md](log-on-disk.md) has the change that followed. In one run the driver itself was 400 ms late, for a
+reason that was not found; reports carry `client_lag_ms` so that such a run can be told apart.
+
+## Many drivers
+
+A start time on the command line needs agreeing clocks and a guess at how long the fill takes. Instead the drivers meet at
+an object in the cluster, where a write's `add` sums their numbers exactly once. The same step adds up the audit, so that each
+driver can say whether the whole world conserved its items.
