@@ -91,7 +91,8 @@ impl Node {
             let missed = group.silent.iter().chain(absent);
             silent.extend(missed.clone().map(since));
             let lost = missed.copied().filter(|node| now >= silent[node] + LOST_AFTER).collect();
-            let is_changing = !group.learners.is_empty();
+            // An owner is not caught up while the old voters still count, though `voters` already names the new ones.
+            let is_changing = !group.learners.is_empty() || !group.caught_up;
             // This node's map may be older than the shard.
             if wanted.id == group.shard && map.last_slot(first_slot) <= last_slot {
                 if map.last_slot(first_slot) < last_slot {
