@@ -55,7 +55,7 @@ impl<'a> Arguments<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn id(self, slot: Slot, what: &str) -> Result<Name, Error> {
         let id = self.text(slot, what)?;
         check_id(id).map_err(|error| self.own(error))?;
@@ -63,7 +63,7 @@ impl<'a> Arguments<'a> {
     }
 
     /// `what` is the kind of thing that is named.
-    #[inline]
+    #[inline(always)]
     pub fn name(self, slot: Slot, what: &str) -> Result<Name, Error> {
         let name = self.text(slot, what)?;
         check_name(what, name).map_err(|error| self.own(error))?;

@@ -44,7 +44,7 @@ pub fn check_size(answer: &Answer) -> Result<usize, Stop> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn results(stack: Stack, answer: &Answer) -> Result<Flow, Error> {
     Ok(Flow::Return(world::push_answer(stack, answer.as_ref().map_err(Error::clone)?)?))
 }

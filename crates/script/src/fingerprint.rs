@@ -16,7 +16,7 @@ impl Fingerprint {
         Fingerprint((self.0.rotate_left(23) ^ word.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(self, bytes: &[u8]) -> Fingerprint {
         if bytes.len() > 16 {
             return Fingerprint(xxh3_64_with_seed(bytes, self.0));

@@ -91,6 +91,7 @@ impl Run {
     }
 
     /// Readies the first branch to call the event's handler.
+    #[inline]
     pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, seen: EventFields) -> Result<(), Error> {
         self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
         if !event.args.is_nil() {
@@ -110,6 +111,7 @@ impl Run {
     }
 
     /// Gives back all that the handler holds in the VM, and makes `self` fit for another.
+    #[inline]
     pub fn end(&mut self, heap: &mut Heap, returned: bool) {
         let is_small = self.usage.bytes < budget::FREE_HELD_BYTES;
         records::take_back(heap.vm.main(), &mut self.records);
@@ -153,6 +155,7 @@ impl Run {
         Ok(())
     }
 
+    #[inline(never)]
     fn start_branches(&mut self, heap: &mut Heap, list: Ref, count: usize) {
         for position in (1..=count).rev() {
             let thread = heap.take_thread();
@@ -171,6 +174,7 @@ impl Run {
     }
 
     /// Hands a branch's result or error to its parent, and wakes the parent if it was the last.
+    #[inline(never)]
     fn end_branch(&mut self, heap: &mut Heap, (parent, position): (usize, usize), returned: bool) {
         let mut join = self.branches[parent].join.take().expect("a parent waits for its branches");
         let (stack, main) = (self.stack(heap, self.current), heap.vm.main());
@@ -238,6 +242,7 @@ impl Context<'_> {
         }
     }
 
+    #[inline(never)]
     fn begin_turn(&mut self, heap: &Heap) -> Result<(), Error> {
         let run = &mut *self.run;
         let resumption = if run.notes.replaying() {
@@ -290,6 +295,7 @@ impl Context<'_> {
         Ok(None)
     }
 
+    #[inline(never)]
     fn end_turn(&mut self, heap: &Heap) -> Result<Packed, Error> {
         let ended = self.note_turn(heap.vm.main());
         if ended.is_err() {

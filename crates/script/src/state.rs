@@ -46,14 +46,18 @@ struct Field {
 }
 
 impl Field {
-    #[inline]
+    #[inline(always)]
     fn sight(&mut self, sighting: Sighting) {
-        let branch = sighting.branch;
-        let replaced = self.latest.replace(sighting);
-        if let Some(other) = replaced.filter(|other| other.branch != branch) {
-            self.earlier.retain(|kept| kept.branch != branch);
-            self.earlier.extend((other.branch != 0).then_some(other));
+        if self.latest.as_ref().is_some_and(|other| other.branch != sighting.branch) {
+            self.set_latest_aside(sighting.branch);
         }
+        self.latest = Some(sighting);
+    }
+
+    #[cold]
+    fn set_latest_aside(&mut self, next_branch: u32) {
+        self.earlier.retain(|kept| kept.branch != next_branch);
+        self.earlier.extend(self.latest.take().filter(|other| other.branch != 0));
     }
 
     fn sighting_of(&self, branch: u32) -> Option<&Sighting> {
@@ -166,7 +170,7 @@ impl State {
 
 impl Context<'_> {
     /// Loads a field for this turn, and records that the running branch has read it.
-    #[inline]
+    #[inline(always)]
     fn read_field(&mut self, stack: Stack, key: &str) -> Result<&mut Field, Error> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;
@@ -217,6 +221,7 @@ impl Context<'_> {
         Ok(())
     }
 
+    #[inline(always)]
     fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
         let value = encode_field(stack, slot, key)?;
         stack.meter().allocated_outside(value.bytes().len());
@@ -248,6 +253,7 @@ impl Context<'_> {
         Ok(())
     }
 
+    #[inline(never)]
     fn refuse_lost_update(&mut self, stack: Stack, key: &str, seen: &Packed) -> Result<(), Error> {
         let mut lookup = std::mem::take(&mut self.run.state.lookup);
         let clashes = self.input(stack, Tag::Clash, |host| {

@@ -8,6 +8,7 @@ use lanternfall_model::packed::{Elements, Fields, Writer};
 use lanternfall_model::{Code, Error, Packed, Value};
 use smallvec::SmallVec;
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 const VALUE_COST: usize = 15;
 const TABLE_COST: usize = 30;
@@ -128,16 +129,23 @@ impl Refusal {
 }
 
 /// Encodes a value that lies `depth` levels inside a larger one. `state` stands in for `self.state`.
-#[inline]
+#[inline(always)]
 pub fn encode<'a>(
     stack: Stack<'a>,
     value: Val<'a>,
     depth: usize,
     state: Option<&Packed>,
 ) -> Result<Packed, Box<Refusal>> {
-    if value.is_nil() {
-        return Ok(Packed::NIL);
+    static BOOLS: LazyLock<[Packed; 2]> =
+        LazyLock::new(|| [false, true].map(|value| Packed::build(|writer| writer.bool(value))));
+    match value.kind() {
+        Kind::Nil => Ok(Packed::NIL),
+        Kind::Bool => Ok(BOOLS[usize::from(value.is_true())].clone()),
+        _ => write(stack, value, depth, state),
     }
+}
+
+fn write<'a>(stack: Stack<'a>, value: Val<'a>, depth: usize, state: Option<&Packed>) -> Result<Packed, Box<Refusal>> {
     let mut outcome = Ok(());
     let packed = Packed::build(|writer| outcome = Encoder { stack, writer, state, depth }.value(value, None));
     stack.meter().charge(packed.bytes().len() / 4);
@@ -277,15 +285,20 @@ pub fn excerpt(text: &[u8]) -> impl Display {
 }
 
 /// Whether a script could not tell two values apart: it sees no nulls, and `[]` is `{}`.
+#[inline]
 pub fn look_alike(one: &[u8], other: &[u8]) -> bool {
+    match (Value::read(one), Value::read(other)) {
+        (Value::Bool(one), Value::Bool(other)) => one == other,
+        (Value::Number(one), Value::Number(other)) => one == other,
+        values => one == other || tables_look_alike(values),
+    }
+}
+
+fn tables_look_alike(values: (Value, Value)) -> bool {
     fn present<'a>(fields: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
         fields.filter(|(_, value)| !value.is_empty())
     }
-    if one == other {
-        return true;
-    }
-    match (Value::read(one), Value::read(other)) {
-        (Value::Number(one), Value::Number(other)) => one == other,
+    match values {
         (Value::List(mut one), Value::List(mut other)) => loop {
             match (one.next(), other.next()) {
                 (None, None) => break true,

@@ -134,7 +134,7 @@ impl<'a> Val<'a> {
     }
 
     /// None for text that is not UTF-8, too.
-    #[inline]
+    #[inline(always)]
     pub fn utf8(self) -> Option<&'a str> {
         let text = self.text()?;
         let [first, last] = ends(text);
