@@ -3,7 +3,7 @@
 //! The engine checks and decodes a script's arguments, so every id, name, value and count in a [`Call`] is valid and
 //! within `limits`. The host decides what a call does, and keeps a turn's actions until the turn has ended well.
 
-use crate::EventFields;
+use crate::Needs;
 use bytes::Bytes;
 use lanternfall_model::protocol::Write;
 use lanternfall_model::{Error, Items, Name, Offer, Packed};
@@ -23,8 +23,8 @@ pub struct Script {
     pub has_globals: bool,
     /// The length of its longest literal.
     pub longest_string: u32,
-    /// The fields of `event` that any of its handlers can see.
-    pub event_fields: EventFields,
+    /// What its handlers, taken together, can see of `self` and `event`.
+    pub needs: Needs,
 }
 
 impl Script {

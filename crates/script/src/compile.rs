@@ -1,12 +1,12 @@
 //! Turns a source into a vetted [`Script`].
 
 use crate::budget::BYTECODE_BYTES;
-use crate::bytecode::{Chunk, event, rewrite::rewrite, scan};
+use crate::bytecode::{Chunk, parameters, rewrite::rewrite, scan};
 use crate::heap::Heap;
 use crate::library::{self, GUARDED_FAST_CALLS};
 use crate::luau::{Kind, Stack};
 use crate::meter::Mode;
-use crate::{EventFields, Finding, Script, module};
+use crate::{Finding, Needs, Script, module};
 use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
 use lanternfall_model::{Code, Error, Name, check_name};
@@ -60,7 +60,7 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
     let refuse = |line, message: &str| vec![Finding { line, message: message.to_owned() }];
     let mut chunk = Chunk::read(bytecode).ok_or_else(|| refuse(1, "the script uses an unsupported Luau feature"))?;
     let changes = scan::changes(&chunk);
-    let seen: Vec<_> = chunk.functions.iter().map(|function| event::fields_seen(&chunk, function)).collect();
+    let needs: Vec<_> = chunk.functions.iter().map(|function| parameters::needs(&chunk, function)).collect();
     let has_globals = scan::global_uses(&chunk).iter().any(|global| global.is_set);
     if chunk.strings.contains(&&b"__mode"[..]) {
         let line = source.lines().position(|line| line.contains("__mode")).unwrap_or(0) + 1;
@@ -80,14 +80,14 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
         handlers: Vec::new(),
         max_age_ms: DEFAULT_MAX_AGE_MS,
         has_globals,
-        event_fields: EventFields::NONE,
+        needs: Needs::NOTHING,
         longest_string: chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0),
     };
 
     let loaded = module::load(heap, &script, Mode::Live).map_err(|error| vec![locate(&error.message)])?;
     let stack = heap.vm.main();
     stack.push_ref(&loaded.handlers);
-    let mut findings: Vec<_> = describe(stack, &mut script, source, &seen).err().into_iter().collect();
+    let mut findings: Vec<_> = describe(stack, &mut script, source, &needs).err().into_iter().collect();
     stack.set_top(0);
     stack.release(loaded.handlers);
 
@@ -107,14 +107,14 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
     if findings.is_empty() { Ok(script) } else { Err(findings) }
 }
 
-/// Reads the handlers' names and the staleness bound from the module's table, which is on top. `seen` has the
-/// fields of `event` that each function of the bytecode can see.
-fn describe(stack: Stack, script: &mut Script, source: &str, seen: &[EventFields]) -> Result<(), Finding> {
+/// Reads the handlers' names and the staleness bound from the module's table, which is on top. `needs` has those
+/// of each function in the bytecode.
+fn describe(stack: Stack, script: &mut Script, source: &str, needs: &[Needs]) -> Result<(), Finding> {
     for name in library::names_in(stack) {
         stack.get_field(&name);
         if stack.kind(-1) == Kind::Function {
-            let fields = stack.function_number().map_or(EventFields::ALL, |number| seen[number]);
-            script.event_fields = script.event_fields.with(fields);
+            let own = stack.function_number().map_or(Needs::EVERYTHING, |number| needs[number]);
+            script.needs = script.needs.with(own);
             script.handlers.extend(check_name("handler", &name).ok().map(|()| Name::new(name)));
         }
         stack.pop(1);

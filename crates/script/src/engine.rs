@@ -151,7 +151,7 @@ impl Engine {
 
         heap.vm.records().swap_lent(&mut run.records);
         let mut context = Context { run, host: host.filter(|_| is_live).map(|host| host as &mut dyn Host) };
-        let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.event_fields));
+        let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.needs));
         let mut end = begun.and_then(|()| context.run_slice(heap));
         let (Context { run, host }, meter) = (context, heap.vm.meter());
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());

@@ -5,12 +5,12 @@
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
-use crate::luau::{Flow, Known, Ref, Resumed, Stack, Thread, Val, Wake};
+use crate::luau::{Flow, Ref, Resumed, Stack, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
-use crate::{Answer, EventFields, Invocation, Ticket, budget, event, failure, records, world};
+use crate::{Answer, Invocation, Needs, Ticket, budget, failure, parameters, records, world};
 use lanternfall_model::{Code, Error, Name, Packed};
 
 const TURN_COST: usize = 150;
@@ -92,7 +92,7 @@ impl Run {
 
     /// Readies the first branch to call the event's handler.
     #[inline]
-    pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, seen: EventFields) -> Result<(), Error> {
+    pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, needs: Needs) -> Result<(), Error> {
         self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
         if !event.args.is_nil() {
             self.prefetch.args = event.args.clone();
@@ -100,12 +100,12 @@ impl Run {
         let stack = self.stack(heap, 0);
         let name = stack.key(event.name.as_bytes());
         let handler = stack.kept(&self.handlers).table().map_or(Val::NIL, |handlers| handlers.field(name));
-        let Some(parameters) = handler.parameters() else {
+        let Some(taken) = handler.parameters() else {
             return Err(Code::NotFound.because(format!("script {} has no handler {}", self.script, event.name)));
         };
         stack.push(handler);
-        stack.push_known(Known::SelfProxy);
-        stack.push(if parameters >= 2 { event::table(stack, event, name, seen)?.value() } else { Val::NIL });
+        stack.push(parameters::own(stack, needs));
+        stack.push(if taken >= 2 { parameters::event(stack, event, name, needs)?.value() } else { Val::NIL });
         self.ready.push((0, Wake::With(2)));
         Ok(())
     }

@@ -474,4 +474,14 @@ pub fn install(stack: Stack) {
         stack.set_metatable(-2);
     };
     proxy(Known::SelfProxy, &push_index, &|| stack.push_native(c"self", 0, assign_self));
+
+    stack.push_table(0, 1);
+    stack.push_known(Known::StateProxy);
+    stack.set_field("state");
+    stack.push_known(Known::SelfProxy);
+    stack.push_metatable(-1);
+    stack.set_metatable(-3);
+    stack.pop(1);
+    stack.freeze(-1);
+    stack.make_known(Known::PlainSelf);
 }

@@ -7,7 +7,7 @@ use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::luau::Ref;
 use crate::meter::{Mode, Usage};
-use crate::{EventFields, Script, module};
+use crate::{Needs, Script, module};
 use lanternfall_model::{Code, Error, Map, Name};
 use slab::Slab;
 
@@ -21,7 +21,7 @@ pub struct Module {
     pub handlers: Ref,
     pub bytes: usize,
     pub longest_string: usize,
-    pub event_fields: EventFields,
+    pub needs: Needs,
     hash: u128,
     /// Whether new handlers start on this copy. If not, it lasts until its waiting handlers end.
     is_cached: bool,
@@ -144,7 +144,7 @@ impl Store {
             handlers,
             bytes,
             longest_string: usage.longest_string,
-            event_fields: script.event_fields,
+            needs: script.needs,
             hash,
             is_cached: true,
             recently_used: false,

@@ -38,8 +38,10 @@ pub enum Known {
     Want,
     Code,
     Message,
-    /// What every handler gets as `self`. Its metamethods look at the running handler.
+    /// What a handler gets as `self`. Its metamethods look at the running handler.
     SelfProxy,
+    /// For scripts that only fetch fields from `self`. It holds `state` itself, which saves Luau a detour.
+    PlainSelf,
     StateProxy,
     /// The metatable of decoded lists, which tells `[]` from `{}`.
     ListMark,

@@ -1,8 +1,8 @@
 //! The engine leaves out event fields, reuses tables and fills them itself. No script may be able to tell.
 
 use crate::rig::*;
-use lanternfall_model::{Items, Offer};
-use lanternfall_script::EventFields;
+use lanternfall_model::{Code, Items, Offer};
+use lanternfall_script::Needs;
 use serde_json::{Value as Json, json};
 
 fn offered(source: &str) -> Rig {
@@ -53,11 +53,22 @@ fn a_field_of_the_event_is_there_however_it_is_reached() {
 }
 
 #[test]
+fn self_can_be_assigned_and_searched_however_it_is_reached() {
+    for reach in ["self", "(self or 1)", "({ self })[1]", "assert(self)", "(function() return self end)()"] {
+        let mut rig = Rig::new(&format!("local _ = 0; {reach}.state = {{ n = 1 }}"), json!({"old": true}));
+        rig.run().unwrap();
+        assert_eq!(rig.state(), json!({"n": 1}), "{reach}");
+        assert_eq!(result_of(&format!("return next({reach}) == nil and rawget({reach}, 'state') == nil")), true);
+        assert_fails(&format!("return {reach}"), Code::Invalid, "is self");
+    }
+}
+
+#[test]
 fn a_plain_handler_needs_only_the_fields_that_it_names() {
     let body = "world.trade({ with = event.avatar, take = { coins = self.state.price }, give = { apple = 1 } })
         if world.count(event.avatar, 'key') > 0 then self.state.sold += 1 end
         return self.state.sold";
-    assert_eq!(Rig::new(body, json!({})).script.event_fields, EventFields::named("avatar"));
+    assert_eq!(Rig::new(body, json!({})).script.needs, Needs::event_field("avatar"));
 }
 
 fn random_value(random: &mut fastrand::Rng, depth: u32) -> Json {

@@ -1,13 +1,13 @@
-//! Makes a handler's `event` table, with only the fields that its script can see.
+//! Makes a handler's `self` and `event`, with no more than its script can see.
 
 use crate::luau::{Known, Stack, Table, Val};
 use crate::meter::Stop;
 use crate::{Invocation, records, value, world};
 use serde::{Deserialize, Serialize};
 
-/// A set of the fields of `event`.
+/// A set of the fields of `event`, and whether `self` is used other than by fetching its fields.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EventFields(u8);
+pub struct Needs(u8);
 
 const NAME: u8 = 1;
 const AVATAR: u8 = 2;
@@ -15,13 +15,16 @@ const ARGS: u8 = 4;
 const OFFER: u8 = 8;
 const FROM: u8 = 16;
 const VIEW: u8 = 32;
+const SELF: u8 = 64;
 
-impl EventFields {
-    pub const NONE: EventFields = EventFields(0);
-    pub const ALL: EventFields = EventFields(u8::MAX);
+impl Needs {
+    pub const NOTHING: Needs = Needs(0);
+    pub const WHOLE_SELF: Needs = Needs(SELF);
+    pub const WHOLE_EVENT: Needs = Needs(!SELF);
+    pub const EVERYTHING: Needs = Needs(u8::MAX);
 
-    pub fn named(field: &str) -> EventFields {
-        EventFields(match field {
+    pub fn event_field(field: &str) -> Needs {
+        Needs(match field {
             "name" => NAME,
             "avatar" => AVATAR,
             "args" => ARGS,
@@ -32,14 +35,19 @@ impl EventFields {
         })
     }
 
-    pub fn with(self, other: EventFields) -> EventFields {
-        EventFields(self.0 | other.0)
+    pub fn with(self, other: Needs) -> Needs {
+        Needs(self.0 | other.0)
     }
 }
 
 #[inline]
-pub fn table<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, seen: EventFields) -> Result<Table<'a>, Stop> {
-    let sees = |field| seen.0 & field != 0;
+pub fn own(stack: Stack<'_>, needs: Needs) -> Val<'_> {
+    stack.known(if needs.0 & SELF == 0 { Known::PlainSelf } else { Known::SelfProxy })
+}
+
+#[inline]
+pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Needs) -> Result<Table<'a>, Stop> {
+    let sees = |field| needs.0 & field != 0;
     let table = records::map(stack, if sees(FROM) && event.from.is_some() { 8 } else { 4 });
     if sees(NAME) {
         table.insert(stack, stack.known(Known::Name), name);
