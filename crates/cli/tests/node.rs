@@ -2,7 +2,7 @@
 
 mod cluster;
 
-use cluster::{Cluster, PATIENCE, has_ended, lanternfall, refusal, signal};
+use cluster::{Cluster, PATIENCE, has_ended, lanternfall, refusal, signal, wait_for};
 use lanternfall_client::ClusterFile;
 use lanternfall_client::transport::{Hello, encode_opening, put_frame};
 use rustix::process::Signal;
@@ -131,6 +131,16 @@ fn a_fleet_starts_from_a_hosts_file_with_tls() {
     cluster.ok(1, "PUT", "/v1/objects/a", json!({"items": {"coins": 5}}));
     assert_eq!(cluster.ok(2, "GET", "/v1/objects/a", "")["items"], json!({"coins": 5}));
     assert!(!exchange(&format!("127.0.0.1:{port}"), b"GET /healthz HTTP/1.0\r\n\r\n").starts_with(b"HTTP"));
+
+    fs::write(dir.join("more"), format!("127.0.0.2 nodes=2 http={port}\n")).unwrap();
+    let seed = &cluster.node(1).address;
+    let join = format!("host 127.0.0.2 --join {seed} --dir more-data --hosts more --credentials keys");
+    let _joiners = KillOnDrop(in_dir(&dir, &join).stdout(Stdio::null()).spawn().unwrap());
+    wait_for("the joiners to own shards", || {
+        let nodes = cluster.ok(1, "GET", "/v1/cluster", "")["nodes"].take();
+        [4, 5].iter().all(|at| nodes[at]["owned"].as_u64() > Some(0)).then_some(())
+    });
+
     signal(hosts[0].0.id(), Signal::TERM);
     assert!(hosts[0].0.wait().unwrap().success());
     assert!(fs::read_to_string(dir.join("data/logs/node-1.log")).unwrap().contains("handing shards over"));
