@@ -105,3 +105,26 @@ pub struct Offer {
     pub give: Items,
     pub want: Items,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changing_counts_in_place_gives_the_same_bytes_as_rebuilding() {
+        let counts = [0, 1, 63, 64, 65, 8_191, 8_192, 1 << 40];
+        for (have, change) in counts.into_iter().flat_map(|have| counts.map(|change| (have, change))) {
+            for other in ["b", "an-item-with-a-name-too-long-to-be-inline"] {
+                let fresh = || Items::NONE.plus(&Items::of([("coins", have), (other, 7)]));
+                let (change, shared) = (Items::of([("coins", change)]), fresh());
+                for mut items in [fresh(), shared.clone()] {
+                    items.add(&change);
+                    assert_eq!(items, fresh().plus(&change));
+                    items.remove(&change);
+                    assert_eq!(items, fresh());
+                }
+                assert_eq!(shared, fresh());
+            }
+        }
+    }
+}

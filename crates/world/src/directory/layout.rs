@@ -69,8 +69,11 @@ pub fn voters(ring: &[&NodeInfo], home: usize) -> Vec<NodeId> {
     let clashes: [fn(&NodeInfo, &NodeInfo) -> bool; 3] =
         [|a, b| a.machine == b.machine || a.zone == b.zone, |a, b| a.machine == b.machine, |a, b| a.id == b.id];
     for clash in clashes {
-        for candidate in ring.iter().cycle().skip(home + 1).take(REACH.min(ring.len() - 1)) {
-            if chosen.len() < VOTERS && !chosen.iter().any(|member| clash(member, candidate)) {
+        for candidate in ring[home + 1..].iter().chain(&ring[..home]).take(REACH) {
+            if chosen.len() == VOTERS {
+                break;
+            }
+            if !chosen.iter().any(|member| clash(member, candidate)) {
                 chosen.push(candidate);
             }
         }

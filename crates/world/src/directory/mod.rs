@@ -6,6 +6,8 @@
 
 mod layout;
 mod planner;
+#[cfg(test)]
+mod tests;
 
 pub use layout::{drain, join};
 

@@ -87,7 +87,7 @@ impl Director {
     /// Takes each shard that is not where it belongs one replacement closer.
     fn move_members(&self, map: &mut ShardMap) {
         let ring = layout::active(map);
-        let places: Map<NodeId, usize> = ring.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
+        let voters: Map<NodeId, _> = (0..ring.len()).map(|at| (ring[at].id, layout::voters(&ring, at))).collect();
         let mut receiving = Map::<NodeId, usize>::default();
         for shard in &map.shards {
             let voters = self.shards.get(&shard.id).map_or(&shard.members, |observed| &observed.report.voters);
@@ -100,7 +100,7 @@ impl Director {
         let mut moves = Vec::new();
         for (at, shard) in map.shards.iter().enumerate() {
             let home = map.plan.homes[shard.id as usize];
-            let (wanted, mut members) = (layout::voters(&ring, places[&home]), shard.members.clone());
+            let (wanted, mut members) = (&voters[&home], shard.members.clone());
             // A shard that is waiting for a node that has died will never settle, so it may try another.
             let is_down = |node: &NodeId| map.plan.down.contains(node);
             let is_stuck = self.shards.get(&shard.id).is_some_and(|observed| {
