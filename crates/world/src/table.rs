@@ -108,7 +108,7 @@ impl<K: Key, V: Clone> Table<K, V> {
         if self.len < SMALL {
             return;
         }
-        let (mut hashes, mut sum) = ([0; 64], 0);
+        let (mut hashes, mut sum) = ([0; 32], 0);
         loop {
             let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed()).count();
             for &hash in &hashes[..count] {

@@ -13,11 +13,12 @@ use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Object, Origin, Plans, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
-use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits, wire};
+use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits};
 use std::collections::{VecDeque, hash_map::Entry};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const NEVER: u64 = u64::MAX;
+const OUTCOMES_PER_UPDATE: u32 = 32;
 /// The memory that one client may pin in a shard by not reporting what it has heard.
 const UNHEARD_BYTES: usize = 64 << 20;
 /// Set in a client's session id and clear in that of letters, which anyone can work out and so could aim at.
@@ -50,6 +51,7 @@ struct Session {
     expires_ms: u64,
     /// What the log has of those two, if it knows the session.
     logged: Option<(u64, u64)>,
+    logged_since_update: u32,
     has_logged_outcomes_up_to: u64,
     /// The last request that this reign has taken in order.
     admitted: u64,
@@ -132,6 +134,7 @@ impl Session {
     /// Brings the log up to date, so that it can take an outcome of this session.
     fn update(&mut self, id: u64) -> Option<Effect> {
         let Session { heard, expires_ms, sender, .. } = *self;
+        self.logged_since_update = 0;
         (self.logged.replace((heard, expires_ms)) != Some((heard, expires_ms))).then_some(Effect::Session {
             session: id,
             heard,
@@ -209,7 +212,8 @@ impl Owner {
         cx: &mut Context,
     ) -> Result<(), Error> {
         // The holder is part of the id, so that no one can read or free another's outcomes.
-        let id = xxh3_64(&wire::encode(&(holder, batch.session))) | CLIENT_BIT;
+        let seed = xxh3_64_with_seed(holder.name.as_bytes(), holder.role as u64);
+        let id = xxh3_64_with_seed(&batch.session.to_le_bytes(), seed) | CLIENT_BIT;
         let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
         if holder.role == Role::Creator {
             self.sessions.open_account(id, &holder.name, heard)?;
@@ -350,7 +354,11 @@ impl Owner {
         if let Some((newest, _)) = overtaken.first() {
             session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(*newest);
         }
-        if let Some(update) = session.update(id) {
+        // On a large cluster nearly every batch has a new `heard`, and logging each would double a write's effects.
+        session.logged_since_update += 1;
+        let is_due = session.logged.is_none_or(|(_, expires_ms)| expires_ms != session.expires_ms)
+            || session.logged_since_update >= OUTCOMES_PER_UPDATE;
+        if let Some(update) = is_due.then(|| session.update(id)).flatten() {
             self.record(update, cx);
         }
         for (seq, outcome) in overtaken.into_iter().rev() {
