@@ -23,7 +23,8 @@ All `unsafe` code is in `crates/script/src/luau`. Luau is not patched: what it l
 
 ## What the engine costs
 
-`cargo run --release -p lanternfall-script --example events`: CPU time for each event, on a host that does no work, with
+These are the first version's figures, from smaller scripts than the example has now; [engine-speed](engine-speed.md) has
+the later ones. `cargo run --release -p lanternfall-script --example events`: CPU time for each event, on a host that does no work, with
 the watchdog on. The machine was a 32-core Xeon VM with a load average of 50 to 100. Each run gives the median of 15
 batches of 50,000, and runs differed by a factor of two or more, so the table gives the best and worst run.
 

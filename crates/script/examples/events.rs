@@ -1,6 +1,6 @@
 //! Times the engine alone, on a host that does no work: `cargo run --release -p lanternfall-script --example events`.
 //!
-//! To count a case's instructions, run `events CASE once` under `valgrind --tool=callgrind --toggle-collect='*batch*'`
+//! To count a case's instructions, run `events CASE once` under `valgrind --tool=callgrind --toggle-collect=events::batch`
 //! and divide by 20,000.
 
 mod clocks;
@@ -134,7 +134,8 @@ fn time_events((name, source, handler): (&str, &str, &str), once: bool, host: &m
 fn time_crowd(script_count: usize, host: &mut Idle) {
     let mut compiler = Compiler::new(|| {
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        command.arg("compiler");
+        // The child's memory limit is below what mimalloc reserves by default.
+        command.arg("compiler").env("MIMALLOC_ARENA_RESERVE", "32MiB");
         command
     });
     let start = Instant::now();

@@ -1,6 +1,6 @@
 //! A short hash of what a handler asked for, by which a replay notices that it has taken another path.
 //!
-//! Every call pays for it, so it takes whole words. Hashing the call's encoding cost five times as much.
+//! Every call pays for it, so it takes whole words. Hashing the call's encoding cost four times as much.
 
 use crate::luau::ends;
 use crate::{Call, Query};

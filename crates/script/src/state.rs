@@ -74,6 +74,7 @@ impl Field {
     }
 }
 
+#[inline(always)]
 fn encode_field(stack: Stack, slot: Slot, key: &str) -> Result<Packed, Error> {
     value::encode(stack, stack.at(slot), 1, None)
         .map_err(|refusal| refusal.into_error(format_args!("self.state.{}", value::excerpt(key.as_bytes()))))
@@ -141,7 +142,8 @@ impl State {
         self.fields.binary_search_by(|field| field.key.as_str().cmp(key)).unwrap_or_else(|at| {
             stack.meter().charge((self.fields.len() - at) * 4);
             stack.meter().allocated_outside(size_of::<Field>() + key.len());
-            self.fields.insert(at, Field { key: Name::new(key), ends: ends(key.as_bytes()), ..Field::default() });
+            let field = self.fields.insert_mut(at, Field::default());
+            (field.key, field.ends) = (Name::new(key), ends(key.as_bytes()));
             at
         })
     }

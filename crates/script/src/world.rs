@@ -47,8 +47,18 @@ pub fn view_table<'a>(stack: Stack<'a>, view: &View, asked: Val<'a>) -> Result<T
     Ok(table)
 }
 
+fn push_views(stack: Stack, views: &[View]) -> Result<(), Stop> {
+    let list = records::list(stack, views.len());
+    for (at, view) in views.iter().enumerate() {
+        let asked = stack.at(1).table().and_then(|ids| ids.element(at)).unwrap_or(Val::NIL);
+        list.set_element(stack, at, view_table(stack, view, asked)?.value());
+    }
+    stack.push(list.value());
+    Ok(())
+}
+
 /// Returns the number of results.
-#[inline]
+#[inline(always)]
 pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
     let (version, age_ms) = match answer {
         Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
@@ -56,15 +66,7 @@ pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
             stack.push(view_table(stack, view, stack.at(1))?.value());
             return Ok(1);
         }
-        Answered::Views(views) => {
-            let list = records::list(stack, views.len());
-            for (at, view) in views.iter().enumerate() {
-                let asked = stack.at(1).table().and_then(|ids| ids.element(at)).unwrap_or(Val::NIL);
-                list.set_element(stack, at, view_table(stack, view, asked)?.value());
-            }
-            stack.push(list.value());
-            return Ok(1);
-        }
+        Answered::Views(views) => return push_views(stack, views).map(|()| 1),
         Answered::Count { count, version, age_ms } => {
             stack.push_number(*count as f64);
             (version, age_ms)
