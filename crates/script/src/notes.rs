@@ -13,7 +13,7 @@
 
 use crate::Answer;
 use crate::meter::Stop;
-use lanternfall_model::Packed;
+use lanternfall_model::{Packed, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use std::mem;
 
@@ -52,34 +52,9 @@ pub struct Notes {
     position: usize,
 }
 
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            [byte] => self.0.push(*byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
 fn append(notes: &mut Vec<u8>, tag: Tag, value: &impl Serialize) {
     notes.push(tag as u8);
-    postcard::serialize_with_flavor(value, Append(notes)).expect("writing to memory cannot fail");
+    wire::put(notes, value);
 }
 
 impl Notes {
