@@ -2,11 +2,28 @@
 
 use lanternfall_model::{Micros, SECOND};
 use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// Leases and ages rest on this clock. Unlike `Instant`, it goes on counting while the machine is suspended.
+/// Leases and ages rest on this clock, so it must run within 1% of true time and count while the machine is suspended.
+///
+/// No one clock of Linux does both. `Boottime` is slewed to correct the wall clock, by up to 8.3% under chrony's
+/// defaults, and `MonotonicRaw` stops in a suspension. So this is the raw clock plus the time spent suspended.
 pub fn now() -> Micros {
-    let time = clock_gettime(ClockId::Boottime);
+    static SUSPENDED: AtomicU64 = AtomicU64::new(0);
+    let [awake, since_boot, awake_slewed] = [ClockId::MonotonicRaw, ClockId::Boottime, ClockId::Monotonic].map(read);
+    // A delay between the last two readings makes the difference too small, so the largest so far is the best.
+    let suspended = since_boot.saturating_sub(awake_slewed);
+    awake + SUSPENDED.fetch_max(suspended, Ordering::Relaxed).max(suspended)
+}
+
+/// For spans that no promise rests on. It is cheaper, and is the clock of the kernel's timers.
+pub fn stopwatch() -> Micros {
+    read(ClockId::Monotonic)
+}
+
+fn read(clock: ClockId) -> Micros {
+    let time = clock_gettime(clock);
     time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1_000
 }
 

@@ -17,18 +17,18 @@ pub struct Distance {
 
 impl Distance {
     pub fn new(round_trip: Micros, registry: &Registry, token: Token) -> io::Result<Distance> {
-        let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Distance { one_way: round_trip / 2, held: VecDeque::new(), timer, timer_due: 0 })
     }
 
     pub fn hold(&mut self, to: NodeId, frame: Vec<u8>) {
-        self.held.push_back((clock::now() + self.one_way, to, frame));
+        self.held.push_back((clock::stopwatch() + self.one_way, to, frame));
     }
 
     /// Sends the frames that are due, and has the poller woken for the next.
     pub fn release(&mut self, mut send: impl FnMut(NodeId, Vec<u8>)) -> io::Result<()> {
-        let now = clock::now();
+        let now = clock::stopwatch();
         while let Some((_, to, frame)) = self.held.pop_front_if(|(due, ..)| *due <= now) {
             send(to, frame);
         }

@@ -75,7 +75,7 @@ pub fn run(config: Config) -> Result<()> {
         boot: getrandom::u64()?,
         founding: first_map,
         snapshot_after_bytes: config.snapshot_after_bytes,
-        watchdog: Some(clock::now),
+        watchdog: Some(clock::stopwatch),
     };
     let core = Node::open(core_config, &mut folder, started);
     let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
