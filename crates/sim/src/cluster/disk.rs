@@ -149,10 +149,6 @@ impl SimDisk {
         self.earlier_folders.iter().chain([&self.folder]).all(|folder| folder.values().any(holds))
     }
 
-    pub fn used_bytes(&self) -> usize {
-        self.folder.values().map(|id| self.files[id].len()).sum()
-    }
-
     fn settle_folder(&mut self) {
         self.earlier_folders.clear();
         self.files.retain(|id, _| self.folder.values().any(|named| named == id));
