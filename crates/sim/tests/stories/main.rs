@@ -2,6 +2,7 @@
 
 mod backup;
 mod failover;
+mod fuzz;
 mod growth;
 mod quotas;
 mod remade;

@@ -33,8 +33,11 @@ pub fn code(outcome: Outcome) -> Option<Code> {
 
 impl Plaza {
     pub fn new() -> Plaza {
-        let setup = Setup { step_gap: 4 * MS, snapshot_after_bytes: 1 << 30, ..Setup::new(5, 1) };
-        let mut cluster = world_of(setup);
+        Plaza::with_steps(4 * MS, 1 << 30)
+    }
+
+    pub fn with_steps(step_gap: u64, snapshot_after_bytes: u64) -> Plaza {
+        let mut cluster = world_of(Setup { step_gap, snapshot_after_bytes, ..Setup::new(5, 1) });
         cluster.deploy("rogue", include_str!("rogue.luau")).unwrap();
         let mallory = cluster.add_client(Principal { role: Role::Creator, name: "mallory".into() }, false);
         Plaza { region: cluster.id_on(1, "plaza"), cluster, mallory }

@@ -123,3 +123,34 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
     };
     Ok(std::iter::from_fn(move || next().transpose()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::{Items, Packed};
+
+    #[test]
+    fn no_change_to_a_byte_before_the_end_line_goes_unnoticed() {
+        let file = NamedTempFile::new().unwrap();
+        let mut writer = Writer::create(file.path()).unwrap();
+        let (state, items) = (Packed::map([("n", Packed::number(1.5))]), Items::of([("coins", 7)]));
+        let contents = backup::Object { creator: "alice".into(), script: None, state, items, version: 3 };
+        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms: 1, revoked_tokens: vec![2] }).unwrap();
+        writer.write(&Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
+        writer.finish().unwrap();
+        let sound = std::fs::read(file.path()).unwrap();
+        let is_taken = |bytes: &[u8]| {
+            std::fs::write(file.path(), bytes).unwrap();
+            read(file.path()).unwrap().all(|line| line.is_ok())
+        };
+        assert!(is_taken(&sound));
+        for at in 0..sound.trim_ascii_end().iter().rposition(|byte| *byte == b'\n').unwrap() {
+            assert!(!is_taken(&sound[..at]), "cut at {at}");
+            for bit in 0..8 {
+                let mut bytes = sound.clone();
+                bytes[at] ^= 1 << bit;
+                assert!(!is_taken(&bytes), "bit {bit} of byte {at}");
+            }
+        }
+    }
+}
