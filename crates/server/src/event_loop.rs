@@ -43,6 +43,7 @@ impl EventLoop {
     pub fn run(&mut self) -> io::Result<()> {
         let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
         let (mut phase, mut phase_check_at, mut next_turn) = (Phase::Starting, 0, 0);
+        let mut longest_turn = 0;
         loop {
             self.wait(&mut events, next_turn, phase_check_at)?;
             events.iter().for_each(|event| self.network.note(event));
@@ -56,7 +57,11 @@ impl EventLoop {
                     Mail::Disk(done) => self.core.handle_disk_done(done),
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
                     Mail::Resolved { peer, addresses } => self.network.note_resolved(now, peer, addresses),
-                    Mail::WantStatus(asker) => drop(asker.send(self.core.status())),
+                    Mail::WantStatus(asker) => {
+                        let mut status = self.core.status();
+                        status.gauges.longest_turn_us = longest_turn;
+                        drop(asker.send(status));
+                    }
                     Mail::Retire if matches!(phase, Phase::Retiring { .. } | Phase::Lingering { .. }) => {}
                     Mail::Retire => {
                         tracing::info!("handing shards over");
@@ -70,6 +75,7 @@ impl EventLoop {
             next_turn = self.pace.next_turn(now, input.bytes);
             self.core.step();
             self.write_outputs(now)?;
+            longest_turn = longest_turn.max(clock::now() - now);
 
             if now >= phase_check_at {
                 let Some(next) = self.advance(phase, now) else { return Ok(()) };

@@ -106,7 +106,7 @@ pub struct Counters {
     pub ages: [u64; 32],
 }
 
-/// What the node holds now. All but the last five return to zero in a world at rest.
+/// What the node holds now. All but the last six return to zero in a world at rest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Gauges {
     pub queued_tasks: u64,
@@ -122,6 +122,8 @@ pub struct Gauges {
     pub replicas: u64,
     pub subscriptions_served: u64,
     pub script_heap_bytes: u64,
+    /// The longest that the core has been held since the start. The driver fills it in.
+    pub longest_turn_us: u64,
 }
 
 /// What one script has used on this node since it started.
