@@ -1,7 +1,6 @@
 -- Every handler makes a few calls at random, on a few objects of two creators that come and go.
 
 local NAMES = { "a", "b", "c", "d" }
-local SCRIPTS = { "chaos", "chaos", "chaos", "missing" }
 local TIMES = { 0, 0.5, 1, 10, 50, 400, 60000, 2 ^ 32 - 1, 2 ^ 53 }
 
 local function any<T>(choices: { T }): T
@@ -21,7 +20,9 @@ local function act(self: any, event: any, depth: number)
     if choice == 1 then
         world.destroy()
     elseif choice <= 3 then
-        world.spawn({ name = any(NAMES), script = any(SCRIPTS), state = { regions = self.state.regions } })
+        local name = any(NAMES)
+        local script = if name == "d" then any({ "chaos", "missing" }) else "chaos"
+        world.spawn({ name = name, script = script, state = { regions = self.state.regions } })
     elseif choice <= 5 then
         world.sleep(any({ 0, 1, 10, 50, 400 }))
     elseif choice == 6 then
@@ -72,7 +73,7 @@ local function act(self: any, event: any, depth: number)
 end
 
 local function go(self: any, event: any)
-    for _ = 1, math.random(4) do
+    for _ = 1, math.random(6) do
         if math.random(8) == 1 then
             act(self, event, 0)
         else

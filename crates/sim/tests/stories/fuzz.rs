@@ -77,12 +77,12 @@ impl Chaos {
 
     fn request(&self, rng: &mut Rng) -> (Name, Op) {
         let (script, coins) = (script_object_id("mallory", "chaos"), Items::of([("coins", rng.u64(..4))]));
-        let op = match rng.u8(..20) {
+        let op = match rng.u8(..32) {
             0 => return (script, Op::Deploy { source: format!("{CHAOS}-- {}", rng.u8(..3)) }),
             1 => return (script, if rng.bool() { Op::Rollback } else { Op::Source }),
-            2..5 => Op::Delete,
-            5..8 => Op::Create(Box::new(self.creation(if rng.bool() { "alice" } else { "mallory" }))),
-            8 => create_op(rng.choice([None, Some("missing")]).unwrap(), json!({}), &[]),
+            2..4 => Op::Delete,
+            4..8 => Op::Create(Box::new(self.creation(if rng.bool() { "alice" } else { "mallory" }))),
+            8 => return (self.ids[3].clone(), create_op(rng.choice([None, Some("missing")]).unwrap(), json!({}), &[])),
             9 => Op::Get { items: rng.bool() },
             10 => Op::List { after: self.id(rng), limit: extreme(rng) as u32 },
             11 => Op::Transfers { limit: extreme(rng) as u32 },
@@ -91,7 +91,7 @@ impl Chaos {
                 let (add, if_version) = (Packed::from_json(&json!({ "n": 1e308 })), rng.bool().then(|| extreme(rng)));
                 Op::Write(Write { add, if_version, ..Write::default() })
             }
-            14 => {
+            14..18 => {
                 let (avatar, offer) = (Some(self.id(rng)), Some(Offer { give: coins, want: Items::NONE }));
                 Op::Event { name: "go".into(), args: Packed::NIL, avatar, offer }
             }
@@ -132,7 +132,7 @@ impl Chaos {
             let client = if id.starts_with('$') { self.plaza.mallory } else { 0 };
             self.plaza.cluster.submit(client, Call::new(id, op));
             self.plaza.cluster.run_for(rng.choice([0, 0, 300, 20 * MS]).unwrap());
-            if rng.u8(..100) == 0 {
+            if rng.u8(..) == 0 {
                 let node = rng.u32(1..=2);
                 self.plaza.cluster.crash(node, Crash::Kill);
                 self.plaza.cluster.start(node);
@@ -166,7 +166,9 @@ impl Chaos {
 fn random_scripts_on_objects_that_come_and_go_keep_every_coin() {
     for_each_seed(6, |rng| {
         let mut chaos = Chaos::new(rng);
-        chaos.play(rng, 300);
+        chaos.play(rng, 1_500);
+        let outcomes = chaos.plaza.cluster.requests.iter().flat_map(|request| &request.outcome);
+        assert!(outcomes.filter(|outcome| matches!(outcome, Ok(Reply::Result { .. }))).count() > 100);
         assert_eq!(chaos.coins(), 12);
     });
 }
