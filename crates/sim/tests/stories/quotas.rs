@@ -24,6 +24,15 @@ fn objects_and_timers_stop_at_their_creators_quota() {
 }
 
 #[test]
+fn objects_that_spawn_as_they_start_do_not_swell_their_queue() {
+    let mut plaza = Plaza::new();
+    plaza.object("mallory", "rabbit", json!({ "litter": 100 }));
+    plaza.cluster.run_for(200 * MS);
+    // An object that has not started counts twice: as parked, and for its `_init`.
+    assert!((10_000..21_000).contains(&plaza.gauges().queued_tasks), "{}", plaza.gauges().queued_tasks);
+}
+
+#[test]
 fn spawns_cannot_name_new_scripts_without_end() {
     let mut plaza = Plaza::new();
     let parent = plaza.object("mallory", "parent", json!({}));

@@ -6,6 +6,9 @@ function rogue._init(self: any)
     if self.state.watch then
         world.watch(self.state.watch, "_seen")
     end
+    for number = 1, self.state.litter or 0 do
+        world.spawn({ name = `{math.random(2 ^ 30)}-{number}`, script = "rogue", state = { litter = self.state.litter } })
+    end
     if self.state.nap_ms then
         world.sleep(self.state.nap_ms)
     end

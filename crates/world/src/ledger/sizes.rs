@@ -3,14 +3,15 @@
 use super::{Ledger, Plans};
 use lanternfall_model::{Name, Packed};
 
-pub const WATCH_BYTES: usize = 256;
+/// Timers and watches count for more than they take, because a new owner must set each one up before it serves.
+pub const WATCH_BYTES: usize = 512;
 
 pub fn object_bytes(state: &Packed) -> usize {
-    128 + state.bytes().len()
+    256 + state.bytes().len()
 }
 
 pub fn timer_bytes(args: &Packed) -> usize {
-    128 + args.bytes().len()
+    512 + args.bytes().len()
 }
 
 impl Plans {

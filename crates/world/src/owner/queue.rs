@@ -30,7 +30,9 @@ const QUEUE_LENGTH: usize = 200_000;
 const PARKED_PER_OBJECT: usize = 10_000;
 const PARKED_BYTES: usize = 32 << 20;
 /// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
-const QUEUED_WATCHES: usize = 300_000;
+const QUEUED_WATCHES: usize = 150_000;
+/// Each spawn queues an `_init`, which may spawn in turn.
+const WORKS_BEFORE_SPAWN: usize = 10_000;
 
 pub enum Caller {
     /// With the time that a transfer may take.
@@ -82,6 +84,10 @@ impl Queue {
     #[inline]
     fn guest<'a>(&self, asker: Option<&'a Name>) -> Option<&'a Name> {
         asker.filter(|asker| **asker != self.creator)
+    }
+
+    pub fn has_room_for_spawn(&self) -> bool {
+        self.works.len() < WORKS_BEFORE_SPAWN
     }
 
     pub fn has_room_for_watch(&self) -> bool {

@@ -219,6 +219,10 @@ impl<'a> TurnHost<'a> {
                 let (id, most) = (spawn_id(own, name), limits::SPAWNS_PER_TURN);
                 check_id(&id)?;
                 limit(self.actions.spawns < most, || format!("a turn may spawn {most} objects"))?;
+                if !self.owner.queues.all[self.owner.scripts.kinds[self.start.kind as usize].queue].has_room_for_spawn()
+                {
+                    return Err(Code::Overloaded.because("too much of this creator's work is waiting to spawn more"));
+                }
                 *self.needs = self.owner.ahead.revision;
                 self.owner.check_free(&id)?;
                 if self.actions.spawned(own, &id).is_some() {
