@@ -51,12 +51,18 @@ fn a_watch_that_renews_itself_does_not_swell_its_queue() {
 }
 
 #[test]
-fn a_creator_cannot_watch_new_targets_without_end() {
+fn a_creator_cannot_watch_new_targets_or_fetch_them_without_end() {
     let mut plaza = Plaza::new();
     let watchers: Vec<_> = (0..160).map(|number| plaza.object("mallory", &format!("eye{number}"), json!({}))).collect();
     let watches: Vec<_> = watchers.iter().map(|id| plaza.as_mallory(id, event("watch", json!(id)))).collect();
     let codes: Vec<_> = watches.into_iter().map(|watch| code(plaza.cluster.wait(watch))).collect();
     assert_eq!((codes[0], codes[159]), (None, Some(Code::Limit)));
+
+    plaza.cluster.run_for(2 * SECOND);
+    let fetches = |plaza: &Plaza| plaza.cluster.host(1).status().unwrap().counters.fetches;
+    let before = fetches(&plaza);
+    plaza.cluster.run_for(2 * SECOND);
+    assert!((1..10_000).contains(&(fetches(&plaza) - before)), "{}", fetches(&plaza) - before);
 }
 
 #[test]

@@ -65,7 +65,7 @@ end
 
 function rogue.watch(_: any, event: any)
     for number = 1, 64 do
-        world.watch(event.args .. "-" .. number, "_seen")
+        world.watch(event.args .. "-" .. number, "_seen", { max_age_ms = 0 })
     end
 end
 

@@ -18,6 +18,10 @@ const CHECK_INTERVAL: Micros = 20 * MS;
 /// How long a direct fetch may take before a watch counts as lost: at least, and for a first view.
 const GRACE: Micros = 60 * MS;
 const FIRST_GRACE: Micros = 1_000 * MS;
+/// Checks run outside the queues, so each group of a creator's adds this much to the time between those of its others:
+/// after one that only looked, and after one that fetched.
+const REST_AFTER_LOOK: Micros = 20;
+const REST_AFTER_FETCH: Micros = 400;
 
 struct Watcher {
     handler: Name,
@@ -37,6 +41,7 @@ struct Group {
     max_age_ms: u32,
     watchers: Map<Name, Watcher>,
     next_check: Micros,
+    rests_until: Micros,
     /// When a direct fetch will have failed to keep the bound.
     lost_at: Option<Micros>,
     has_been_live: bool,
@@ -140,6 +145,7 @@ impl Owner {
                 max_age_ms,
                 watchers: Map::default(),
                 next_check: 0,
+                rests_until: 0,
                 lost_at: None,
                 has_been_live: false,
                 is_lost: false,
@@ -193,7 +199,7 @@ impl Owner {
         }
         self.watches.next_check = (now + 1).next_multiple_of(CHECK_INTERVAL);
         for (target, groups) in &mut self.watches.by_target {
-            for group in groups.iter_mut().filter(|group| now >= group.next_check) {
+            for group in groups.iter_mut().filter(|group| now >= group.next_check.max(group.rests_until)) {
                 let need = |max_age_ms| Need {
                     part: Part::State,
                     max_age_ms: Some(max_age_ms),
@@ -212,6 +218,11 @@ impl Owner {
                         cx.replicas.look(target, need(group.max_age_ms), &mut cx.link).is_ok()
                     }
                 };
+                let each = if group.lost_at.is_some() { REST_AFTER_FETCH } else { REST_AFTER_LOOK };
+                let rest = each * self.watches.groups_made[&group.maker] as u64;
+                if rest > CHECK_INTERVAL {
+                    group.rests_until = now + cx.link.random.u64(rest / 2..rest * 3 / 2);
+                }
                 let is_lost = !is_live && group.lost_at.is_some_and(|lost_at| now >= lost_at);
                 group.has_been_live |= is_live;
                 if is_lost != std::mem::replace(&mut group.is_lost, is_lost)
