@@ -1,5 +1,7 @@
 //! The node's binary port, for peers and clients alike. It runs on the core thread and never blocks.
 //!
+//! Callers start in the `lobby`, and move to `clients` or `peers`. Light traffic between nodes goes by `datagrams`.
+//!
 //! Each turn calls `note` for the poller's events, `read`, `deliver`, the `send`s and `flush`. Reading and delivering
 //! are apart so that the clock can be read between them: the core's leases need a time that is later than its input.
 
@@ -9,7 +11,6 @@ mod lobby;
 mod peers;
 mod pool;
 mod seal;
-mod shared;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -81,7 +82,6 @@ pub struct Network {
     /// Addresses to dial in place of those in the map.
     via: BTreeMap<String, String>,
     scratch: Vec<u8>,
-    shared: Option<shared::Shared>,
     datagrams: Option<Datagrams>,
     /// The peers that may be sent datagrams.
     datagram_peers: Set<NodeId>,
@@ -99,11 +99,7 @@ impl Network {
     ) -> io::Result<Network> {
         let (mut listener, identity) = (TcpListener::from_std(listener), Arc::new(identity));
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        // On trial: `shared-MS`. Every node must be given the same.
-        let trial = std::env::var("LANTERNFALL_LINKS").unwrap_or_default();
-        let hold_ms = trial.strip_prefix("shared-").and_then(|ms| ms.parse::<Micros>().ok());
         Ok(Network {
-            shared: hold_ms.map(|ms| shared::Shared::new(identity.node, ms * 1_000)),
             datagrams: None,
             datagram_peers: Set::default(),
             now: 0,
@@ -128,7 +124,6 @@ impl Network {
             self.peers.set_address(node.id, self.via.get(&node.address).unwrap_or(&node.address));
         }
         self.identity.tokens.revoke(map.revoked.iter().copied());
-        self.shared.iter_mut().for_each(|shared| shared.set_map(&map));
         // One cell has few links, and busy ones, which TLS serves as well. A detour may be a proxy for TCP alone.
         let has_cells = map.nodes.iter().any(|node| node.cell != map.nodes[0].cell);
         let reachable = map.nodes.iter().filter(|node| has_cells && !self.via.contains_key(&node.address));
@@ -138,7 +133,7 @@ impl Network {
     pub fn note_resolved(&mut self, now: Micros, peer: NodeId, addresses: io::Result<Vec<SocketAddr>>) {
         self.now = now;
         for frame in self.peers.note_resolved(now, peer, addresses) {
-            self.transmit(peer, frame);
+            self.send_to_peer(peer, frame);
         }
     }
 
@@ -173,28 +168,17 @@ impl Network {
             }
         }
         self.now = now;
-        let mut receive = |from, frame: &[u8]| {
-            let ours = self.shared.as_mut().map_or(Some((from, frame)), |shared| shared.receive(now, from, frame));
-            ours.map_or(Ok(()), |(from, frame)| receiver.peer_frame(from, frame))
-        };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.deliver(|peer, frame| {
-                receive(peer, frame).unwrap_or_else(|error| tracing::warn!(peer, %error, "bad frame"));
+                receiver.peer_frame(peer, frame).unwrap_or_else(|error| tracing::warn!(peer, %error, "bad frame"));
             });
         }
-        self.peers.deliver(now, receive);
+        self.peers.deliver(now, receiver);
         self.clients.deliver(receiver);
     }
 
     /// Drops the frame if the link has no room for it.
     pub fn send_to_peer(&mut self, to: NodeId, frame: Vec<u8>) {
-        match &mut self.shared {
-            Some(shared) => shared.send(self.now, to, frame),
-            None => self.transmit(to, frame),
-        }
-    }
-
-    fn transmit(&mut self, to: NodeId, frame: Vec<u8>) {
         let datagrams = self.datagrams.as_mut().filter(|_| self.datagram_peers.contains(&to));
         let path = datagrams.and_then(|datagrams| Some((datagrams, self.peers.address(to)?)));
         if !path.is_some_and(|(datagrams, address)| datagrams.send(self.now, to, address, &frame)) {
@@ -208,10 +192,6 @@ impl Network {
     }
 
     pub fn flush(&mut self, now: Micros) {
-        if let Some(shared) = &mut self.shared {
-            shared.release_due(now);
-            std::mem::take(&mut shared.outgoing).into_iter().for_each(|(to, frame)| self.transmit(to, frame));
-        }
         self.peers.pool.flush();
         self.clients.flush(now);
         self.lobby.pool.flush();
@@ -223,8 +203,7 @@ impl Network {
     pub fn deadline(&self) -> Micros {
         let has_work = self.peers.pool.has_work() || self.clients.pool.has_work() || self.lobby.pool.has_work();
         let has_work = has_work || self.datagrams.as_ref().is_some_and(|datagrams| datagrams.is_readable);
-        let held = self.shared.as_ref().map_or(Micros::MAX, shared::Shared::deadline);
-        if has_work { 0 } else { self.peers.deadline().min(held).min(self.lobby.deadline()) }
+        if has_work { 0 } else { self.peers.deadline().min(self.lobby.deadline()) }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use super::pool::{Pool, StreamId};
 use super::stream::Stream;
-use super::{Identity, Registrar, Resolver};
+use super::{Identity, Receiver, Registrar, Resolver};
 use lanternfall_client::transport::{HELLO_BYTES, Hello, Welcome, decode_opening, encode_opening, server_name};
 use lanternfall_model::{Code, Error, MS, Map, Micros, NodeId, SECOND};
 use mio::net::TcpStream;
@@ -114,14 +114,14 @@ impl Peers {
         self.opened(peer, Connection { id, since: now, dialler: peer });
     }
 
-    pub fn deliver(&mut self, now: Micros, mut receive: impl FnMut(NodeId, &[u8]) -> Result<(), Error>) {
+    pub fn deliver(&mut self, now: Micros, receiver: &mut impl Receiver) {
         for id in self.pool.take_stirred() {
             let Some(peer) = self.pool.get(id).map(|member| member.tag) else { continue };
             let is_open =
                 self.links[&peer].dialling.is_none_or(|dial| dial.id != id) || self.hear_welcome(now, peer, id);
             let Some(member) = self.pool.get(id) else { continue };
             if is_open {
-                member.stream.take_frames(FRAME_BYTES, |frame| receive(peer, frame));
+                member.stream.take_frames(FRAME_BYTES, |frame| receiver.peer_frame(peer, frame));
             }
             if let Some(reason) = member.stream.failure.take() {
                 self.close(now, peer, id, &reason);
