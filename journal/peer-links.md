@@ -52,7 +52,8 @@ The standard mix, one run each, starting from cold links. These machines are ful
 | 500 | p50 255 ms, 7% errors | p50 38 ms, p99 185 ms, no errors |
 
 This decided it. On loopback UDP looked like a modest gain that might not be worth a second transport. On real machines
-the thousands of TLS handshakes that a first burst of load sets off were enough to cost healthy owners their leases.
+the thousands of TLS handshakes that a first burst of load sets off were enough to cost healthy owners their leases. At 512 nodes,
+direct TCP never finished filling the world. Shared links were not tried on separate machines.
 
 ## With 1% of packets lost
 
