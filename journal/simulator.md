@@ -1,0 +1,93 @@
+# The simulator: how it judges, and what it caught
+
+## The problem
+
+A checker needs to know which changes a view holds and when, in true time, a script got it. It must learn both without
+reading the core, or it would share the core's mistakes.
+
+**Which changes.** A linearizability search would cover writes and fresh reads, but not ages, trades or handlers, and its
+cost grows with concurrency. Instead every change leaves its own trace: a field named after its step, or one bit of an item
+that only moves one way between two objects. Each view is then a set of steps, and most rules become comparisons of sets.
+No search was built here to compare; the fault harness has one.
+
+**When.** Scripts can only call `world.now()`. Wall clocks are made wrong by whole multiples of 2^22 ms, so that the remainder
+is the true time. The price is that small wall-clock errors are not simulated.
+
+**Saved.** Waiting for a power loss to expose an early acknowledgement needs the right nodes to fail in the right moment.
+Searching each disk's synced bytes for the write's field name finds it in the first few seeds.
+
+A seed takes 0.15 to 0.18 s of CPU on a machine with a load of 60 to 100 on 32 cores. The aim was 0.1 s. The profile is
+flat: copying memory is the largest item, at 6%.
+
+## Real bugs
+
+| Bug | Checker | How often | Fixed in |
+|---|---|---|---|
+| A script read its neighbours in the shard from unsaved state, so a later read elsewhere could be older | `age` | about 1 seed in 7 | `c287d59` |
+| Such a read missed the reader's own finished trade | `readers` | 2 in 200 | `c287d59` |
+| Letters' outcomes were never freed if the last report was lost | `progress` | about 1 in 3 | `f1f0472` |
+| Two members of a cell relayed for each other for ever, when they disagreed on the owner | `progress` | 4 in 2,000 | `3f394ab` |
+| Outcomes of letters from before a split were never freed | `progress` | about 1 in 12 | `ef38abe` |
+| A node that joined and never started blocked its shards' moves for good | `progress` | 1 in 1,000 | `b10983a` |
+| A node that was down while the directory moved to new nodes never found it | `progress` | seed 387 | `46cd667` |
+| A client that knew of a split before the owner did got `expired` | `errors` | seed 2,060 | `8c8d428` |
+| A drained node left the map during a joint membership. With one empty disk besides, the shard was lost for good | `progress` | 1 in 8,000 | `8c08523` |
+
+Seed numbers are those of the build before each fix. The node that never started was an accident: the simulated operator
+gave up on a join that had in fact applied.
+
+## What it missed, and wrong guesses
+
+- **It passed 6,000 seeds with a real order bug in the core**, which the fault harness and the benchmark found: an event that
+  changed nothing ran again after the client's later ones (`c0ab325`). `order` looked only at requests that always change
+  something. It now also looks at those that may not, and finds that bug in about one seed in 200.
+- That wider check then asked for more than the rules give, twice. A handler that is suspended with no effect yet may start
+  again after later events. An unanswered event that changed nothing may run again after a later read. Ruling either out
+  would mean logging requests that change nothing. Both are left, exempt from `order`, and stated in the client's manual.
+- `errors` first refused `conflict` for a burn of reserved coins. The interface leaves that open, and it is now allowed.
+- The first failures of `watches` and `follows` were the runner's: a shard went back to its preferred owner during the last
+  checks, and emits may be missed then. The runner now waits for ownership to settle.
+- **Removing the lease went unnoticed for 250 seeds.** An owner steps down 400 ms after its last quorum and its successor starts at about 300,
+  so random requests almost never hit the gap. Duels aim at it. Three more planted bugs escaped until `_init` slept, sent handlers
+  could sleep before their first effect, and some seeds used bounds that outlast a failover.
+
+## Planted bugs
+
+Each was switched on alone in a build of `46cd667` (`8c8d428` where starred), and seeds were run from 1. The unchanged build passed
+at least the first 2,000. None of them was committed.
+
+| Planted bug | First failing seed | Caught by |
+|---|---|---|
+| Answers leave without the lease | 305 | `age` |
+| Watermarks leave without the lease | 208 | `age` |
+| The gate does not wait for the log | 1 | `progress` |
+| Emits skip the gate | 25 | `age` |
+| Followers acknowledge before they sync | 3 | `saved` |
+| The owner applies before it syncs | 3 | a panic in raft-rs |
+| A new log segment's folder is not synced | 1 | `saved` |
+| A rebooted follower's progress is not reset | 11 | `progress` |
+| A commit does not name its hold | 127 | `refusals`, `transfers` and three more |
+| Held items do not freeze a replica's age | 1 | `readers` |
+| A trade does not raise the reader's replica | 1 | `readers` |
+| A write or call does not raise it | 1 | `readers` |
+| A fresh read takes a view up to 5 ms old | 46 | `age` |
+| A replica takes an older view | 27 | `age` |
+| A gap in a stream is ignored | 25 | `age` |
+| Ages ignore clock drift | 2 | `age` |
+| A new owner's scripts use replicas from before its reign | 81 | `readers` |
+| Neighbours read unsaved state | 9 | `age` |
+| Relays are ordered by the believed owner | 921 | `progress` |
+| A delete ignores holds | 8 | a panic in the ledger |
+| An offer can be used twice | 2 | `offers` |
+| Locks are not restored at a takeover | 18 | `locks` |
+| Watches are not restored | 1 | `watches` |
+| A sent handler is not logged before its first effect | 28 | `sends` |
+| A handler restarts after it has had an effect | 3 | `once`, `handlers` |
+| Events do not wait for `_init` | 6 | `init` |
+| Every missed tick fires | 442 | `timers` |
+| Keys do not keep errors | 3 | `once`, `handlers` |
+| A split drops keys | 6 | `keys`, `handlers` |
+| Letters are taken past a gap | 6 | `sends` |
+| Clients' batches are taken past a gap | 9 | `errors` |
+| An overtaken outcome is not logged | 12 | `order` |
+| Elections start 900 ms later | 21 | `isolation` |
