@@ -100,7 +100,9 @@ impl Owner {
             return (None, 0);
         }
         let object = self.ahead.objects.get(&job.object);
-        if self.queues.is_parked(&job.object) && (object.is_none() || matches!(job.op, Op::Event { .. })) {
+        if self.queues.is_parked(&job.object)
+            && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
+        {
             self.park_request(job, cx);
             return (None, 0);
         }
@@ -136,6 +138,13 @@ impl Owner {
             (Ok(()), _) => self.perform(job, 0, cx),
         }
         (None, 0)
+    }
+
+    /// Whether the same client has an earlier request waiting for the object to start.
+    fn is_behind_parked(&self, job: &Job) -> bool {
+        let is_same_session =
+            |work: &Work| matches!(work, Work::Request(it) if it.origin.session == job.origin.session);
+        matches!(job.caller, Caller::Client(..)) && self.queues.parked[&job.object].iter().any(is_same_session)
     }
 
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.

@@ -39,6 +39,8 @@ struct Taken {
     /// `None` while it runs.
     outcome: Option<Outcome>,
     is_unlogged: bool,
+    /// A later request to its object was logged first, so its outcome must be too.
+    is_overtaken: bool,
     /// A hash of its object's id, and the session's request to that object before it, or 0.
     object: u64,
     earlier: u64,
@@ -124,6 +126,7 @@ impl Session {
             && let Ok(place) = self.position(earlier)
         {
             at = place;
+            self.outcomes[at].is_overtaken = true;
             if std::mem::take(&mut self.outcomes[at].is_unlogged) {
                 overtaken.extend(self.outcomes[at].outcome.clone().map(|outcome| (earlier, outcome)));
             }
@@ -398,7 +401,7 @@ impl Owner {
         session.outcomes[at].outcome = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
         session.settle(&mut self.sessions.accounts);
-        if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER) {
+        if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER && !session.outcomes[at].is_overtaken) {
             session.outcomes[at].is_unlogged = true;
             if needs > self.saved.revision {
                 return self.emit(Gated::Answer { session: id, seq, outcome });
