@@ -9,7 +9,7 @@ use crate::{
     message::{Body, Chunk, ChunkAck, Item, Position, Standing},
     transfer::Receiving,
 };
-use lanternfall_model::{SECOND, ShardId};
+use lanternfall_model::{NodeId, SECOND, ShardId};
 use std::io;
 
 /// No further snapshot is taken in while this many bytes are on their way.
@@ -37,6 +37,12 @@ impl<M: Machine> Log<M> {
         let held = group.map_or(0, |group| group.replica().seat);
         let standing = Standing { disk: self.cx.wal.disk(), held, dropped: self.dropped_seat(shard), moved_on };
         self.reply(shard, held, to, Body::Standing(standing));
+    }
+
+    /// Asks these nodes whether the group has removed this one. The members that it knows may all be gone.
+    pub fn ask_if_removed(&mut self, shard: ShardId, nodes: &[NodeId]) {
+        let Some(seat) = self.groups.all.get(&shard).map(|group| group.replica().seat) else { return };
+        nodes.iter().for_each(|&node| self.reply(shard, seat, Replica { node, seat: 0 }, Body::Ask));
     }
 
     /// Shows a member the membership that removed it, or that removed this node.

@@ -146,7 +146,12 @@ impl<M: Machine> Log<M> {
         }
         let group = self.groups.touch(shard).filter(|group| group.ending.is_none());
         match (body, group) {
-            (Body::Ask, _) => self.send_standing(shard, from),
+            (Body::Ask, _) => {
+                self.send_standing(shard, from);
+                if from.seat > 0 {
+                    self.send_removal(shard, from);
+                }
+            }
             (Body::Standing(standing), Some(group)) => {
                 group.on_standing(&mut self.cx, node, standing);
                 self.may_need_snapshot = true;

@@ -81,6 +81,12 @@ impl Node {
         }
         let (mut reports, mut silent, mut is_busy) = (Vec::new(), Map::default(), false);
         for group in self.log.status() {
+            if group.leader.is_none()
+                && let Some(shard) = map.shards.iter().find(|shard| shard.id == group.shard)
+                && !shard.members.contains(&self.cx.link.me)
+            {
+                self.log.ask_if_removed(shard.id, &shard.members);
+            }
             let Some(owner) = self.shards.owner(group.shard) else { continue };
             let (first_slot, last_slot, reign) = (owner.saved.first_slot, owner.saved.last_slot, owner.reign);
             let since = |node: &NodeId| (*node, self.placement.silent_since.get(node).copied().unwrap_or(now));
