@@ -32,6 +32,9 @@ flat: copying memory is the largest item, at 6%.
 | A node that was down while the directory moved to new nodes never found it | `progress` | seed 387 | `46cd667` |
 | A client that knew of a split before the owner did got `expired` | `errors` | seed 2,060 | `8c8d428` |
 | A drained node left the map during a joint membership. With one empty disk besides, the shard was lost for good | `progress` | 1 in 8,000 | `8c08523` |
+| An event's outcome went unlogged if a later request was logged while it was still queued, so it ran again out of order | `order` | 2 in 8,000 | `4a5b77f` |
+| A read passed the same client's event that was waiting for `_init` | `order` | 1 in 8,000 | `4a5b77f` |
+| A node whose fellow members were all drained while it was down kept its old copies for ever | `progress` | 1 in 8,000 | `ba54d16` |
 
 Seed numbers are those of the build before each fix. The node that never started was an accident: the simulated operator
 gave up on a join that had in fact applied.
@@ -91,3 +94,11 @@ at least the first 2,000. None of them was committed.
 | Clients' batches are taken past a gap | 9 | `errors` |
 | An overtaken outcome is not logged | 12 | `order` |
 | Elections start 900 ms later | 21 | `isolation` |
+| "Aborted" is said without the gate * | 942 | `transfers` |
+| A report of what was heard skips the gate * | 187 | `errors`, and history 13 |
+| Members vote while they are promised to an owner * | 400 | `age` |
+| A batch is taken in another reign * | none in 1,200 | history 1 |
+| A member votes twice in one term * | none in 1,200 | **nothing** |
+
+The last also passes the log's own tests. It needs a candidate whose disk goes back in the middle of an election, and a
+restarted member's hearing out of two others may make that guard redundant. That is a guess, not a proof.
