@@ -2,7 +2,7 @@
 
 use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Key, Op, Supply, Transfer};
+use lanternfall_model::protocol::{Key, Op, Reply, Supply, Transfer};
 use lanternfall_model::{Code, Items, MS, Principal, SECOND};
 use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
@@ -100,4 +100,29 @@ fn an_event_that_changed_nothing_is_not_run_again_after_the_senders_later_one() 
     cluster.stop_intercepting();
     assert_eq!(cluster.wait_for_result(purchase), Ok(json!("sold out")));
     assert_eq!(cluster.count(&stall, "apple"), 1);
+}
+
+#[test]
+fn nor_is_one_that_was_still_running_when_a_later_one_was_logged() {
+    let mut plaza = crate::strangers::Plaza::new();
+    let (id, mut cluster) = (plaza.object("alice", "till", json!({})), plaza.cluster);
+    let client = cluster.add_client(Principal::operator(), true);
+    let submit = |cluster: &mut lanternfall_sim::Cluster, op| {
+        let request = cluster.submit(client, Call::new(id.clone(), op).timeout_ms(20_000));
+        cluster.run_for(100 * MS);
+        request
+    };
+    submit(&mut cluster, Op::Get { items: false });
+    cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
+    let mint = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));
+    let [idle, _, last] =
+        [crate::strangers::event("lock", json!(150)), mint.clone(), mint].map(|op| submit(&mut cluster, op));
+
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.stop_intercepting();
+    let outcomes = (cluster.wait(idle), cluster.wait(last));
+    assert!(
+        matches!(outcomes, (Ok(Reply::Result { version, .. }), Ok(Reply::Version(later))) if version < later),
+        "{outcomes:?}"
+    );
 }
