@@ -99,6 +99,10 @@ impl Owner {
             self.refuse_for_load(job, "this creator's clients have not heard their earlier answers", cx);
             return (None, 0);
         }
+        if self.queues.is_parked(&job.object) && !matches!(job.op, Op::Event { .. }) {
+            // For the search in `is_behind_parked`.
+            self.queues.charge(8 * self.queues.parked[&job.object].len());
+        }
         let object = self.ahead.objects.get(&job.object);
         if self.queues.is_parked(&job.object)
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
