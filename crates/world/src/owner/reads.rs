@@ -151,6 +151,7 @@ impl Owner {
         let is_new = attempt.rounds == 0;
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
+        let mut awaits_verdict = false;
         let mut bytes = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
             let unready = match self.look(
@@ -175,6 +176,7 @@ impl Owner {
                 Err(unready) => unready,
             };
             attempt.missing += 1;
+            awaits_verdict |= matches!(unready, Unready::Held | Unready::Remote(Miss { settle: true, .. }));
             let Reader { handler, ticket, timeout_ms, .. } = reader;
             match unready {
                 Unready::Remote(miss) => {
@@ -208,8 +210,8 @@ impl Owner {
                 .map(|views| (views.len() == ids.len()).then_some(Answered::Views(views))),
         };
         self.queues.charge(bytes);
-        // A fresh read has no bound to miss, so only its deadline ends it.
-        attempt.rounds = if max_age_ms.is_some() { attempt.rounds + 1 } else { 1 };
+        // A fresh read has no bound to miss, so only its deadline ends it. Nor is a run of trades a missed bound.
+        attempt.rounds = if max_age_ms.is_some() && !awaits_verdict { attempt.rounds + 1 } else { 1 };
         answer.transpose()
     }
 
