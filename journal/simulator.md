@@ -35,6 +35,7 @@ flat: copying memory is the largest item, at 6%.
 | An event's outcome went unlogged if a later request was logged while it was still queued, so it ran again out of order | `order` | 2 in 8,000 | `4a5b77f` |
 | A read passed the same client's event that was waiting for `_init` | `order` | 1 in 8,000 | `4a5b77f` |
 | A node whose fellow members were all drained while it was down kept its old copies for ever | `progress` | 1 in 8,000 | `ba54d16` |
+| A count raised `stale` on a healthy cluster while its reader kept trading that item | `isolation` | 1 in 4,000 | `dff6fe5` |
 
 Seed numbers are those of the build before each fix. The node that never started was an accident: the simulated operator
 gave up on a join that had in fact applied.
