@@ -12,11 +12,13 @@ use lanternfall_model::{Code, Error, Map, Name, Principal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::sync::{Arc, Mutex};
-use std::{convert::Infallible, future::ready};
+use std::{convert::Infallible, future::ready, time::Duration};
 
 /// What one holder's open streams on one node may follow in all, and what all holders' may.
 const OBJECTS_PER_CREATOR: usize = 5_000;
 const OBJECTS: usize = 100_000;
+/// How often a stream with no events checks that its token is still valid.
+const IDLE_TOKEN_CHECK: Duration = Duration::from_secs(1);
 
 /// Counts what open streams follow, so that one creator cannot use up the node's room.
 #[derive(Default)]
@@ -57,11 +59,18 @@ pub fn event(name: &str, data: &impl Serialize) -> Event {
 /// Sends `events` until the caller leaves or its token is revoked.
 pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Event> + Send + 'static) -> Response {
     let (tokens, token_id) = (caller.gateway.config.tokens.clone(), caller.token_id);
-    let events = events.take_while(move |_| {
+    let is_valid = move || !tokens.is_revoked(token_id);
+    let events = events.take_until(until_false(is_valid.clone())).take_while(move |_| {
         let _held = &place;
-        ready(!tokens.is_revoked(token_id))
+        ready(is_valid())
     });
     Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::default()).into_response()
+}
+
+async fn until_false(is_valid: impl Fn() -> bool) {
+    while is_valid() {
+        tokio::time::sleep(IDLE_TOKEN_CHECK).await;
+    }
 }
 
 /// The updates as events, leaving out views up to version `shown`.

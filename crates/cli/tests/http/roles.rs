@@ -195,7 +195,9 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
     let issued = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": "north" }));
     let (revoked, kept) = (issued["token"].as_str().unwrap(), token(&cluster, "game", "north"));
     let client = connect(&cluster.file.with_token(revoked)).await.with_timeout(std::time::Duration::from_millis(500));
+    let idle_stream = Visitor::holding(&cluster, 3, revoked).watch("/v1/watch?ids=nobody");
     cluster.ok(2, "DELETE", &format!("/v1/tokens/{}", issued["id"].as_str().unwrap()), "");
+    idle_stream.wait_for_end();
     let status =
         |cluster: &Cluster, node, token| Visitor::holding(cluster, node, token).send("GET /v1/whoami", "").status;
     for node in cluster.ids() {

@@ -165,6 +165,15 @@ impl Events {
         lines.find(|line| line.strip_prefix("event: ") == Some(name)).unwrap();
         serde_json::from_str(lines.next().unwrap().strip_prefix("data: ").unwrap()).unwrap()
     }
+
+    /// Reads on until the node ends the stream.
+    pub fn wait_for_end(self) {
+        let deadline = std::time::Instant::now() + crate::cluster::PATIENCE;
+        for line in self.0.lines() {
+            line.unwrap();
+            assert!(std::time::Instant::now() < deadline, "the stream is still open");
+        }
+    }
 }
 
 /// The sum of one metric over all nodes.
