@@ -92,6 +92,12 @@ impl Routes {
         true
     }
 
+    /// Keeps the shard from being probed again before `until`.
+    pub fn rest(&mut self, shard: ShardId, until: Micros) {
+        let route = &mut self.by_shard[shard as usize];
+        route.next_probe = route.next_probe.max(until);
+    }
+
     /// The members to ask who owns `shard`, or none if they were asked a moment ago or too many others are being.
     pub fn probe(&mut self, shard: ShardId, now: Micros) -> &[NodeId] {
         let Some(route) = self.by_shard.get_mut(shard as usize).filter(|route| now >= route.next_probe) else {

@@ -3,7 +3,7 @@
 use crate::replica::Replicas;
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
 use lanternfall_model::protocol::ToClient;
-use lanternfall_model::{Map, Micros, Name, NodeId, Routes, ShardId, wire};
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
 use std::collections::VecDeque;
 
 /// A frame is closed once it is this large, so that one lost frame costs little and none outgrows a transport.
@@ -73,9 +73,18 @@ impl Link {
         self.send(self.routes.route(shard).node, message);
     }
 
-    /// Asks a shard's members who owns it, because its owner has not answered.
+    /// Every node may want the same of one node at once. If each asks this seldom, that node is not swamped.
+    pub fn crowd_interval(&self) -> Micros {
+        self.routes.map().nodes.len() as Micros * MS
+    }
+
+    /// Asks a shard's members who owns it, because its owner has not answered. One that takes over soon says so then.
     pub fn probe(&mut self, shard: ShardId) {
-        for member in self.routes.probe(shard, self.now).to_vec() {
+        let members = self.routes.probe(shard, self.now).to_vec();
+        if !members.is_empty() {
+            self.routes.rest(shard, self.now + self.crowd_interval() / 2);
+        }
+        for member in members {
             self.send(member, PeerMessage::Locate { shard });
         }
     }

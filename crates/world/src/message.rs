@@ -29,6 +29,10 @@ pub enum PeerMessage {
     WantMap {
         newer_than: u64,
     },
+    /// An offer. Many nodes may notice that one is behind, and a large map must not come from them all.
+    HasMap {
+        version: u64,
+    },
     Map(Arc<ShardMap>),
     /// To the director, who answers with `Owner`.
     Report(Report),

@@ -30,6 +30,8 @@ pub struct Node {
     clients: clients::Clients,
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
+    /// When each node last asked who owns a shard that this one backs.
+    askers: lanternfall_model::Map<(ShardId, lanternfall_model::NodeId), Micros>,
     inbox: Vec<PeerMessage>,
     placement: placement::Placement,
     cx: Context,
@@ -57,6 +59,7 @@ impl Node {
             feeds: Feeds::default(),
             clients: Default::default(),
             redirected: Vec::new(),
+            askers: Default::default(),
             inbox: Vec::new(),
             placement: Default::default(),
             cx: Context {
@@ -180,6 +183,7 @@ impl Node {
         self.shards.terms.insert(shard, term);
         self.placement.next_check = 0;
         self.learn_owner(shard, self.cx.link.me, reign);
+        self.answer_askers(shard, reign);
     }
 
     fn end_reign(&mut self, shard: ShardId) {

@@ -6,7 +6,7 @@ use crate::PeerMessage;
 use crate::context::Context;
 use crate::directory::MAP_ID;
 use crate::owner::Owner;
-use lanternfall_model::{Error, NodeId, Reign, ShardId, wire};
+use lanternfall_model::{Error, NodeId, Reign, SECOND, ShardId, wire};
 
 /// Messages are decoded this many at a time, so that their objects can be loaded together.
 const WARMED_MESSAGES: usize = 64;
@@ -37,6 +37,8 @@ impl Node {
                     self.cx.link.send(from, PeerMessage::Owner { shard, reign, map_version });
                 } else if !self.is_listed(shard, self.cx.link.me) || self.unlisted_owner(shard).is_some() {
                     self.redirect(from, shard);
+                } else {
+                    self.askers.insert((shard, from), now);
                 }
             }
             PeerMessage::Owner { shard, reign, map_version } => {
@@ -56,6 +58,7 @@ impl Node {
             }),
             PeerMessage::WantMap { newer_than } if newer_than >= map_version => {}
             PeerMessage::WantMap { .. } => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
+            PeerMessage::HasMap { version } => self.compare_maps(from, version),
             PeerMessage::Map(map) => self.set_map(map),
 
             PeerMessage::Fetch(fetch) => {
@@ -119,6 +122,16 @@ impl Node {
                 self.deliver(from, &coordinator, |owner, cx| {
                     owner.unless_frozen(cx, move |owner, cx| owner.handle_settled(trade, version, cx))
                 });
+            }
+        }
+    }
+
+    /// Tells those who lately asked who owns the shard that this node now does, so that they need not keep asking.
+    pub(super) fn answer_askers(&mut self, shard: ShardId, reign: Reign) {
+        let (map_version, link) = (self.map().version, &mut self.cx.link);
+        for ((_, asker), asked) in self.askers.extract_if(|(asked_of, _), _| *asked_of == shard) {
+            if link.now < asked + SECOND + link.crowd_interval() {
+                link.send(asker, PeerMessage::Owner { shard, reign, map_version });
             }
         }
     }

@@ -58,7 +58,7 @@ impl Node {
             let message = if version > self.map().version {
                 PeerMessage::WantMap { newer_than: self.map().version }
             } else {
-                PeerMessage::Map(self.map().clone())
+                PeerMessage::HasMap { version: self.map().version }
             };
             self.cx.link.send(with, message);
         }

@@ -44,6 +44,8 @@ struct Group {
     rests_until: Micros,
     /// When a direct fetch will have failed to keep the bound.
     lost_at: Option<Micros>,
+    /// Fetches pause while they are too slow to help, or all the watchers' nodes would keep the owner swamped.
+    next_fetch: Micros,
     has_been_live: bool,
     is_lost: bool,
     /// Some watcher is owed a view as soon as there is a young one.
@@ -147,6 +149,7 @@ impl Owner {
                 next_check: 0,
                 rests_until: 0,
                 lost_at: None,
+                next_fetch: 0,
                 has_been_live: false,
                 is_lost: false,
                 is_behind: false,
@@ -213,7 +216,13 @@ impl Owner {
                         true
                     }
                     Err(miss) => {
-                        cx.replicas.fetch(target, miss, None, now);
+                        if now >= group.next_fetch {
+                            cx.replicas.fetch(target, miss, None, now);
+                            if !group.has_been_live || group.lost_at.is_some_and(|lost_at| now >= lost_at) {
+                                let interval = cx.link.crowd_interval();
+                                group.next_fetch = now + cx.link.random.u64(interval / 2..interval * 3 / 2);
+                            }
+                        }
                         group.lost_at.get_or_insert(now + if group.has_been_live { GRACE } else { FIRST_GRACE });
                         cx.replicas.look(target, need(group.max_age_ms), &mut cx.link).is_ok()
                     }

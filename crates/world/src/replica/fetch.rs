@@ -110,12 +110,16 @@ impl Fetches {
             if wanted.silent_since.is_none_or(|since| now < since + PROBE_AFTER) {
                 return true;
             }
-            link.probe(link.routes.shard_of(id));
+            // A watch has no waiter, and every node may have the same one. It repeats its own fetch.
+            let is_awaited = wanted.waiters.iter().any(|(.., waiter)| waiter.is_some());
+            if is_awaited || wanted.silent_since.is_some_and(|since| now >= since + link.crowd_interval()) {
+                link.probe(link.routes.shard_of(id));
+            }
             wanted.waiters.retain(|(_, until, _)| now < *until);
             let is_late = |(miss, ..): &(Miss, _, _)| {
                 now >= RESEND_AFTER + if miss.settle { wanted.settle_sent } else { wanted.sent }
             };
-            if wanted.waiters.iter().any(is_late) && !std::mem::replace(&mut wanted.is_due, true) {
+            if is_awaited && wanted.waiters.iter().any(is_late) && !std::mem::replace(&mut wanted.is_due, true) {
                 self.due.push(id.clone());
             }
             !wanted.waiters.is_empty()

@@ -309,8 +309,11 @@ impl Replicas {
         for id in self.pins.keys() {
             let replica = self.table.get_mut(id).expect("a pinned replica never lapses");
             if self.upstream.vouched(replica.source).is_none() {
-                if link.now >= replica.subscribed + SUBSCRIBE_AGAIN && replica.source.take().is_none() {
-                    link.probe(link.routes.shard_of(id));
+                // A relay looks for the owner on behalf of its cell.
+                let shard = link.routes.shard_of(id);
+                let is_unanswered = link.now >= replica.subscribed + SUBSCRIBE_AGAIN && replica.source.take().is_none();
+                if is_unanswered && !self.upstream.is_relayed(shard, link) {
+                    link.probe(shard);
                 }
                 replica.subscribe(id, replica.pace.unwrap_or(Pace::UNBOUNDED), &mut self.upstream, link);
                 self.next_repin = Some(link.now + SUBSCRIBE_AGAIN / 3);

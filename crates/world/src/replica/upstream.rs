@@ -100,6 +100,10 @@ impl Upstream {
         }
     }
 
+    pub fn is_relayed(&mut self, shard: ShardId, link: &Link) -> bool {
+        self.choose(shard, link).1
+    }
+
     pub fn subscribe(&mut self, id: &Name, pace: Pace, link: &mut Link) {
         let shard = link.routes.shard_of(id);
         let (via, is_relay) = self.choose(shard, link);
