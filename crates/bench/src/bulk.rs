@@ -7,6 +7,8 @@ use lanternfall_model::{Code, Map};
 use std::time::{Duration, Instant};
 
 const IN_FLIGHT: usize = 4_096;
+/// Enough for calls to share packets in a large cluster too.
+const IN_FLIGHT_PER_NODE: usize = 8;
 const CALL_TIMEOUT_MS: u32 = 10_000;
 const BACK_OFF: Duration = Duration::from_millis(20);
 /// How long the cluster may go without finishing any call.
@@ -18,11 +20,11 @@ pub async fn bulk(
     mut calls: impl Iterator<Item = Result<Call>>,
     mut settle: impl FnMut(Call, Outcome) -> Result<()>,
 ) -> Result<()> {
-    let mut pipeline = client.pipeline();
+    let (mut pipeline, in_flight) = (client.pipeline(), IN_FLIGHT.max(IN_FLIGHT_PER_NODE * client.map().nodes.len()));
     let mut waiting: Map<u64, Call> = Map::default();
     let (mut outcomes, mut next_tag, mut progressed) = (Vec::new(), 0, Instant::now());
     loop {
-        for call in calls.by_ref().take(IN_FLIGHT - waiting.len()) {
+        for call in calls.by_ref().take(in_flight - waiting.len()) {
             let call = call?.timeout_ms(CALL_TIMEOUT_MS);
             pipeline.submit(next_tag, call.clone());
             waiting.insert(next_tag, call);

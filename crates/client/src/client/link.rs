@@ -6,8 +6,9 @@ use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
 use lanternfall_model::protocol::{ToClient, ToNode};
 use lanternfall_model::{Code, Error, Map, NodeId, Principal, ShardMap, wire};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -16,13 +17,17 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const OPEN_STAGGER: Duration = Duration::from_millis(100);
 /// After a partition, TCP can take far longer to retransmit than a new connection takes to open.
 const SILENCE_CHECK: Duration = Duration::from_secs(2);
+/// Thousands of handshakes at once would all be late together. One that is slow gives up its turn and carries on.
+const OPENING_MAX: usize = 64;
+const OPENING_TURN: Duration = Duration::from_millis(500);
 const QUEUED_BYTES: usize = 64 << 20;
 const READ_BYTES: usize = 16 << 10;
 
 pub struct Network {
-    pub dialer: Dialer,
-    pub token: String,
-    pub via: Map<String, String>,
+    dialer: Dialer,
+    token: String,
+    via: Map<String, String>,
+    turns: Semaphore,
 }
 
 /// A connection that has been welcomed.
@@ -45,9 +50,19 @@ impl Opened {
 }
 
 impl Network {
+    pub fn new(dialer: Dialer, token: String, via: Map<String, String>) -> Network {
+        Network { dialer, token, via, turns: Semaphore::new(OPENING_MAX) }
+    }
+
     async fn open(&self, address: &str) -> Result<Opened, Error> {
         let address = self.via.get(address).map_or(address, String::as_str);
-        in_time(address, self.shake_hands(address)).await?
+        let turn = self.turns.acquire().await;
+        let mut opening = pin!(in_time(address, self.shake_hands(address)));
+        if let Ok(outcome) = timeout(OPENING_TURN, &mut opening).await {
+            return outcome?;
+        }
+        drop(turn);
+        opening.await?
     }
 
     async fn shake_hands(&self, address: &str) -> io::Result<Result<Opened, Error>> {

@@ -121,8 +121,7 @@ impl Client {
 
     pub async fn connect_with(cluster: &ClusterFile, options: Options) -> Result<Client, Error> {
         let Options { linger, in_flight_per_shard, home, via } = options;
-        let network =
-            Arc::new(Network { dialer: Dialer::new(cluster.ca.as_deref())?, token: cluster.token.clone(), via });
+        let network = Arc::new(Network::new(Dialer::new(cluster.ca.as_deref())?, cluster.token.clone(), via));
         let id = getrandom::u64().expect("the system has randomness");
         let (first, map) = network.open_any(&cluster.nodes, id).await?;
         let session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, lossy: false, home });

@@ -87,6 +87,11 @@ fn no_such_script(name: &str) -> Error {
     Code::NotFound.because(format!("there is no script {name}"))
 }
 
+/// Longer in a large cluster, where the script's home may have every node to answer.
+fn lookup_time(cx: &Context) -> Micros {
+    LOOKUP_TIME + 3 * cx.link.crowd_interval()
+}
+
 impl Owner {
     pub(super) fn restore_scripts(&mut self, cx: &mut Context) {
         self.scripts.may_have_unused = true;
@@ -204,7 +209,7 @@ impl Owner {
                 Ok(_) => {}
                 Err(miss) => {
                     let waiter = crate::replica::Waiter::Scripts(self.shard);
-                    cx.replicas.fetch(&id, miss, Some((waiter, cx.link.now + LOOKUP_TIME)), cx.link.now);
+                    cx.replicas.fetch(&id, miss, Some((waiter, cx.link.now + lookup_time(cx))), cx.link.now);
                     is_known = false;
                 }
             }
@@ -230,7 +235,7 @@ impl Owner {
                     None
                 }
                 Some(false) => Some(no_such_script(&script)),
-                None if now >= lookup.since + LOOKUP_TIME => {
+                None if now >= lookup.since + lookup_time(cx) => {
                     Some(Code::Refused.because(format!("the server that keeps script {script} did not answer")))
                 }
                 None => {

@@ -116,8 +116,11 @@ impl Fetches {
                 link.probe(link.routes.shard_of(id));
             }
             wanted.waiters.retain(|(_, until, _)| now < *until);
+            // Every node may be asking for a new script.
+            let is_script = wanted.waiters.iter().all(|(.., waiter)| matches!(waiter, Some(Waiter::Scripts(_))));
+            let patience = if is_script { RESEND_AFTER.max(link.crowd_interval()) } else { RESEND_AFTER };
             let is_late = |(miss, ..): &(Miss, _, _)| {
-                now >= RESEND_AFTER + if miss.settle { wanted.settle_sent } else { wanted.sent }
+                now >= patience + if miss.settle { wanted.settle_sent } else { wanted.sent }
             };
             if is_awaited && wanted.waiters.iter().any(is_late) && !std::mem::replace(&mut wanted.is_due, true) {
                 self.due.push(id.clone());
