@@ -14,8 +14,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lanternfall_client::{Client, ClusterFile};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::{Duration, Instant, UNIX_EPOCH};
-use std::{path::PathBuf, str::FromStr};
 
 const DEFAULT_WARM_UP_S: f64 = 2.0;
 /// What one lane sends with room to spare.
@@ -23,6 +24,7 @@ const RATE_PER_LANE: f64 = 60_000.0;
 /// A busy lane sends this often, and a quiet one sends each request when it is due.
 const BUSY_BATCH_MS: f64 = 5.0;
 const BUSY_RATE: f64 = 50_000.0;
+const DEPLOYS_AT_ONCE: usize = 200;
 
 /// Which of several driver processes this is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let lanes = Lanes::start(folder, cluster, places).await?;
     lanes.each(async |lane| lane.workload.setup()).await?;
     if part.index == 0 {
-        deploy(&client, settings).await?;
+        deploy(&client, folder, objects).await?;
     }
     let meeting = Meeting::join(&client, &name, *part).await?;
 
@@ -148,10 +150,14 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     })
 }
 
-async fn deploy(client: &Client, settings: &Settings) -> Result<()> {
+async fn deploy(client: &Client, folder: &Path, objects: u64) -> Result<()> {
     let client = client.with_timeout(Duration::from_secs(30));
-    for (name, source) in workload::scripts(&settings.folder)? {
-        client.deploy(&name, &source).await.with_context(|| format!("cannot deploy {name}.luau"))?;
+    let scripts = Vec::from_iter(workload::scripts(folder, objects)?);
+    for scripts in scripts.chunks(DEPLOYS_AT_ONCE) {
+        let deploys = Vec::from_iter(scripts.iter().map(|(name, source)| (name, client.deploy(name, source))));
+        for (name, deployed) in deploys {
+            deployed.await.with_context(|| format!("cannot deploy {name}.luau"))?;
+        }
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use mlua::{Function, Lua, LuaString, Table, Value};
 use rand::{SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, Zipf};
 use serde::{Deserialize, Serialize};
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 const MAIN_FILE: &str = "workload.luau";
 
@@ -75,14 +75,18 @@ fn read_source(path: &Path) -> Result<String> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-/// The names and sources of the creator scripts in a workload's folder.
-pub fn scripts(folder: &Path) -> Result<Vec<(String, String)>> {
-    let mut scripts = Vec::new();
+/// The names and sources of the creator scripts in a workload's folder, and of those that it generates.
+pub fn scripts(folder: &Path, objects: u64) -> Result<BTreeMap<String, String>> {
+    let (_lua, workload) = evaluate(folder, 0)?;
+    let mut scripts = match workload.get::<Option<Function>>("scripts")? {
+        Some(generate) => generate.call(objects).context("the workload's `scripts` failed")?,
+        None => BTreeMap::new(),
+    };
     for entry in std::fs::read_dir(folder)? {
         let path = entry?.path();
         let file = path.file_name().unwrap_or_default().to_string_lossy();
         if let Some(name) = file.strip_suffix(".luau").filter(|_| file != MAIN_FILE && !file.starts_with('.')) {
-            scripts.push((name.to_owned(), read_source(&path)?));
+            scripts.insert(name.to_owned(), read_source(&path)?);
         }
     }
     Ok(scripts)

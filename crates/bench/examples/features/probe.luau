@@ -1,0 +1,91 @@
+-- One handler for each feature that a script can use. Those that finish later count in `state.n`.
+local probe = {}
+
+function probe.echo(_self: any, event: any): any
+    return event.args
+end
+
+function probe.count(self: any): number
+    self.state.n += 1
+    return 1
+end
+
+function probe.report(_self: any, event: any)
+    world.send(event.args or event.view.state.report_to, "count")
+end
+
+function probe.read_all(_self: any, event: any): number
+    return #world.read_all(event.args)
+end
+
+function probe.read_each(_self: any, event: any): number
+    for _, id in event.args do
+        world.read(id)
+    end
+    return #event.args
+end
+
+local function for_all(ids: { string }, act: (id: string) -> any): number
+    local jobs = {}
+    for at, id in ids do
+        jobs[at] = function()
+            return act(id)
+        end
+    end
+    return #world.all(jobs)
+end
+
+function probe.call(_self: any, event: any): number
+    return for_all(event.args, function(id)
+        return world.call(id, "count")
+    end)
+end
+
+function probe.write(_self: any, event: any): number
+    return for_all(event.args, function(id)
+        return world.write(id, { add = { n = 1 } })
+    end)
+end
+
+function probe.trade(_self: any, event: any): number
+    return for_all(event.args, function(id)
+        world.trade({ with = id, give = { coins = 1 } })
+        return true
+    end)
+end
+
+function probe.send(self: any, event: any)
+    for _, id in event.args do
+        world.send(id, "report", self.id)
+    end
+end
+
+function probe.timers(self: any, event: any)
+    for _, id in event.args do
+        world.send(id, "arm", self.id)
+    end
+end
+
+function probe.arm(_self: any, event: any)
+    world.after(0, "report", event.args)
+end
+
+function probe.watch(_self: any, event: any)
+    world.watch(event.args, "report")
+end
+
+function probe.emit(_self: any, event: any)
+    for number = 1, event.args do
+        world.emit("tick", number)
+    end
+end
+
+function probe.spawn(self: any, event: any): number
+    for _ = 1, event.args do
+        self.state.n += 1
+        world.spawn({ name = "child-" .. self.state.n })
+    end
+    return event.args
+end
+
+return probe
