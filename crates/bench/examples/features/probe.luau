@@ -11,7 +11,15 @@ function probe.count(self: any): number
 end
 
 function probe.report(_self: any, event: any)
-    world.send(event.args or event.view.state.report_to, "count")
+    world.send(event.args, "count")
+end
+
+-- A watch that was lost for a moment starts again with the current view, which it may have seen.
+function probe._changed(self: any, event: any)
+    if self.state.seen ~= event.view.version then
+        self.state.seen = event.view.version
+        world.send(event.view.state.report_to, "count")
+    end
 end
 
 function probe.read_all(_self: any, event: any): number
@@ -71,7 +79,7 @@ function probe.arm(_self: any, event: any)
 end
 
 function probe.watch(_self: any, event: any)
-    world.watch(event.args, "report")
+    world.watch(event.args, "_changed")
 end
 
 function probe.emit(_self: any, event: any)

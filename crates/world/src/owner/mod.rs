@@ -16,6 +16,7 @@ mod guests;
 mod handlers;
 mod holds;
 mod keys;
+mod listing;
 mod outbox;
 mod queue;
 mod quotas;
@@ -68,6 +69,7 @@ pub struct Owner {
     gate: gate::Gate,
     sessions: sessions::Sessions,
     keys: keys::Keys,
+    listing: listing::Listing,
     queues: queue::Queues,
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
@@ -101,6 +103,7 @@ impl Owner {
             newest_map: None,
             gate: Default::default(),
             keys: Default::default(),
+            listing: Default::default(),
             queues: Default::default(),
             scripts: Default::default(),
             handlers: Default::default(),
@@ -144,6 +147,7 @@ impl Owner {
     fn record(&mut self, effect: Effect, cx: &Context) {
         self.open_entry(cx);
         wire::put(&mut self.entry, &effect);
+        self.listing.note(&effect);
         self.ahead.apply(effect);
     }
 

@@ -285,20 +285,10 @@ impl Owner {
         self.unpark(id, &creator, cx.link.now);
     }
 
-    fn scan(&self, job: &Job) -> Outcome {
+    fn scan(&mut self, job: &Job) -> Outcome {
         match &job.op {
             Op::List { after, limit } => {
-                let region = region_of(&job.object);
-                let ids = self.ahead.objects.iter().map(|(id, _)| id);
-                let mut ids: Vec<_> =
-                    ids.filter(|id| id.starts_with(region) && region_of(id) == region && *id > after).collect();
-                let limit = (*limit as usize).min(limits::LIST_PAGE);
-                if ids.len() > limit {
-                    ids.select_nth_unstable(limit);
-                    ids.truncate(limit);
-                }
-                ids.sort_unstable();
-                Ok(Reply::Ids(ids.into_iter().cloned().collect()))
+                Ok(Reply::Ids(self.listing.page(&self.ahead, region_of(&job.object), after, *limit as usize)))
             }
             Op::Transfers { limit } => {
                 Ok(Reply::Transfers(self.saved.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
