@@ -23,7 +23,7 @@ function kiln._fire(self)
         batch[pot] = GLAZES[math.random(#GLAZES)]
     end
     self.state.lit += 1
-    world.sleep(math.random(1000, 39000))
+    world.sleep(math.random(1000, self.state.longest_ms))
     for _, glaze in batch do
         self.state.worth += glaze.price
     end
@@ -42,6 +42,7 @@ return kiln
 
 local regions: { string } = {}
 local node: number
+local longest_ms: number
 local avatars: common.Avatars
 
 local function workshops_of(n: number): number
@@ -59,6 +60,7 @@ end
 return {
     objects = 120_000,
     warm_up_s = 5,
+    variants = { "slow" },
     scripts = function(n: number): { [string]: string }
         local sources = {}
         for workshop = 1, workshops_of(n) do
@@ -72,6 +74,7 @@ return {
     end,
     setup = function(ctx: common.Context)
         node = ctx.home("yard0")
+        longest_ms = if ctx.variant == "slow" then 399_000 else 39_000
         local number = 0
         while #regions * WORKSHOPS_IN_REGION < workshops_of(ctx.n) do
             number += 1
@@ -86,7 +89,7 @@ return {
         if kiln == 0 then
             return { id = "potter-" .. workshop, state = { badge = workshop }, items = { coins = 100 } }
         end
-        local state = { lit = 0, done = 0, worth = 0, looks = 0 }
+        local state = { lit = 0, done = 0, worth = 0, looks = 0, longest_ms = longest_ms }
         return { id = kiln_id(workshop, kiln), script = "kiln-" .. workshop, creator = "maker-" .. workshop, state = state }
     end,
     audit = function(object: any): boolean

@@ -7,11 +7,14 @@ use crate::meter::{Meter, Stop};
 use crate::records::Records;
 use lanternfall_model::Error;
 use mlua::ffi::{self, lua_State};
+use std::alloc::{self, Layout};
 use std::ffi::{CStr, c_int, c_void};
 use std::{mem, ptr};
 
 /// The memory category of all that scripts allocate. The VM's own tables are in category 0.
 const SCRIPT_MEMORY: u8 = 1;
+/// As `malloc` would give. Blocks come from the program's own allocator, whose huge pages make cold scripts cheaper.
+const BLOCK_ALIGN: usize = 16;
 
 pub struct Vm {
     main: *mut lua_State,
@@ -160,17 +163,16 @@ unsafe extern "C-unwind" fn on_allocate(
     }
 }
 
-unsafe extern "C" {
-    fn realloc(block: *mut c_void, size: usize) -> *mut c_void;
-    fn free(block: *mut c_void);
-}
-
 /// Refuses a script's huge block before it is filled. The VM's string table must be allowed to grow, and its size
 /// is a power of two; a script's table that doubles past the limit is stopped by `on_allocate`.
 unsafe extern "C" fn allocate(shared: *mut c_void, block: *mut c_void, old_size: usize, size: usize) -> *mut c_void {
     let shared = unsafe { &*shared.cast::<Shared>() };
+    // Luau keeps each block's size, and asks for none near `isize::MAX`.
+    let layout = |size| Layout::from_size_align(size, BLOCK_ALIGN).expect("the size is in range");
     if size == 0 {
-        unsafe { free(block) };
+        if !block.is_null() {
+            unsafe { alloc::dealloc(block.cast(), layout(old_size)) };
+        }
         return ptr::null_mut();
     }
     let in_script = !shared.context.get().is_null();
@@ -178,7 +180,11 @@ unsafe extern "C" fn allocate(shared: *mut c_void, block: *mut c_void, old_size:
         shared.meter.stop(Stop::Block);
         return ptr::null_mut();
     }
-    unsafe { realloc(block, size) }
+    if block.is_null() {
+        unsafe { alloc::alloc(layout(size)).cast() }
+    } else {
+        unsafe { alloc::realloc(block.cast(), layout(old_size), size).cast() }
+    }
 }
 
 impl Stack<'_> {
