@@ -45,8 +45,8 @@ impl Session {
                     self.touch(shard).handle_owner(now, clock_ms, is_new_reign);
                 }
             }
-            ToClient::NotOwner { shard, .. } if self.knows(shard) && self.routes.route(shard).node == from => {
-                self.touch(shard).doubt(now);
+            ToClient::NotOwner { shard, hint, .. } if self.knows(shard) => {
+                self.handle_not_owner(now, from, shard, hint)
             }
             ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
             ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
@@ -62,6 +62,18 @@ impl Session {
                     self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);
                 }
             }
+        }
+    }
+
+    fn handle_not_owner(&mut self, now: Micros, from: NodeId, shard: ShardId, hint: Option<NodeId>) {
+        if self.routes.route(shard).node == from {
+            self.touch(shard).doubt(now);
+        }
+        // A member that is being replaced owns its shard until the newcomer has a copy, and probes would miss it.
+        let members = self.routes.members(shard);
+        let is_unlisted = |owner: &NodeId| !members.contains(owner) && self.map().node(*owner).is_some();
+        if let Some(owner) = hint.filter(|owner| members.contains(&from) && is_unlisted(owner)) {
+            self.outbox.put(owner, &ToNode::Locate { shard });
         }
     }
 

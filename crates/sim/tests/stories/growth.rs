@@ -100,6 +100,21 @@ fn a_node_that_joins_and_never_starts_holds_up_no_other_move() {
 }
 
 #[test]
+fn a_new_client_finds_an_owner_whose_replacement_is_dead() {
+    let mut cluster = filled(5, 4);
+    cluster.crash(1, Crash::PowerLoss);
+    administer(&mut cluster, Admin::Drain(2));
+    cluster.run_for(5 * SECOND);
+    let is_owner_unlisted =
+        |id: &String| cluster.owner_of(id) == Some(2) && !cluster.map().shard_of(id).members.contains(&2);
+    let id = (0..OBJECTS).map(|index| format!("o{index}")).find(is_owner_unlisted).expect("a move waits for node 1");
+    let client = cluster.add_client(Principal::operator(), false);
+    let add = Op::Write(Write { add: Packed::from_json(&json!({ "n": 1 })), ..Write::default() });
+    let write = cluster.submit(client, Call::new(id, add).timeout_ms(1_000));
+    cluster.wait(write).unwrap();
+}
+
+#[test]
 fn events_and_failover_go_on_with_the_directory_down() {
     let mut cluster = filled(12, 1);
     let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
