@@ -73,7 +73,7 @@ impl Cluster {
         Cluster::start_in(folder, &[])
     }
 
-    fn start_in(folder: tempfile::TempDir, options: &[&str]) -> Cluster {
+    pub fn start_in(folder: tempfile::TempDir, options: &[&str]) -> Cluster {
         let up = spawn_up(folder.path(), options);
         let mut cluster = Cluster { file: ClusterFile::default(), up, restarted: BTreeMap::new(), folder };
         cluster.wait_until_up();
@@ -181,13 +181,17 @@ impl Cluster {
     }
 
     pub fn kill_all_and_restart_with(&mut self, options: &[&str]) {
+        self.kill_all();
+        self.up = spawn_up(self.dir(), options);
+        self.wait_until_up();
+    }
+
+    pub fn kill_all(&mut self) {
         let running: Vec<_> = self.ids().into_iter().filter(|id| !has_ended(self.node(*id).pid)).collect();
         running.iter().for_each(|id| self.pause(*id));
         running.iter().for_each(|id| self.kill(*id));
         self.up.kill().unwrap();
         self.up.wait().unwrap();
-        self.up = spawn_up(self.dir(), options);
-        self.wait_until_up();
     }
 
     /// One request to one node, as the operator unless `headers` say otherwise. A body that is not JSON is a string.

@@ -1,0 +1,204 @@
+//! Data folders that released versions wrote, which every later version must open.
+//!
+//! Each holds the same things twice: in region `early` they have reached a snapshot, and in region `late` they are only
+//! in the log. To add this version's: `cargo test -p lanternfall --test upgrade -- --ignored`.
+
+mod cluster;
+
+use cluster::{Cluster, wait_for};
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+use std::{fs, process::Command};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const REGIONS: [&str; 2] = ["early", "late"];
+const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
+
+const KEEPER: &str = r#"
+local keeper = {}
+
+function keeper.begin(self, event)
+    world.after(8000, "_ring", { bell = "brass" })
+    world.every(200, "_tick")
+    world.watch(event.args, "_see")
+    world.send(self.id, "_hold", event.args)
+end
+
+function keeper._ring(self, event)
+    self.state.rang = event.args.bell
+end
+
+function keeper._tick(self)
+    self.state.ticks = (self.state.ticks or 0) + 1
+end
+
+function keeper._see(self, event)
+    self.state.seen = event.view.state.color
+end
+
+function keeper._hold(self, event)
+    local color, lot = world.read(event.args, { fresh = true }).state.color, math.random(1e9)
+    self.state.lot = lot
+    self.state.holds = (self.state.holds or 0) + 1
+    repeat
+        world.sleep(500)
+    until self.state.released
+    self.state.held = { color = color, lot = lot, code = "EDITION" }
+end
+
+function keeper.sell(self, event)
+    world.trade({ with = event.avatar, take = { coins = 3 }, give = { apple = 1 } })
+    return "sold by EDITION"
+end
+
+function keeper.edition()
+    return "EDITION"
+end
+
+return keeper
+"#;
+
+fn lamp_state() -> Value {
+    json!({"color": "amber", "_secret": -1.5, "parts": [true, {"wick": "麻"}], "spares": []})
+}
+
+/// A data folder names its cluster, so all fixtures are written and opened with one made-up secret.
+fn folder_with_secret() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir(folder.path().join("credentials")).unwrap();
+    fs::write(folder.path().join("credentials/cluster.secret"), "00".repeat(32)).unwrap();
+    folder
+}
+
+fn tar(action: &str, archive: &Path, dir: &Path, words: &[&str]) {
+    assert!(Command::new("tar").arg(action).arg(archive).arg("-C").arg(dir).args(words).status().unwrap().success());
+}
+
+fn node_files(dir: &Path) -> Vec<PathBuf> {
+    let entries = NODE_FOLDERS.iter().flat_map(|node| fs::read_dir(dir.join(node)).unwrap());
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+fn files_holding(dir: &Path, extension: &str, text: &str) -> usize {
+    let files = node_files(dir).into_iter().filter(|path| path.extension().is_some_and(|found| found == extension));
+    files.filter(|path| fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(text))).count()
+}
+
+fn get(cluster: &Cluster, id: &str) -> Value {
+    cluster.ok(1, "GET", &format!("/v1/objects/{id}"), "")
+}
+
+fn wait_for_state(cluster: &Cluster, id: &str, what: &str, is_there: impl Fn(&Value) -> bool) -> Value {
+    wait_for(&format!("{what} in {id}"), || Some(get(cluster, id)["state"].take()).filter(&is_there))
+}
+
+fn buy(cluster: &Cluster, region: &str, key: &str) -> Value {
+    let path = format!("/v1/objects/{region}:keeper/events/sell?timeout_ms=30000");
+    let event = json!({"avatar": format!("{region}:buyer"), "offer": {"give": {"coins": 3}}});
+    let (status, answer) = cluster.request(1, "POST", &path, &[("idempotency-key", key)], &event.to_string());
+    assert_eq!(status, 200, "{answer}");
+    answer
+}
+
+fn wait_for_edition(cluster: &Cluster, region: &str, edition: &str) {
+    let path = format!("/v1/objects/{region}:keeper/events/edition");
+    wait_for(edition, || (cluster.ok(1, "POST", &path, "")["result"] == edition).then_some(()));
+}
+
+fn furnish(cluster: &Cluster, region: &str) {
+    let put = |name, object: Value| cluster.ok(1, "PUT", &format!("/v1/objects/{region}:{name}"), object);
+    let deploy = |edition| cluster.ok(1, "PUT", &format!("/v1/scripts/{region}"), KEEPER.replace("EDITION", edition));
+    let keeper = format!("{region}:keeper");
+    deploy("first");
+    put("lamp", json!({"state": lamp_state(), "creator": "cy"}));
+    put("buyer", json!({"items": {"coins": 10}}));
+    put("keeper", json!({"script": region, "items": {"apple": 5}}));
+    cluster.ok(1, "POST", &format!("/v1/objects/{keeper}/events/begin"), json!({"args": format!("{region}:lamp")}));
+    wait_for_state(cluster, &keeper, "a handler and a watch", |state| state["holds"] == 1 && state["seen"] == "amber");
+    let sale = buy(cluster, region, "first-apple");
+    deploy("second");
+    wait_for_edition(cluster, region, "second");
+    put("receipt", json!({"state": sale}));
+}
+
+fn find_everything(cluster: &Cluster, region: &str) {
+    let [lamp, buyer, keeper, receipt] = ["lamp", "buyer", "keeper", "receipt"].map(|name| format!("{region}:{name}"));
+    let patch = |id, fields: Value| cluster.ok(1, "PATCH", &format!("/v1/objects/{id}"), json!({"set": fields}));
+    let found = get(cluster, &lamp);
+    assert_eq!((&found["state"], &found["creator"]), (&lamp_state(), &json!("cy")));
+
+    assert_eq!(buy(cluster, region, "first-apple"), get(cluster, &receipt)["state"], "the key keeps its outcome");
+    assert_eq!(get(cluster, &buyer)["items"], json!({"apple": 1, "coins": 7}));
+    assert_eq!(get(cluster, &keeper)["items"], json!({"apple": 4, "coins": 3}));
+    let history = cluster.ok(1, "GET", &format!("/v1/objects/{buyer}/transfers"), "");
+    assert_eq!(history["transfers"][0]["gave"], json!({"coins": 3}));
+    assert_eq!(buy(cluster, region, "second-apple")["result"], "sold by second");
+
+    let ticks = get(cluster, &keeper)["state"]["ticks"].as_u64();
+    wait_for_state(cluster, &keeper, "both timers", |state| {
+        state["ticks"].as_u64() > ticks && state["rang"] == "brass"
+    });
+
+    assert!(patch(&lamp, json!({"color": "teal"}))["version"].as_u64() > found["version"].as_u64());
+    wait_for_state(cluster, &keeper, "the watch", |state| state["seen"] == "teal");
+
+    patch(&keeper, json!({"released": true}));
+    let state = wait_for_state(cluster, &keeper, "the suspended handler", |state| !state["held"].is_null());
+    assert_eq!(state["held"], json!({"color": "amber", "lot": state["lot"], "code": "first"}));
+    assert_eq!(state["holds"], 1);
+
+    cluster.ok(1, "POST", &format!("/v1/scripts/{region}/rollback"), "");
+    wait_for_edition(cluster, region, "first");
+}
+
+#[test]
+fn every_released_versions_folder_opens_with_everything_in_it() {
+    let archives: Vec<_> = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        println!("opening {}", archive.display());
+        let folder = folder_with_secret();
+        tar("-xzf", &archive, folder.path(), &[]);
+        let holding = |extension, id| files_holding(folder.path(), extension, id);
+        assert_eq!([holding("snapshot", "early:receipt"), holding("snapshot", "late:keeper")], [4, 0]);
+        assert!(holding("log", "late:receipt") >= 3);
+
+        let cluster = Cluster::start_in(folder, &[]);
+        REGIONS.iter().for_each(|region| find_everything(&cluster, region));
+        for (token, status) in [("kept", 200), ("revoked", 401)] {
+            let bearer = format!("Bearer {}", get(&cluster, "tokens")["state"][token]["token"].as_str().unwrap());
+            assert_eq!(cluster.request(1, "GET", "/v1/whoami", &[("authorization", &bearer)], "").0, status);
+        }
+        // The other members would make up for a file that one could not read.
+        assert!(!format!("{:?}", node_files(cluster.dir())).contains("damaged-"));
+    }
+}
+
+#[test]
+#[ignore = "writes this version's fixture into the source tree"]
+fn write_this_versions_folder() {
+    let shape = ["--nodes", "4", "--shards-per-node", "1", "--snapshot-kib", "1"];
+    let mut cluster = Cluster::start_in(folder_with_secret(), &shape);
+    let [kept, revoked] =
+        ["cy", "di"].map(|name| cluster.ok(1, "POST", "/v1/tokens", json!({"role": "creator", "name": name})));
+    cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", revoked["id"].as_str().unwrap()), "");
+    cluster.ok(1, "PUT", "/v1/objects/tokens", json!({"state": {"kept": kept, "revoked": revoked}}));
+    furnish(&cluster, "early");
+    wait_for("every member to take a snapshot", || {
+        cluster.ok(1, "PATCH", "/v1/objects/early:keeper", json!({"set": {"padding": "x".repeat(2_000)}}));
+        (files_holding(cluster.dir(), "snapshot", "early:receipt") == 4).then_some(())
+    });
+    cluster.kill_all_and_restart();
+    furnish(&cluster, "late");
+    let timer_is_pending = |region| get(&cluster, &format!("{region}:keeper"))["state"]["rang"].is_null();
+    assert!(REGIONS.iter().all(timer_is_pending), "this machine is too busy");
+    cluster.kill_all();
+
+    // So that whoever opens it picks free ports.
+    let shape_file = cluster.dir().join("up.json");
+    let mut shape: Value = serde_json::from_slice(&fs::read(&shape_file).unwrap()).unwrap();
+    shape["port"] = 0.into();
+    fs::write(shape_file, shape.to_string()).unwrap();
+    let archive = Path::new(FIXTURES).join(concat!("world-", env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    tar("-czf", &archive, cluster.dir(), &[&["--owner=0", "--group=0", "up.json"], &NODE_FOLDERS[..]].concat());
+}
