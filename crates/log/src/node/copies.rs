@@ -41,7 +41,8 @@ impl<M: Machine> Log<M> {
 
     /// Asks these nodes whether the group has removed this one. The members that it knows may all be gone.
     pub fn ask_if_removed(&mut self, shard: ShardId, nodes: &[NodeId]) {
-        let Some(seat) = self.groups.all.get(&shard).map(|group| group.replica().seat) else { return };
+        // A founder that has lost its disk awaits its founding groups, with no seat in them.
+        let seat = self.groups.all.get(&shard).map_or(0, |group| group.replica().seat);
         nodes.iter().for_each(|&node| self.reply(shard, seat, Replica { node, seat: 0 }, Body::Ask));
     }
 

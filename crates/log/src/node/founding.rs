@@ -75,13 +75,12 @@ impl<M: Machine> Log<M> {
     pub(super) fn on_founder_standing(&mut self, shard: ShardId, node: NodeId, standing: Standing) {
         // The founder's own copy may have been damaged before anyone was sent it.
         let seat = self.dropped_seat(shard) + 1;
+        if standing.moved_on {
+            self.awaited.remove(&shard);
+        }
         let Some(awaited) = self.awaited.get_mut(&shard).filter(|awaited| awaited.members.contains(&node)) else {
             return;
         };
-        if standing.moved_on {
-            self.awaited.remove(&shard);
-            return;
-        }
         if standing.held != 0 || standing.dropped != 0 {
             awaited.machine = None;
             return;
