@@ -4,7 +4,7 @@ use crate::world::{World, buy, world};
 use lanternfall_model::protocol::{Op, Supply, Transfer};
 use lanternfall_model::{Code, Items, MS, Name, SECOND, limits};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::Fate;
+use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -162,4 +162,31 @@ fn a_trade_that_is_short_only_by_a_reservation_waits_for_its_verdict() {
     assert_eq!(cluster.wait(doomed).unwrap_err().code, Code::Timeout);
     cluster.wait(waiting).unwrap();
     assert_eq!((cluster.count(&near, "apple"), cluster.count(&far, "apple")), (1, 0));
+}
+
+#[test]
+fn a_refusal_reaches_the_heir_of_a_dead_stall() {
+    for dead in 1..=5 {
+        let mut cluster = world();
+        let stall = cluster.object_on(dead, "stall", &[("apple", 5)]);
+        let buyer = cluster.object_on((dead + 3) % 5 + 1, "buyer", &[]);
+        cluster.crash(dead, Crash::PowerLoss);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.call(&stall, buy(&buyer, json!(null))).unwrap_err().code, Code::Insufficient);
+    }
+}
+
+#[test]
+fn an_abort_reaches_the_heir_of_a_dead_buyer() {
+    for dead in 1..=5 {
+        let mut cluster = world();
+        let stall = cluster.object_on((dead + 3) % 5 + 1, "stall", &[("apple", 5)]);
+        let buyer = cluster.object_on(dead, "buyer", &[("coins", 50)]);
+        cluster.hold(|message| matches!(message, PeerMessage::Vote { .. } | PeerMessage::Abort { .. }));
+        assert_eq!(cluster.call(&stall, buy(&buyer, json!(null))).unwrap_err().code, Code::Timeout);
+        cluster.crash(dead, Crash::PowerLoss);
+        cluster.stop_intercepting();
+        cluster.run_for(2 * SECOND);
+        assert_sales(&mut cluster, &stall, &buyer, 0);
+    }
 }

@@ -101,14 +101,17 @@ impl Node {
             }
 
             PeerMessage::Prepare(prepare) => {
+                self.check_route(from, &prepare.coordinator);
                 self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(prepare, cx));
             }
             PeerMessage::Vote { trade, coordinator, participant, vote } => {
+                self.check_route(from, &participant);
                 self.deliver(from, &coordinator, |owner, cx| {
                     owner.unless_frozen(cx, move |owner, cx| owner.handle_vote(trade, participant, vote, cx))
                 });
             }
             PeerMessage::Commit { trade, coordinator, participant, hold } => {
+                self.check_route(from, &coordinator);
                 self.deliver(from, &participant.clone(), |owner, cx| {
                     owner.unless_frozen(cx, move |owner, cx| {
                         owner.handle_commit(trade, coordinator, participant, hold, cx)
@@ -133,6 +136,15 @@ impl Node {
             if link.now < asked + SECOND + link.crowd_interval() {
                 link.send(asker, PeerMessage::Owner { shard, reign, map_version });
             }
+        }
+    }
+
+    /// `from` speaks for `id` in a trade. The reply goes by the route and awaits no answer, so nothing else would
+    /// show that the route leads to a dead node.
+    fn check_route(&mut self, from: NodeId, id: &str) {
+        let shard = self.cx.link.routes.shard_of(id);
+        if self.cx.link.routes.route(shard).node != from {
+            self.cx.link.probe(shard);
         }
     }
 
