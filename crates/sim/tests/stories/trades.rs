@@ -184,6 +184,8 @@ fn an_abort_reaches_the_heir_of_a_dead_buyer() {
         let buyer = cluster.object_on(dead, "buyer", &[("coins", 50)]);
         cluster.hold(|message| matches!(message, PeerMessage::Vote { .. } | PeerMessage::Abort { .. }));
         assert_eq!(cluster.call(&stall, buy(&buyer, json!(null))).unwrap_err().code, Code::Timeout);
+        // Long enough that the stall's last probe is forgotten, so the heir does not announce itself.
+        cluster.run_for(2 * SECOND);
         cluster.crash(dead, Crash::PowerLoss);
         cluster.stop_intercepting();
         cluster.run_for(2 * SECOND);
