@@ -179,3 +179,32 @@ fn a_paused_relay_costs_its_cell_no_error_and_no_wait_beyond_one_round_trip() {
         cluster.run_for(100 * MS);
     }
 }
+
+#[test]
+fn a_node_that_a_new_map_makes_the_relay_stops_leaning_on_the_old_one() {
+    let mut cluster = world_of(Setup::new(9, 1).in_cells(3));
+    let (target, reader) = (cluster.object_on(2, "target", &[]), cluster.object_on(4, "reader", &[]));
+    cluster.warm(&reader, &target);
+
+    // Node 2 becomes the first of its cell, so its relay is node 4 in place of node 5.
+    let mut map = ShardMap::clone(cluster.map());
+    (map.version, map.nodes[0].cell) = (map.version + 1, 2);
+    for node in cluster.nodes() {
+        cluster.host_mut(node).node_mut().unwrap().handle_map(map.clone().into());
+        cluster.wake(node);
+    }
+    // A gap in its stream has node 5 choose a supplier again.
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::Feed(_)) if (packet.from, packet.to) == (2.into(), 5.into()) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    cluster.run_for(100 * MS);
+    cluster.stop_intercepting();
+    cluster.run_for(300 * MS);
+
+    let patient = json!({ "max_age_ms": 5000 });
+    assert_eq!(cluster.read_n(&reader, &target, patient.clone()), Ok(json!(0)));
+    cluster.set_n(&target, 1);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.read_n(&reader, &target, patient), Ok(json!(1)), "no change reaches the cell");
+}

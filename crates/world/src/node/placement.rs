@@ -38,6 +38,7 @@ impl Node {
         }
         if self.cx.link.routes.set_map(map.clone()) {
             self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
+            self.cx.replicas.handle_map_changed(&self.cx.link);
             self.cx.link.outputs.push_back(Output::Map(map));
             self.placement.next_check = 0;
         }

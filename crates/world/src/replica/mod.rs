@@ -287,6 +287,12 @@ impl Replicas {
         self.upstream.reroute(shard, link);
     }
 
+    /// The order of relays rests on the map. A node that kept its old relay could become that relay's own, and the two
+    /// would feed each other and never hear the owner.
+    pub fn handle_map_changed(&mut self, link: &Link) {
+        link.routes.map().shards.iter().for_each(|shard| self.upstream.reroute(shard.id, link));
+    }
+
     /// Runs timers, and sends the fetches and subscriptions that this step has asked for.
     pub fn flush(&mut self, link: &mut Link) {
         self.upstream.check_streams(link);
