@@ -48,6 +48,8 @@ gave up on a join that had in fact applied.
 - That wider check then asked for more than the rules give, twice. A handler that is suspended with no effect yet may start
   again after later events. An unanswered event that changed nothing may run again after a later read. Ruling either out
   would mean logging requests that change nothing. Both are left, exempt from `order`, and stated in the client's manual.
+- The second exemption was too wide at first: it skipped a read after any claim. Since `e0d2eb8` it needs a takeover of
+  that object between the claim's sending and its answer.
 - `errors` first refused `conflict` for a burn of reserved coins. The interface leaves that open, and it is now allowed.
 - The first failures of `watches` and `follows` were the runner's: a shard went back to its preferred owner during the last
   checks, and emits may be missed then. The runner now waits for ownership to settle.
