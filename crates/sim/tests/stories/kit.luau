@@ -32,6 +32,12 @@ function kit.add(self: any)
     return self.state.n
 end
 
+function kit.add_laboriously(self: any)
+    for _ = 1, 1000000 do
+    end
+    self.state.n += 1
+end
+
 function kit.call_add(_: any, event: any)
     return world.call(event.args, "add", nil, { timeout_ms = 10000 })
 end

@@ -1,8 +1,8 @@
 //! Trades whose messages come late, twice or not at all.
 
 use crate::world::{World, buy, world};
-use lanternfall_model::protocol::{Op, Supply, Transfer};
-use lanternfall_model::{Code, Items, MS, Name, SECOND, limits};
+use lanternfall_model::protocol::{Op, Supply, Transfer, Write};
+use lanternfall_model::{Code, Items, MS, Name, Packed, SECOND, limits};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_world::PeerMessage;
@@ -191,4 +191,22 @@ fn an_abort_reaches_the_heir_of_a_dead_buyer() {
         cluster.run_for(2 * SECOND);
         assert_sales(&mut cluster, &stall, &buyer, 0);
     }
+}
+
+#[test]
+fn a_mint_that_waited_for_a_verdict_does_not_cut_into_a_long_turn() {
+    let (mut cluster, stall, buyer) = market();
+    cluster.hold(is_commit);
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    let write = Write { add: Packed::from_json(&json!({ "n": 100 })), ..Write::default() };
+    let supply = Supply { write, mint: Items::of([("coins", 1)]), ..Supply::default() };
+    let mint = cluster.begin(&buyer, Op::Supply(Box::new(supply)));
+    cluster.run_for(20 * MS);
+    let turns: Vec<_> = (0..20).map(|_| cluster.begin_event(&buyer, "add_laboriously", json!(null))).collect();
+    cluster.run_for(2 * MS);
+    cluster.let_go();
+    for request in turns.into_iter().chain([mint]) {
+        cluster.wait(request).unwrap();
+    }
+    assert_eq!((cluster.field(&buyer, "n"), cluster.count(&buyer, "coins")), (json!(120), 41));
 }

@@ -227,10 +227,17 @@ impl Owner {
         let Handler { id, start, progress, needs, .. } = &mut *handler;
         let turn = engine.proceed(frame, &mut TurnHost::new(self, cx, *id, start, progress, needs, &mut actions));
         let (is_alive, cost) = self.close_turn(&mut handler, turn, actions, engine, cx);
+        let object = handler.start.event.object.clone();
         if is_alive {
             self.keep(handler);
         }
+        self.wake_settled_on(&object, cx);
         cost
+    }
+
+    pub(super) fn is_mid_turn(&self, id: &Name) -> bool {
+        let turn = self.queue_of(id).and_then(|queue| self.queues.all[queue].preempted.as_ref());
+        turn.is_some_and(|turn| self.handlers.by_id[&turn.handler].start.event.object == *id)
     }
 
     /// Fails the handler if its object is gone.

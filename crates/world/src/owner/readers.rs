@@ -216,13 +216,19 @@ impl Owner {
 
     pub(super) fn wake_settled(&mut self, cx: &mut Context) {
         for id in std::mem::take(&mut self.readers.released) {
-            while let Some((since, waiter)) =
-                self.pop_settling(&id, |owner, revision, _| owner.has_settled(&id, revision))
-            {
-                match waiter {
-                    Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
-                    Settling::Request(job) => self.perform_settled(*job, since, cx),
-                }
+            self.wake_settled_on(&id, cx);
+        }
+    }
+
+    /// A preempted turn has its object to itself, and calls this again when it ends.
+    pub(super) fn wake_settled_on(&mut self, id: &Name, cx: &mut Context) {
+        if self.is_mid_turn(id) {
+            return;
+        }
+        while let Some((since, waiter)) = self.pop_settling(id, |owner, revision, _| owner.has_settled(id, revision)) {
+            match waiter {
+                Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
+                Settling::Request(job) => self.perform_settled(*job, since, cx),
             }
         }
     }
