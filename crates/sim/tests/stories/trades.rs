@@ -202,6 +202,8 @@ fn a_mint_that_waited_for_a_verdict_does_not_cut_into_a_long_turn() {
     let supply = Supply { write, mint: Items::of([("coins", 1)]), ..Supply::default() };
     let mint = cluster.begin(&buyer, Op::Supply(Box::new(supply)));
     cluster.run_for(20 * MS);
+    // Scripts take no virtual time, so slow steps make the turns outlast the verdict.
+    cluster.setup.step_gap = 2 * MS;
     let turns: Vec<_> = (0..20).map(|_| cluster.begin_event(&buyer, "add_laboriously", json!(null))).collect();
     cluster.run_for(2 * MS);
     cluster.let_go();
