@@ -40,6 +40,26 @@ flat: copying memory is the largest item, at 6%.
 Seed numbers are those of the build before each fix. The node that never started was an accident: the simulated operator
 gave up on a join that had in fact applied.
 
+## A sweep of 105,000 seeds
+
+The first three runs were stopped to take up a newer build, so their counts are the last that they printed.
+
+| Build | First seed | Seeds done | Failures |
+|---|---|---|---|
+| About `dff6fe5` | 300,000 | 5,000 | Seed 301,650 |
+| `5cdac60`, with the stricter `order` of `e0d2eb8` | 100,000 | 15,000 | Seed 111,446 |
+| That, with the fix in `d4d532a` | 200,000 | 5,000 | None |
+| `d4d532a` | 120,000 | 80,000 | None, in 16.4 million requests and 28.4 million views (digest `bb53ec4ad073eda0`) |
+
+- **Seed 301,650, `progress`: fixed in `d4d532a`.** A drain changed the order of a cell's relays, and one node kept its old
+  relay, which then chose it. The two fed each other for ever and heard no change of the object. The seed takes another
+  course on later builds, so a story holds the fix. It fails without it.
+- **Seed 111,446, `progress`: fixed in `41498e9`.** A founder with an emptied disk waited for ever for a founding group
+  whose other founders had all been drained. The seed passes on `d4d532a`.
+
+A clean 80,000 did not mean that the build was clean. Seed 6,110,037, from another range, fails `once` on `d4d532a`:
+a script's guarded write applies twice.
+
 ## What it missed, and wrong guesses
 
 - **It passed 6,000 seeds with a real order bug in the core**, which the fault harness and the benchmark found: an event that
