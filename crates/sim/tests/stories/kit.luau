@@ -42,6 +42,10 @@ function kit.call_add(_: any, event: any)
     return world.call(event.args, "add", nil, { timeout_ms = 10000 })
 end
 
+function kit.call_impatiently(_: any, event: any)
+    world.call(event.args, "add_slowly", nil, { timeout_ms = 100 })
+end
+
 function kit.hold_lock(self: any, event: any)
     world.lock("till")
     self.state.trail ..= `{event.args.name} in, `

@@ -126,3 +126,23 @@ fn nor_is_one_that_was_still_running_when_a_later_one_was_logged() {
         "{outcomes:?}"
     );
 }
+
+#[test]
+fn a_late_copy_of_a_call_that_its_caller_gave_up_on_does_not_run_again() {
+    let mut cluster = world();
+    let (caller, callee) = (cluster.object_on(1, "caller", &[]), cluster.object_on(2, "callee", &[]));
+    cluster.steer(|message| match message {
+        PeerMessage::Letters(batch) if !batch.letters.is_empty() => Fate::PassAndHold,
+        _ => Fate::Pass,
+    });
+    assert_eq!(cluster.event(&caller, "call_impatiently", json!(callee)).unwrap_err().code, Code::Timeout);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.field(&callee, "n"), 1);
+    cluster.crash(2, Crash::PowerLoss);
+    cluster.start(2);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.owner_of(&callee), Some(2));
+    cluster.let_go();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.field(&callee, "n"), 1);
+}

@@ -397,7 +397,13 @@ impl Owner {
         let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
         let likely = place.wrapping_sub(session.freed);
         let is_there = session.outcomes.get(likely).is_some_and(|taken| taken.seq == seq);
-        let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else { return };
+        let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else {
+            // Its sender gave up while it ran. A letter names no reign, so only a logged `heard` stops a late copy.
+            if let Some(update) = (session.expires_ms == NEVER).then(|| session.update(id)).flatten() {
+                self.record(update, cx);
+            }
+            return;
+        };
         session.outcomes[at].outcome = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
         session.settle(&mut self.sessions.accounts);
