@@ -41,6 +41,11 @@ watermarks, so replicas went stale, every read became a fetch, and steps grew lo
 end by the real clock, and a refusal allocates nothing. We inferred this cause from the frame and hit rates, and did not
 see the collapse again.
 
+**The result was small.** With the engine's instructions halved as well, real processes gained 1.22 times on the standard mix,
+1.29 on key checks and 1.08 on purchases. So instruction counts were a poor guide too. The fixed cost of 16 nodes' packets and
+syncs is a third or more of the total at these rates, and we did not reduce it. A hot stall gained nothing: its owner's profile is
+flat, and looks like cache misses over some 7,000 suspended handlers.
+
 **What is left.** Of a purchase's 100,000 instructions, 35,000 apply its six effects to four saved ledgers, and 28,000 are
 the script. The largest step that we did not build is to let backups keep only bytes. They would store the owner's snapshots
 and entries undecoded, and replay them at a takeover. That would save about a quarter of a purchase and most of a backup's
