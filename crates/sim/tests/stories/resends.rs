@@ -146,3 +146,18 @@ fn a_late_copy_of_a_call_that_its_caller_gave_up_on_does_not_run_again() {
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.field(&callee, "n"), 1);
 }
+
+#[test]
+fn a_long_idle_shard_takes_a_request_that_was_first_sent_before_every_node_restarted() {
+    let mut cluster = world();
+    let counter = cluster.object_on(1, "counter", &[]);
+    // Long enough for the session to be forgotten, which is logged, and for a resend window after that.
+    cluster.run_for(25 * 60 * SECOND);
+    cluster.get(&counter).unwrap();
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    let request = cluster.begin(&counter, Op::Get { items: false });
+    cluster.run_for(10 * MS);
+    nodes.iter().for_each(|node| cluster.start(*node));
+    cluster.wait(request).unwrap();
+}

@@ -109,9 +109,5 @@ impl Owner {
                 self.record(Effect::ForgetKeys(old), cx);
             }
         }
-        // Without this, a shard with no other entries would start its keys' day again at every restart.
-        if !self.ahead.keys.is_empty() && self.clock_ms >= self.ahead.clock_ms + 60_000 {
-            self.open_entry(cx);
-        }
     }
 }

@@ -46,6 +46,8 @@ const UNSAVED_BYTES: usize = 16 << 20;
 const ENTRY_BYTES: usize = 512 << 10;
 /// How often the clock is logged while timers wait, which bounds how late a whole-cluster restart makes them.
 const CLOCK_INTERVAL_MS: u64 = 1_000;
+/// And otherwise. A restart sets the clock back by this much at most, so the stamps that clients hold stay usable.
+const IDLE_CLOCK_INTERVAL_MS: u64 = 60_000;
 const HOUSEKEEPING_INTERVAL: Micros = 2 * SECOND;
 
 pub struct Owner {
@@ -235,6 +237,9 @@ impl Owner {
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);
+            if self.clock_ms >= self.ahead.clock_ms + IDLE_CLOCK_INTERVAL_MS {
+                self.open_entry(cx);
+            }
         }
         if self.clock_due().is_some_and(|due| self.clock_ms >= due) {
             self.open_entry(cx);
