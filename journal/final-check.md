@@ -26,7 +26,7 @@ scripts, most limits on calls, `up` and `cluster.json`, `bench --json`, exit cod
 
 | Seed | Checker | What happens | Cause |
 |---|---|---|---|
-| 5058591 | `progress` | A client's new write gets `expired`, and is not applied. | An idle shard logs no clock. After the whole cluster restarted, its clock went back from 659 s to 7 s. The client had stamped the write with the old reading, which was then outside the 10-minute window. Fixed after this check: an idle shard now logs its clock every minute. The sweep was not repeated on that fix. |
+| 5058591 | `progress` | A client's new write gets `expired`, and is not applied. | An idle shard logs no clock. After the whole cluster restarted, its clock went back from 659 s to 7 s. The client had stamped the write with the old reading, which was then outside the 10-minute window. Fixed after this check: an idle shard now logs its clock every minute. On that fix, 4,000 new seeds and the tests passed; the full check was not repeated. |
 | 5018270 | `isolation` | A write that needs no failed node takes 265 ms, just after a paused node has woken. | Not found |
 | 5023738 | `isolation` | A client's bounded read that needs no failed node gets `stale`. | Not found |
 
