@@ -214,7 +214,7 @@ impl Drive<'_> {
         if let Some(second) = second.filter(|_| self.workload.outline.streams[request.stream].is_in_totals()) {
             second.answered += answered;
             second.errors += errors;
-            second.max_ms = second.max_ms.max(((now_ms - request.due_ms) * 10.0).round() / 10.0);
+            second.note_wait(request.stream, now_ms - request.due_ms);
         }
     }
 

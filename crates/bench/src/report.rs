@@ -4,7 +4,7 @@ use crate::audit::Audit;
 use crate::meeting::Sums;
 use crate::metrics;
 use crate::run::Part;
-use crate::tally::{StreamTally, Tally};
+use crate::tally::{Second, StreamTally, Tally};
 use crate::workload::Stream;
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
@@ -37,6 +37,16 @@ pub struct Report {
 
 fn rounded(number: f64) -> f64 {
     (number * 1e4).round() / 1e4
+}
+
+fn figures_of_second(second: &Second) -> Json {
+    json!({
+        "answered": second.answered,
+        "errors": second.errors,
+        "p99_ms": second.p99_ms(),
+        "worst_stream_p99_ms": second.worst_stream_p99_ms(),
+        "max_ms": second.max_ms,
+    })
 }
 
 impl Report {
@@ -155,7 +165,7 @@ impl Report {
             "replica_age_p99_ms": self.replica_age_p99_ms(),
             "frames_per_node_s": self.per_node_s("frames_sent").round(),
             "messages_per_node_s": self.per_node_s("messages_sent").round(),
-            "timeline": self.tally.timeline,
+            "timeline": Vec::from_iter(self.tally.timeline.iter().map(figures_of_second)),
             "streams": {},
             "counters": {},
         });

@@ -97,12 +97,61 @@ impl StreamTally {
 }
 
 /// The requests that were due in one second of the timed part.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Second {
     pub answered: u64,
     pub errors: u64,
     /// The longest wait, for an answer or an error.
     pub max_ms: f64,
+    /// For each stream. A `Latencies` for each would take hundreds of megabytes in a long run.
+    waits: Vec<Waits>,
+}
+
+impl Second {
+    pub fn note_wait(&mut self, stream: usize, ms: f64) {
+        self.max_ms = self.max_ms.max((ms * 10.0).round() / 10.0);
+        self.waits[stream].count(ms.round() as usize, 1);
+    }
+
+    fn add(&mut self, other: &Second) {
+        self.answered += other.answered;
+        self.errors += other.errors;
+        self.max_ms = self.max_ms.max(other.max_ms);
+        self.waits.iter_mut().zip(&other.waits).for_each(|(waits, other)| waits.add(other));
+    }
+
+    pub fn p99_ms(&self) -> Option<usize> {
+        let mut all = Waits::default();
+        self.waits.iter().for_each(|waits| all.add(waits));
+        all.p99_ms()
+    }
+
+    pub fn worst_stream_p99_ms(&self) -> Option<usize> {
+        self.waits.iter().filter_map(Waits::p99_ms).max()
+    }
+}
+
+/// How many requests waited each whole number of milliseconds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Waits(Vec<u32>);
+
+impl Waits {
+    fn count(&mut self, ms: usize, requests: u32) {
+        self.0.resize(self.0.len().max(ms + 1), 0);
+        self.0[ms] += requests;
+    }
+
+    fn add(&mut self, other: &Waits) {
+        other.0.iter().enumerate().for_each(|(ms, &requests)| self.count(ms, requests));
+    }
+
+    fn p99_ms(&self) -> Option<usize> {
+        let (slowest, mut passed) = (self.0.iter().sum::<u32>() / 100, 0);
+        self.0.iter().rposition(|requests| {
+            passed += requests;
+            passed > slowest
+        })
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -117,17 +166,14 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(streams: usize, seconds: f64) -> Tally {
-        let timeline = vec![Second::default(); seconds.ceil() as usize];
+        let second = Second { waits: vec![Waits::default(); streams], ..Second::default() };
+        let timeline = vec![second; seconds.ceil() as usize];
         Tally { streams: vec![StreamTally::default(); streams], timeline, ..Tally::default() }
     }
 
     pub fn add(&mut self, other: &Tally) {
         self.streams.iter_mut().zip(&other.streams).for_each(|(stream, other)| stream.add(other));
-        for (second, other) in self.timeline.iter_mut().zip(&other.timeline) {
-            second.answered += other.answered;
-            second.errors += other.errors;
-            second.max_ms = second.max_ms.max(other.max_ms);
-        }
+        self.timeline.iter_mut().zip(&other.timeline).for_each(|(second, other)| second.add(other));
         self.events_handled += other.events_handled;
         self.lag_ms = self.lag_ms.max(other.lag_ms);
     }
@@ -146,5 +192,15 @@ mod tests {
         quick.add(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());
         assert_eq!([0.5, 0.99, 0.999].map(|quantile| quick.quantile_ms(quantile)), [Some(1.0), Some(2.0), None]);
         assert_eq!(quick.error_share(), 0.005);
+    }
+
+    #[test]
+    fn a_second_has_a_p99_of_all_requests_and_of_its_worst_stream() {
+        let (mut one, mut other) = (Tally::new(2, 2.0), Tally::new(2, 2.0));
+        (0..900).for_each(|_| one.timeline[0].note_wait(0, 3.2));
+        (1..=100).for_each(|ms| other.timeline[0].note_wait(1, f64::from(ms)));
+        one.add(&other);
+        let p99s = |second: &Second| (second.p99_ms(), second.worst_stream_p99_ms());
+        assert_eq!(Vec::from_iter(one.timeline.iter().map(p99s)), [(Some(90), Some(99)), (None, None)]);
     }
 }
