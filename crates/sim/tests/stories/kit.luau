@@ -38,6 +38,10 @@ function kit.add_laboriously(self: any)
     self.state.n += 1
 end
 
+function kit.call(_: any, event: any)
+    return world.call(event.args.id, event.args.name)
+end
+
 function kit.call_add(_: any, event: any)
     return world.call(event.args, "add", nil, { timeout_ms = 10000 })
 end

@@ -208,3 +208,27 @@ fn a_node_that_a_new_map_makes_the_relay_stops_leaning_on_the_old_one() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.read_n(&reader, &target, patient), Ok(json!(1)), "no change reaches the cell");
 }
+
+#[test]
+fn a_read_does_not_chase_the_changes_that_its_neighbours_keep_making() {
+    let mut cluster = world();
+    cluster.network.delay = 20 * MS;
+    let target = cluster.object_on(1, "target", &[("coins", 5)]);
+    let (neighbour, reader) =
+        (cluster.object_on(2, "neighbour", &[("coins", 9_000)]), cluster.object_on(2, "reader", &[]));
+    cluster.warm(&reader, &target);
+    let mut reads = Vec::new();
+    for round in 0..400 {
+        // A call that fails names no version, and a trade leaves its items in doubt.
+        cluster.begin_event(&neighbour, "call", json!({ "id": target, "name": "missing" }));
+        cluster.begin_event(&neighbour, "give", json!({ "to": target, "items": { "coins": 1 } }));
+        if round == 100 {
+            reads.push(cluster.begin_event(&reader, "read", json!({ "id": target })));
+            reads.push(cluster.begin_event(&reader, "count", json!({ "id": target, "item": "coins" })));
+        }
+        cluster.run_for(2 * MS);
+    }
+    for read in reads {
+        assert!(matches!(cluster.outcome(read), Some(Ok(_))), "{:?}", cluster.outcome(read));
+    }
+}

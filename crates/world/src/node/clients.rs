@@ -167,7 +167,7 @@ impl Node {
         let (id, now) = (&peek.id, self.cx.link.now);
         // A bound of 0 can only mean a fresh read.
         let (max_age_ms, since) = if peek.max_age_ms == 0 { (None, peek.asked) } else { (Some(peek.max_age_ms), 0) };
-        let need = Need { part: Part::Items, max_age_ms, since, is_new: peek.rounds == 0 };
+        let need = Need { reader: None, part: Part::Items, max_age_ms, since, is_new: peek.rounds == 0 };
         let miss = match self.cx.replicas.look(id, need, &mut self.cx.link) {
             Ok((view, age_ms)) if view.version() >= peek.min_version => {
                 *sent += view.bytes();
@@ -176,7 +176,7 @@ impl Node {
                     .ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
                 return self.answer_peek(&peek, view.map(Reply::Object));
             }
-            Ok(_) => Miss { since: now, settle: false },
+            Ok(_) => Miss::since(now),
             Err(miss) => miss,
         };
         if peek.rounds >= PEEK_ROUNDS {

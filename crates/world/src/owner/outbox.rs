@@ -180,7 +180,7 @@ impl Owner {
             Ok(_) => unreachable!("scripts only write, call and send"),
             Err(error) => (None, Err(error)),
         };
-        cx.replicas.raise(&letter.to, version, cx.link.now);
+        cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
         match self.handlers.by_id.get_mut(&handler).and_then(|handler| handler.wait(ticket)) {
             Some(wait) if wait.letter == Some(number) && matches!(wait.on, Awaited::Turn(_)) => {}
             Some(wait) if wait.letter == Some(number) => self.end_wait(handler, ticket, answer),

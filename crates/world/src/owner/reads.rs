@@ -76,13 +76,13 @@ impl Owner {
         }
     }
 
-    /// What the script of object `own`, of this kind, can see of an object now. `None` means that there is no such object.
+    /// What the reader, a script of this kind, can see of an object now. `None` means that there is no such object.
     #[inline]
     pub(super) fn look(
         &self,
         id: &Name,
         need: Need,
-        (own, kind): (&Name, u32),
+        kind: u32,
         attempt: &ReadAttempt,
         needs: &mut u64,
         cx: &mut Context,
@@ -110,7 +110,7 @@ impl Owner {
         }
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
         // older than what a neighbour has already seen.
-        let ledger = if id == own { &self.ahead } else { &self.saved };
+        let ledger = if need.reader == Some(id) { &self.ahead } else { &self.saved };
         let object = ledger.objects.get(id);
         // It may be the reader's own spawn.
         if self.ahead.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
@@ -122,7 +122,8 @@ impl Owner {
         };
         let mut age_ms = 0;
         for hold in ledger.holds_on(id).iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
-            let is_readers_finished_trade = hold.coordinator == *own && self.ahead.verdicts.get(&hold.trade).is_some();
+            let is_readers_finished_trade =
+                need.reader == Some(&hold.coordinator) && self.ahead.verdicts.get(&hold.trade).is_some();
             age_ms = crate::replica::age_ms(cx.link.now, attempt.holds_as_of);
             if hold.number <= attempt.holds_up_to
                 || is_readers_finished_trade
@@ -151,13 +152,13 @@ impl Owner {
         let is_new = attempt.rounds == 0;
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
-        let mut awaits_verdict = false;
+        let mut awaits_change = false;
         let mut bytes = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
             let unready = match self.look(
                 id,
-                Need { part, max_age_ms, since, is_new },
-                (reader.object, reader.kind),
+                Need { reader: Some(reader.object), part, max_age_ms, since, is_new },
+                reader.kind,
                 attempt,
                 needs,
                 cx,
@@ -176,7 +177,10 @@ impl Owner {
                 Err(unready) => unready,
             };
             attempt.missing += 1;
-            awaits_verdict |= matches!(unready, Unready::Held | Unready::Remote(Miss { settle: true, .. }));
+            awaits_change |= matches!(
+                unready,
+                Unready::Held | Unready::Remote(Miss { settle: true, .. } | Miss { lacks_own: true, .. })
+            );
             let Reader { handler, ticket, timeout_ms, .. } = reader;
             match unready {
                 Unready::Remote(miss) => {
@@ -210,8 +214,8 @@ impl Owner {
                 .map(|views| (views.len() == ids.len()).then_some(Answered::Views(views))),
         };
         self.queues.charge(bytes);
-        // A fresh read has no bound to miss, so only its deadline ends it. Nor is a run of trades a missed bound.
-        attempt.rounds = if max_age_ms.is_some() && !awaits_verdict { attempt.rounds + 1 } else { 1 };
+        // A fresh read has no bound to miss, so only its deadline ends it. Nor is a run of changes a missed bound.
+        attempt.rounds = if max_age_ms.is_some() && !awaits_change { attempt.rounds + 1 } else { 1 };
         answer.transpose()
     }
 

@@ -201,7 +201,7 @@ impl Owner {
 
     /// Says whether fresh reads have found the script, or `None` while they are under way.
     fn look_up(&self, creator: &Name, script: &Name, since: Micros, cx: &mut Context) -> Option<bool> {
-        let need = Need { part: Part::State, max_age_ms: None, since, is_new: false };
+        let need = Need { reader: None, part: Part::State, max_age_ms: None, since, is_new: false };
         let mut is_known = true;
         for (id, _) in homes(creator, script) {
             match cx.replicas.look(&id, need, &mut cx.link) {

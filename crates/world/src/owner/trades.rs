@@ -338,7 +338,7 @@ impl Owner {
             }
         };
         // From here on, a replica of the participant must show the hold or what came of it.
-        cx.replicas.raise(&prepare.participant, Some(hold), cx.link.now);
+        cx.replicas.raise(&prepare.coordinator, &prepare.participant, Some(hold), cx.link.now);
         cx.link.counters.trades_committed += 1;
         let Prepare { trade, coordinator, participant, debit, credit, .. } = prepare;
         let commit =

@@ -204,6 +204,7 @@ impl Owner {
         for (target, groups) in &mut self.watches.by_target {
             for group in groups.iter_mut().filter(|group| now >= group.next_check.max(group.rests_until)) {
                 let need = |max_age_ms| Need {
+                    reader: None,
                     part: Part::State,
                     max_age_ms: Some(max_age_ms),
                     since: self.since,
@@ -259,8 +260,14 @@ impl Owner {
             return None;
         }
         let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
-        let need = Need { part: Part::State, max_age_ms: Some(groups[at].max_age_ms), since: 0, is_new: false };
-        let seen = self.look(&target, need, (&id, kind), &self.new_read(cx), &mut 0, cx);
+        let need = Need {
+            reader: Some(&id),
+            part: Part::State,
+            max_age_ms: Some(groups[at].max_age_ms),
+            since: 0,
+            is_new: false,
+        };
+        let seen = self.look(&target, need, kind, &self.new_read(cx), &mut 0, cx);
 
         self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];

@@ -7,6 +7,7 @@
 
 mod feeds;
 mod fetch;
+mod raises;
 mod upstream;
 
 pub use feeds::{Feeds, Sources};
@@ -17,6 +18,7 @@ use crate::table::{PARTS, Table};
 use crate::{Pace, Source, View};
 use fetch::Fetches;
 use lanternfall_model::{MS, Map, Micros, Name, SECOND, ShardId};
+use raises::Raises;
 use upstream::Upstream;
 
 /// A replica that nothing has read for this long is dropped, with its subscription.
@@ -79,6 +81,8 @@ impl Part<'_> {
 
 #[derive(Clone, Copy)]
 pub struct Need<'a> {
+    /// The object that reads, which must see its own changes.
+    pub reader: Option<&'a Name>,
     pub part: Part<'a>,
     pub max_age_ms: Option<u32>,
     /// The replica must have been vouched for at this time or later.
@@ -92,6 +96,14 @@ pub struct Need<'a> {
 pub struct Miss {
     pub since: Micros,
     pub settle: bool,
+    /// The replica is young enough, but lacks a change that the reader has made since.
+    pub lacks_own: bool,
+}
+
+impl Miss {
+    pub fn since(since: Micros) -> Miss {
+        Miss { since, settle: false, lacks_own: false }
+    }
 }
 
 #[derive(Clone)]
@@ -102,7 +114,7 @@ struct Replica {
     settled: Micros,
     /// An earlier copy on this node may have shown more, so nothing vouched for before this is served.
     not_before: Micros,
-    /// This node's own writes, calls and trades have reached this revision, the last at `raised`.
+    /// This node's own writes, calls and trades have reached this revision at most, the last at `raised`.
     floor: u64,
     raised: Micros,
     /// The cover that the replica arrived under.
@@ -158,6 +170,7 @@ pub struct Replicas {
     pins: Map<Name, u32>,
     upstream: Upstream,
     fetches: Fetches,
+    raises: Raises,
     next_sweep: Micros,
     next_repin: Option<Micros>,
     sweeps: usize,
@@ -189,18 +202,21 @@ impl Replicas {
         let settle = contents.is_some_and(|contents| need.part.is_in(&contents.held));
         let vouched = if settle { replica.settled } else { replica.vouched(&self.upstream) };
         let age_ms = age_ms(now, vouched);
+        let is_young = vouched >= since && need.max_age_ms.is_none_or(|bound| age_ms <= bound);
+        let own_change = || need.reader.map_or(0, |reader| self.raises.latest(reader, id).min(replica.raised));
         match &replica.view {
             Some(view)
-                if view.revision >= replica.floor
-                    && vouched >= if settle { since.max(replica.raised) } else { since }
-                    && need.max_age_ms.is_none_or(|bound| age_ms <= bound) =>
+                if is_young
+                    && (vouched >= replica.raised
+                        || (view.revision >= replica.floor && !settle)
+                        || vouched >= own_change()) =>
             {
                 Ok((view, age_ms))
             }
             _ => {
                 // A fetch that is already out will do, if half the bound is left for its answer to arrive.
                 let young = need.max_age_ms.map_or(0, |bound| now.saturating_sub(u64::from(bound) * MS / 2));
-                Err(Miss { since: since.max(young).max(replica.raised), settle })
+                Err(Miss { since: since.max(young).max(own_change()), settle, lacks_own: is_young })
             }
         }
     }
@@ -230,18 +246,17 @@ impl Replicas {
         let since = now.saturating_sub(100 * MS).max(replica.not_before);
         if replica.vouched(&self.upstream) < since {
             link.counters.prefetches += 1;
-            self.fetch(id, Miss { since, settle: false }, None, now);
+            self.fetch(id, Miss::since(since), None, now);
         }
     }
 
-    /// A script here has finished a write, call or trade, and must see it. With no revision, only a newer vouch will do.
-    pub fn raise(&mut self, id: &Name, revision: Option<u64>, now: Micros) {
+    /// `reader` has finished a write, call or trade, and must see it. With no revision, only a newer vouch will do.
+    pub fn raise(&mut self, reader: &Name, id: &Name, revision: Option<u64>, now: Micros) {
         let Some(replica) = (if self.table.is_empty() { None } else { self.table.get_mut(id) }) else { return };
+        let has_earlier = replica.vouched(&self.upstream) >= replica.raised;
+        replica.floor = revision.unwrap_or(u64::MAX).max(if has_earlier { 0 } else { replica.floor });
         replica.raised = now;
-        match revision {
-            Some(revision) => replica.floor = replica.floor.max(revision),
-            None => replica.not_before = now,
-        }
+        self.raises.note(reader, id, now);
     }
 
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
