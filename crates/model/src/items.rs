@@ -49,12 +49,23 @@ impl Items {
 
     /// Panics if there are too few: that would make items out of nothing.
     pub fn remove(&mut self, other: &Items) {
-        self.update(other, |have, count| have.checked_sub(count).expect("only reserved items are taken"));
+        self.try_remove(other).expect("only reserved items are taken");
+    }
+
+    /// `None` if there were too few, and what is left is then of no use.
+    #[must_use]
+    pub fn try_remove(&mut self, other: &Items) -> Option<()> {
+        let mut had_enough = true;
+        self.update(other, |have, count| {
+            had_enough &= have >= count;
+            have.saturating_sub(count)
+        });
+        had_enough.then_some(())
     }
 
     /// A trade's side is usually one item, whose count can be changed without building the inventory again.
     #[inline]
-    fn update(&mut self, other: &Items, operation: impl Fn(u64, u64) -> u64) {
+    fn update(&mut self, other: &Items, mut operation: impl FnMut(u64, u64) -> u64) {
         let mut fields = other.0.fields();
         if let (Some((item, count)), None) = (fields.next(), fields.next())
             && self.0.recount(item, |old| operation(old, count_in(count)))
@@ -64,7 +75,7 @@ impl Items {
         *self = self.combine(other, operation);
     }
 
-    fn combine(&self, other: &Items, operation: impl Fn(u64, u64) -> u64) -> Items {
+    fn combine(&self, other: &Items, mut operation: impl FnMut(u64, u64) -> u64) -> Items {
         if !other.0.has_fields() {
             return self.clone();
         }
@@ -122,6 +133,7 @@ mod tests {
                     assert_eq!(items, fresh().plus(&change));
                     items.remove(&change);
                     assert_eq!(items, fresh());
+                    assert_eq!(items.try_remove(&change).is_some(), fresh().covers(&change));
                 }
                 assert_eq!(shared, fresh());
             }

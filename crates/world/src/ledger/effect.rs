@@ -18,7 +18,7 @@ impl EntryHeader {
     }
 }
 
-/// The owner has checked every effect against its ledger, so applying one cannot fail.
+/// The owner has checked every effect against its ledger, so only a damaged one can fail to apply.
 #[derive(Serialize, Deserialize)]
 pub enum Effect {
     Create {
@@ -167,7 +167,6 @@ impl Effect {
 
 /// Effects are decoded this many at a time, so that their objects can be loaded together.
 const WARMED_EFFECTS: usize = 64;
-const CHECKED: &str = "the owner checked this effect against the same ledger";
 
 impl Ledger {
     /// Applies a saved entry, and names each object whose view changes. Returns the new shard, if it splits this one.
@@ -186,12 +185,18 @@ impl Ledger {
                     changed(id);
                 }
                 if let Effect::Split { child, first_slot } = effect {
-                    return Ok(Some(self.split_off(child, first_slot)));
+                    return self.split_off(child, first_slot).map(Some).ok_or_else(|| self.misfit());
                 }
-                self.apply(effect);
+                self.try_apply(effect).ok_or_else(|| self.misfit())?;
             }
         }
         Ok(None)
+    }
+
+    #[cold]
+    fn misfit(&self) -> io::Error {
+        let cause = format!("a log entry does not fit shard {} at revision {}", self.shard, self.revision);
+        io::Error::new(io::ErrorKind::InvalidData, cause)
     }
 
     fn warm(&self, effects: &[Effect]) {
@@ -203,30 +208,36 @@ impl Ledger {
         self.plans.warm(planned, Plans::touch);
     }
 
+    #[inline]
     pub(crate) fn apply(&mut self, effect: Effect) {
-        self.revision += 1;
+        self.try_apply(effect).expect("the owner checked this effect against the same ledger");
+    }
+
+    /// After `None` the ledger is of no further use.
+    fn try_apply(&mut self, effect: Effect) -> Option<()> {
+        self.revision = self.revision.checked_add(1)?;
         let revision = self.revision;
         match effect {
             Effect::Create { id, kind, state, items } => {
-                self.resize(kind, 0, object_bytes(&state));
+                self.resize(kind, 0, object_bytes(&state))?;
                 let object = Object { version: revision, revision, life: revision as u32, kind, state, items };
                 self.objects.insert(id, object);
             }
             Effect::State { id, change } => {
-                let object = self.change(&id);
+                let object = self.change(&id)?;
                 let (kind, old) = (object.kind, object.state.bytes().len());
                 object.state = match change {
                     Delta::Whole(state) => state,
                     Delta::Patch(patch) => object.state.patched(&patch),
                 };
                 let new = object.state.bytes().len();
-                self.resize(kind, old, new);
+                self.resize(kind, old, new)?;
             }
-            Effect::Items { id, items } => self.change(&id).items = items,
+            Effect::Items { id, items } => self.change(&id)?.items = items,
             Effect::Delete { id } => {
-                let object = self.objects.remove(&id).expect(CHECKED);
+                let object = self.objects.remove(&id)?;
                 let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
-                self.resize(object.kind, object_bytes(&object.state) + plans, 0);
+                self.resize(object.kind, object_bytes(&object.state) + plans, 0)?;
             }
 
             Effect::Kind { position, kind } => {
@@ -249,35 +260,35 @@ impl Ledger {
                     timers.reserve_exact(1);
                     timers.push(timer);
                 }
-                self.resize_plans(&id, old, new);
+                self.resize_plans(&id, old, new)?;
             }
-            Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name)),
+            Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name))?,
             Effect::Watch { id, watch } => {
                 let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;
                 let old = watches.extract_if(.., |set| set.target == watch.target).count();
                 watches.reserve_exact(1);
                 watches.push(watch);
-                self.resize_plans(&id, old * WATCH_BYTES, WATCH_BYTES);
+                self.resize_plans(&id, old * WATCH_BYTES, WATCH_BYTES)?;
             }
             Effect::Unwatch { id, target } => {
-                self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))
+                self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))?
             }
 
             Effect::Suspend(_) | Effect::Finish { .. } if self.is_ahead => {}
-            Effect::Suspend(turn) => self.suspend(*turn),
+            Effect::Suspend(turn) => self.suspend(*turn)?,
             Effect::Finish { handler } => drop(self.handlers.remove(&handler)),
 
             Effect::Post(letter) => self.outbox.insert(revision, letter),
             Effect::Delivered { letter } => drop(self.outbox.remove(&letter)),
 
             Effect::Hold { id, trade, coordinator, debit, credit } => {
-                self.objects.get_mut(&id).expect(CHECKED).revision = revision;
+                self.objects.get_mut(&id)?.revision = revision;
                 let holds = self.holds.get_or_insert_with(&id, || Vec::with_capacity(1));
                 holds.push(Hold { trade, number: revision, coordinator, debit, credit });
             }
-            Effect::Release { id, hold, committed } => self.release(&id, hold, committed),
+            Effect::Release { id, hold, committed } => self.release(&id, hold, committed)?,
             Effect::Commit { id, trade, with, hold, give, take, transfer } => {
-                self.exchange(&id, &with, &give, &take);
+                self.exchange(&id, &with, &give, &take)?;
                 let verdict = Verdict { coordinator: id, participant: with, hold, version: revision, transfer };
                 self.verdicts.insert(trade, verdict);
             }
@@ -293,7 +304,7 @@ impl Ledger {
                 }
             }
             Effect::Outcome { session, seq, outcome } => {
-                self.sessions.get_mut(&session).expect(CHECKED).outcomes.push_back((seq, outcome));
+                self.sessions.get_mut(&session)?.outcomes.push_back((seq, outcome));
             }
             Effect::ForgetSession(session) => drop(self.sessions.remove(&session)),
             Effect::Key { hash, key } => {
@@ -301,73 +312,78 @@ impl Ledger {
                 (used.keys, used.bytes) = (used.keys + 1, used.bytes + outcome_bytes(&key.outcome));
                 self.keys.insert(hash, key);
             }
-            Effect::ForgetKeys(hashes) => hashes.iter().for_each(|hash| self.forget_key(*hash)),
+            Effect::ForgetKeys(hashes) => hashes.iter().try_for_each(|hash| self.forget_key(*hash))?,
 
             Effect::MapVersion(version) => self.map_version = version,
             Effect::Split { .. } => {}
             Effect::SkipTo { revision: least } => self.revision = revision.max(least),
         }
+        Some(())
     }
 
-    fn change(&mut self, id: &Name) -> &mut Object {
-        let object = self.objects.get_mut(id).expect(CHECKED);
+    fn change(&mut self, id: &Name) -> Option<&mut Object> {
+        let object = self.objects.get_mut(id)?;
         (object.version, object.revision) = (self.revision, self.revision);
-        object
+        Some(object)
     }
 
-    fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) {
-        let object = self.change(id);
-        object.items.remove(gave);
+    fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) -> Option<()> {
+        let object = self.change(id)?;
+        object.items.try_remove(gave)?;
         object.items.add(got);
         if !self.is_ahead {
             self.history.push(id, with, gave, got, self.revision, self.unix_ms);
         }
+        Some(())
     }
 
-    fn release(&mut self, id: &Name, number: u64, committed: bool) {
-        let holds = self.holds.get_mut(id).expect(CHECKED);
-        let hold = holds.remove(holds.iter().position(|hold| hold.number == number).expect(CHECKED));
+    fn release(&mut self, id: &Name, number: u64, committed: bool) -> Option<()> {
+        let holds = self.holds.get_mut(id)?;
+        let hold = holds.remove(holds.iter().position(|hold| hold.number == number)?);
         if holds.is_empty() {
             self.holds.remove(id);
         }
         if committed {
-            self.exchange(id, &hold.coordinator, &hold.debit, &hold.credit);
+            self.exchange(id, &hold.coordinator, &hold.debit, &hold.credit)?;
         } else {
-            self.objects.get_mut(id).expect(CHECKED).revision = self.revision;
+            self.objects.get_mut(id)?.revision = self.revision;
         }
+        Some(())
     }
 
-    fn unplan(&mut self, id: &Name, remove: impl FnOnce(&mut Plans)) {
-        let plans = self.plans.get_mut(id).expect(CHECKED);
+    fn unplan(&mut self, id: &Name, remove: impl FnOnce(&mut Plans)) -> Option<()> {
+        let plans = self.plans.get_mut(id)?;
         let old = plans.bytes();
         remove(plans);
         let new = plans.bytes();
         if new == 0 {
             self.plans.remove(id);
         }
-        self.resize_plans(id, old, new);
+        self.resize_plans(id, old, new)
     }
 
-    fn suspend(&mut self, TurnRecord { handler, start, notes, progress }: TurnRecord) {
+    fn suspend(&mut self, TurnRecord { handler, start, notes, progress }: TurnRecord) -> Option<()> {
         match start {
             Some(start) => {
                 self.handlers.insert(handler, Arc::new(SavedHandler { start, notes: vec![notes], progress }))
             }
             None => {
-                let saved = Arc::make_mut(self.handlers.get_mut(&handler).expect(CHECKED));
+                let saved = Arc::make_mut(self.handlers.get_mut(&handler)?);
                 saved.notes.push(notes);
                 saved.progress = progress;
             }
         }
+        Some(())
     }
 
-    fn forget_key(&mut self, hash: u128) {
-        let key = self.keys.remove(&hash).expect(CHECKED);
-        let used = self.key_use.get_mut(&key.holder).expect(CHECKED);
-        (used.keys, used.bytes) = (used.keys - 1, used.bytes - outcome_bytes(&key.outcome));
+    fn forget_key(&mut self, hash: u128) -> Option<()> {
+        let key = self.keys.remove(&hash)?;
+        let used = self.key_use.get_mut(&key.holder)?;
+        (used.keys, used.bytes) = (used.keys.checked_sub(1)?, used.bytes.checked_sub(outcome_bytes(&key.outcome))?);
         if used.keys == 0 {
             self.key_use.remove(&key.holder);
         }
+        Some(())
     }
 }
 

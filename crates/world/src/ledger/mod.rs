@@ -8,6 +8,8 @@ mod history;
 mod records;
 mod sizes;
 mod split;
+#[cfg(test)]
+mod tests;
 
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes};
 pub use records::*;
@@ -128,6 +130,6 @@ impl lanternfall_log::Machine for Box<Ledger> {
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         let mut ledger: Self = wire::decode(check_format(bytes)?).map_err(io::Error::other)?;
-        ledger.count_sizes().then_some(ledger).ok_or_else(|| io::Error::other("an object has no kind"))
+        ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))
     }
 }

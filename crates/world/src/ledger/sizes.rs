@@ -27,31 +27,28 @@ impl Ledger {
 
     /// Something of an object of this kind has changed its size.
     #[inline]
-    pub(super) fn resize(&mut self, kind: u32, old: usize, new: usize) {
+    pub(super) fn resize(&mut self, kind: u32, old: usize, new: usize) -> Option<()> {
         if old != new {
-            let size = self.sizes.entry(self.kinds[kind as usize].creator.clone()).or_default();
-            *size = *size + new - old;
+            let size = self.sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
+            *size = (*size + new).checked_sub(old)?;
         }
+        Some(())
     }
 
     #[inline]
-    pub(super) fn resize_plans(&mut self, id: &Name, old: usize, new: usize) {
-        if old != new {
-            self.resize(self.objects.get(id).expect("plans go with their object").kind, old, new);
-        }
+    pub(super) fn resize_plans(&mut self, id: &Name, old: usize, new: usize) -> Option<()> {
+        if old == new { Some(()) } else { self.resize(self.objects.get(id)?.kind, old, new) }
     }
 
-    /// For a snapshot or a split. Returns false if an object has no kind.
-    pub(super) fn count_sizes(&mut self) -> bool {
+    /// For a snapshot or a split. `None` if an object has no kind.
+    pub(super) fn count_sizes(&mut self) -> Option<()> {
         let mut by_kind = vec![0; self.kinds.len()];
         let objects = self.objects.iter().map(|(_, object)| (object.kind, object_bytes(&object.state)));
         let plans = self.plans.iter().filter_map(|(id, plans)| Some((self.objects.get(id)?.kind, plans.bytes())));
         for (kind, bytes) in objects.chain(plans) {
-            let Some(size) = by_kind.get_mut(kind as usize) else { return false };
-            *size += bytes;
+            *by_kind.get_mut(kind as usize)? += bytes;
         }
         self.sizes.clear();
-        (0..).zip(by_kind).for_each(|(kind, bytes)| self.resize(kind, 0, bytes));
-        true
+        (0..).zip(by_kind).try_for_each(|(kind, bytes)| self.resize(kind, 0, bytes))
     }
 }

@@ -8,16 +8,16 @@ impl Ledger {
     ///
     /// Both halves keep the revision, the clock, the scripts and every session, so versions go on rising, timers keep
     /// their times, and a resend finds its outcome on either side.
-    pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Ledger {
-        self.splits += 1;
+    pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Option<Ledger> {
+        self.splits = self.splits.checked_add(1)?;
         let mut upper = Ledger { shard, first_slot, ..self.clone() };
-        self.last_slot = first_slot - 1;
-        self.keep_own();
-        upper.keep_own();
-        upper
+        self.last_slot = first_slot.checked_sub(1)?;
+        self.keep_own()?;
+        upper.keep_own()?;
+        Some(upper)
     }
 
-    fn keep_own(&mut self) {
+    fn keep_own(&mut self) -> Option<()> {
         let slots = self.first_slot..=self.last_slot;
         let is_own = |id: &str| slots.contains(&slot_of(id));
         self.objects.retain(|id, _| is_own(id));
@@ -27,11 +27,12 @@ impl Ledger {
         self.outbox.retain(|_, letter| is_own(&letter.sender.object));
         self.verdicts.retain(|_, verdict| is_own(&verdict.coordinator));
         self.keys.retain(|_, key| slots.contains(&key.slot));
-        self.count_sizes();
+        self.count_sizes()?;
         self.key_use.clear();
         for (_, key) in self.keys.iter() {
             let used = self.key_use.entry(key.holder).or_default();
             (used.keys, used.bytes) = (used.keys + 1, used.bytes + outcome_bytes(&key.outcome));
         }
+        Some(())
     }
 }

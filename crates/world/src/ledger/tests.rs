@@ -1,0 +1,105 @@
+//! Damage that a checksum has missed, or that came before it.
+
+use super::*;
+use crate::Sender;
+use lanternfall_log::Machine;
+use lanternfall_model::Packed;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_script::Invocation;
+
+const SEEDS: u64 = 20_000;
+
+fn entry(effects: impl IntoIterator<Item = Effect>) -> Vec<u8> {
+    let mut entry = Vec::new();
+    EntryHeader { clock_ms: 1, unix_ms: 1 }.put(&mut entry);
+    effects.into_iter().for_each(|effect| wire::put(&mut entry, &effect));
+    entry
+}
+
+/// One entry that fills the tables, and one that depends on all of it.
+fn entries() -> [Vec<u8>; 2] {
+    let (id, other, name) = (|| Name::from("r:a"), || Name::from("s:b"), || Name::from("tick"));
+    let (coins, state) = (|count| Items::of([("coins", count)]), || Packed::map([("open", Packed::number(1.0))]));
+    let (trade, outcome) = (TradeId { shard: 1, reign: 1, number: 1 }, || Ok(Reply::Version(1)));
+    let timer = Timer { name: name(), due_ms: 9, every_ms: None, args: state(), alarm_lead_ms: 0 };
+    let watch = Watch { target: other(), handler: name(), max_age_ms: 250, gap_ms: 0 };
+    let start =
+        Start { event: Invocation::default(), life: 2, kind: 0, script: 1, origin: None, depth: 0, is_init: false };
+    let turn = |start| TurnRecord { handler: 1, start, notes: "notes".into(), progress: Progress::default() };
+    let sender = Sender { object: id(), creator: name(), depth: 0 };
+    let letter = Letter { session: 1, sender, to: other(), op: Op::Delete, key: None, waiter: None };
+    let key = SavedKey { holder: 1, slot: 1, fingerprint: 1, expires_ms: 9, outcome: outcome() };
+    let filling = [
+        Effect::Kind { position: 0, kind: Box::new(Kind { creator: name(), script: None, code: None }) },
+        Effect::Create { id: id(), kind: 0, state: state(), items: coins(5) },
+        Effect::Hold { id: id(), trade, coordinator: other(), debit: coins(2), credit: Items::NONE },
+        Effect::Create { id: other(), kind: 0, state: state(), items: Items::NONE },
+        Effect::Timer { id: id(), timer },
+        Effect::Watch { id: id(), watch },
+        Effect::Suspend(Box::new(turn(Some(Arc::new(start))))),
+        Effect::Post(Arc::new(letter)),
+        Effect::Session { session: 1, heard: 0, expires_ms: 9, sender: None },
+        Effect::Key { hash: 1, key },
+    ];
+    let using = [
+        Effect::State { id: id(), change: Delta::Patch(Packed::map([("by", Packed::text("me"))])) },
+        Effect::Release { id: id(), hold: 3, committed: true },
+        Effect::Commit { id: id(), trade, with: other(), hold: 1, give: coins(3), take: coins(1), transfer: None },
+        Effect::Items { id: id(), items: coins(7) },
+        Effect::Cancel { id: id(), name: name() },
+        Effect::Unwatch { id: id(), target: other() },
+        Effect::Suspend(Box::new(turn(None))),
+        Effect::Outcome { session: 1, seq: 1, outcome: outcome() },
+        Effect::ForgetKeys(vec![1]),
+        Effect::Delete { id: other() },
+        Effect::Split { child: 2, first_slot: 1 },
+    ];
+    [entry(filling), entry(using)]
+}
+
+fn damaged(bytes: &[u8], seed: u64) -> Vec<u8> {
+    let (mut bytes, mut random) = (bytes.to_vec(), fastrand::Rng::with_seed(seed));
+    for _ in 0..random.usize(1..=3) {
+        let at = random.usize(..bytes.len());
+        match random.u8(..5) {
+            0 => bytes[at] ^= 1 << random.u8(..8),
+            1 => bytes[at] = random.u8(..),
+            2 => bytes.truncate(at + 1),
+            3 => bytes.insert(at, random.u8(..)),
+            // The largest number, or length.
+            _ => drop(bytes.splice(at..=at, wire::encode(&u64::MAX))),
+        }
+    }
+    bytes
+}
+
+fn replay(mut ledger: Box<Ledger>, entries: &[&[u8]]) -> io::Result<Box<Ledger>> {
+    entries.iter().try_for_each(|entry| ledger.apply_entry(entry, |_| {}).map(drop)).map(|()| ledger)
+}
+
+fn empty() -> Box<Ledger> {
+    Box::new(Ledger::new(1, 0, Slot::MAX))
+}
+
+/// Some damage makes another valid ledger, so not every seed can be refused.
+fn assert_most_are_refused(attempt: impl Fn(u64) -> io::Result<Box<Ledger>>) {
+    let errors = Vec::from_iter((0..SEEDS).filter_map(|seed| attempt(seed).err()));
+    assert!(errors.len() as u64 > SEEDS / 2, "only {} were refused", errors.len());
+    assert!(errors.iter().any(|error| error.to_string().contains("does not fit shard 1")));
+}
+
+#[test]
+fn a_damaged_entry_is_an_error() {
+    let [filling, using] = entries();
+    replay(empty(), &[&filling, &using]).unwrap();
+    assert_most_are_refused(|seed| replay(empty(), &[&damaged(&filling, seed), &using]));
+    assert_most_are_refused(|seed| replay(empty(), &[&filling, &damaged(&using, seed)]));
+}
+
+#[test]
+fn a_damaged_snapshot_is_an_error() {
+    let [filling, using] = entries();
+    let snapshot = replay(empty(), &[&filling]).unwrap().encode();
+    replay(Machine::decode(&snapshot).unwrap(), &[&using]).unwrap();
+    assert_most_are_refused(|seed| replay(Machine::decode(&damaged(&snapshot, seed))?, &[&using]));
+}
