@@ -2,8 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use lanternfall_client::ClusterFile;
-use lanternfall_faults::run::{self, Faults, Load, Verdict};
+use lanternfall_faults::run::{self, Faults, Load, Manner, Verdict};
 use lanternfall_faults::timed::{Background, growth, outage, overload};
 use lanternfall_faults::{Layout, record};
 use std::path::PathBuf;
@@ -20,9 +19,14 @@ enum Command {
         load: Load,
         #[command(flatten)]
         faults: Faults,
+        #[command(flatten)]
+        manner: Manner,
     },
     /// Load a running cluster while something else breaks it, and check the record
     Load {
+        /// The lanternfall program, which takes backups meanwhile
+        #[arg(long, default_value = "target/release/lanternfall")]
+        program: PathBuf,
         #[arg(long)]
         cluster: PathBuf,
         /// The cluster must be healed by then
@@ -65,9 +69,9 @@ enum Command {
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
     let verdict = match Command::parse() {
-        Command::Local { layout, load, faults } => run::on_local_cluster(layout, load, faults).await?,
-        Command::Load { cluster, seconds, record, load } => {
-            run::on_given_cluster(&ClusterFile::read(cluster)?, load, Duration::from_secs(seconds), &record).await?
+        Command::Local { layout, load, faults, manner } => run::on_local_cluster(layout, load, faults, manner).await?,
+        Command::Load { program, cluster, seconds, record, load } => {
+            run::on_given_cluster(program, cluster, load, Duration::from_secs(seconds), &record).await?
         }
         Command::Outage { layout, background, faults } => return outage::run(layout, background, faults).await,
         Command::Overload { layout, background } => return overload::run(layout, background).await,

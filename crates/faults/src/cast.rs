@@ -22,7 +22,13 @@ pub const BOOTH: &str = "booth";
 pub const REGULAR: &str = "regular";
 /// Swaps a few scarce items with its like, in both directions at once.
 pub const BARTERER: &str = "barterer";
+/// Spawns objects that soon destroy themselves.
+pub const NURSERY: &str = "nursery";
+/// Is flooded, to overload its shard.
+pub const FURNACE: &str = "furnace";
 
+/// The one item that is minted and burnt during a run.
+pub const SUPPLIED: &str = "gold";
 pub const PRICE: u64 = 3;
 /// More of an item than any run uses.
 pub const PLENTY: u64 = 1_000_000_000;

@@ -45,6 +45,8 @@ pub struct Driver {
     pub objects: Mutex<Vec<Name>>,
     /// Finished keyed requests, to be sent again long after.
     pub old_asks: Mutex<Vec<Ask>>,
+    /// The same, of those whose key a node made.
+    pub old_made_asks: Mutex<Vec<Ask>>,
     routes: Vec<Route>,
     next_token: AtomicU64,
 }
@@ -72,6 +74,7 @@ impl Driver {
             tasks: TaskTracker::new(),
             objects: Mutex::default(),
             old_asks: Mutex::default(),
+            old_made_asks: Mutex::default(),
             routes,
             next_token: AtomicU64::new(1),
         }))
@@ -183,7 +186,11 @@ impl Driver {
         };
         if !is_read && made_key.is_some() && (!is_final(&outcome) || rng.u32(..4) == 0) {
             let node = rng.choice(self.http.nodes()).expect("a cluster has nodes");
-            self.tasks.spawn(self.send(Ask { key: made_key, timeout_ms: 5_000, ..ask }, Route::Http { node }));
+            let ask = Ask { key: made_key, timeout_ms: 5_000, ..ask };
+            if is_final(&outcome) {
+                self.old_made_asks.lock().unwrap().push(ask.clone());
+            }
+            self.tasks.spawn(self.send(ask, Route::Http { node }));
         }
         Some(outcome)
     }

@@ -47,6 +47,7 @@ impl Http {
             Op::Delete => return self.to(node, Method::DELETE, &object),
             Op::Create(create) => (Method::PUT, object, json!(create)),
             Op::Write(write) => (Method::PATCH, object, json!(write)),
+            Op::Supply(supply) => (Method::PATCH, object, json!({"mint": supply.mint, "burn": supply.burn})),
             Op::Event { name, args, avatar, offer } => (
                 Method::POST,
                 format!("{object}/events/{name}"),

@@ -54,6 +54,12 @@ pub enum Kind {
     Drain,
 }
 
+impl Kind {
+    pub fn needs_proxies(self) -> bool {
+        matches!(self, Kind::Sleeper | Kind::Cut | Kind::Isolate | Kind::OneWay | Kind::CutLink | Kind::Partition)
+    }
+}
+
 pub struct Nemesis<'a> {
     pub cluster: &'a mut Local,
     pub lane: Lane,

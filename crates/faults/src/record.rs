@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lanternfall_model::protocol::{Op, Outcome};
-use lanternfall_model::{Micros, Name, NodeId, Packed};
+use lanternfall_model::{Items, Micros, Name, NodeId, Packed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -36,12 +36,17 @@ pub enum Entry {
         object: Name,
         data: Packed,
     },
+    /// The follower was told that it may have lost emits.
+    Missed {
+        follower: u64,
+    },
     /// A follower that the client library keeps going through failovers, so it must end on the newest version.
     Following {
         follower: u64,
         object: Name,
     },
     Fault(Fault),
+    Backup(Backup),
     /// A node's process ended though nobody had killed it, or never became ready.
     NodeFailed {
         at: Micros,
@@ -108,6 +113,14 @@ pub struct Fault {
     /// Who owned the probes' objects just before, in a timed run.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub owners: BTreeMap<Name, NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Backup {
+    pub began: Micros,
+    pub done: Micros,
+    /// Each of the run's objects with its version and items, or why the command failed.
+    pub objects: Result<Vec<(Name, u64, Items)>, String>,
 }
 
 impl fmt::Display for Call {

@@ -2,17 +2,18 @@
 
 use crate::check::{self, Report};
 use crate::driver::{Ask, Driver};
-use crate::load::{self, Lane, Mix};
+use crate::load::{self, Lane, Mix, backups::Operator, furnaces};
 use crate::local::{Layout, Local};
 use crate::nemesis::{Kind, Nemesis};
 use crate::record::{self, Entry, Fault};
 use crate::summary::Summary;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use futures_util::{StreamExt, stream};
 use lanternfall_client::ClusterFile;
 use lanternfall_model::protocol::Op;
-use std::path::Path;
+use rustix::process::Signal;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -29,6 +30,32 @@ pub struct Load {
     /// Each lane's mean wait between requests. There are about 140 lanes.
     #[arg(long, default_value_t = 20)]
     pub pace_ms: u64,
+    /// Flood this many objects, on and off, with several times the work that a core can do
+    #[arg(long, default_value_t = 0)]
+    pub furnaces: u64,
+}
+
+impl Load {
+    async fn start(&self, lane: &mut Lane, operator: Operator) -> Result<()> {
+        lane.start(self.mix).await?;
+        if self.mix == Mix::Everything {
+            operator.start(lane);
+        }
+        furnaces::start(lane, self.furnaces).await
+    }
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Manner {
+    /// Use no proxies. Links then cannot be cut, but nodes in several cells exchange datagrams
+    #[arg(long)]
+    pub direct: bool,
+    /// Hold each fault for up to this many seconds, not 2. After 30, a node's copies are rebuilt on others
+    #[arg(long)]
+    pub hold_s: Option<u64>,
+    /// Kill one more node at the end, and require the world to come to rest without it
+    #[arg(long)]
+    pub abandon: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -53,14 +80,19 @@ impl Verdict {
 }
 
 /// Starts a cluster on this machine and breaks it. The record goes to `record.jsonl` in its directory.
-pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults) -> Result<Verdict> {
+pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner: Manner) -> Result<Verdict> {
+    let is_possible = |kind: &Kind| !(manner.direct && kind.needs_proxies());
+    ensure!(faults.kinds.iter().all(is_possible), "links cannot be cut with --direct");
     let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
+    kinds.retain(is_possible);
+    let (program, dir) = (layout.program.clone(), &layout.dir);
+    let operator = Operator { program, cluster: dir.join("cluster.json"), file: dir.join("backup.jsonl") };
     let joiners = faults.rounds * kinds.iter().filter(|kind| **kind == Kind::Join).count();
-    let mut cluster = Local::start(layout, true, joiners).await?;
+    let mut cluster = Local::start(layout, !manner.direct, joiners).await?;
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
     let mut nemesis = Nemesis { cluster: &mut cluster, lane: lane.fork() };
-    lane.start(load.mix).await?;
+    load.start(&mut lane, operator).await?;
 
     let (objects, mut rng) = (driver.objects.lock().unwrap().clone(), lane.rng.fork());
     'rounds: for _ in 0..faults.rounds {
@@ -68,11 +100,19 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults) -> Res
         for kind in &kinds {
             sleep(Duration::from_millis(rng.u64(200..800))).await;
             // Some faults end just as the others give up on the node, and most last well past that.
-            let hold = Duration::from_millis(if rng.u32(..4) == 0 { rng.u64(..900) } else { rng.u64(1_000..2_000) });
+            let longest_ms = manner.hold_s.unwrap_or(2) * 1_000;
+            let hold_ms = if rng.u32(..4) == 0 { rng.u64(..900) } else { rng.u64(longest_ms / 2..=longest_ms) };
+            let hold = Duration::from_millis(hold_ms);
             if !nemesis.strike(*kind, &objects[rng.usize(..objects.len())], hold, Fault::default()).await? {
                 break 'rounds;
             }
         }
+    }
+    if manner.abandon {
+        let (nodes, began) = (vec![cluster.file.nodes[rng.usize(..cluster.file.nodes.len())].id], driver.record.now());
+        cluster.stop(&nodes, Signal::KILL).await?;
+        let fault = Fault { kind: "abandon".into(), nodes, began, healed: began, repaired: began, ..Fault::default() };
+        driver.record.push(Entry::Fault(fault));
     }
     sleep(Duration::from_millis(500)).await;
     settle(&mut lane, load.mix).await;
@@ -83,10 +123,16 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults) -> Res
 }
 
 /// Loads a cluster that something else is breaking, and which must be whole again when the time is up.
-pub async fn on_given_cluster(cluster: &ClusterFile, load: Load, time: Duration, record: &Path) -> Result<Verdict> {
-    let driver = Driver::connect(cluster, Default::default()).await?;
+pub async fn on_given_cluster(
+    program: PathBuf,
+    cluster: PathBuf,
+    load: Load,
+    time: Duration,
+    record: &Path,
+) -> Result<Verdict> {
+    let driver = Driver::connect(&ClusterFile::read(&cluster)?, Default::default()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
-    lane.start(load.mix).await?;
+    load.start(&mut lane, Operator { program, cluster, file: record.with_extension("backup") }).await?;
     sleep(time).await;
     // Any node may have been paused or out of reach at any time.
     let (nodes, now) = (driver.http.nodes(), driver.record.now());

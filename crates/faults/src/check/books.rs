@@ -1,11 +1,14 @@
 //! Exactly once, in one order. A book's final list is the order in which its requests were applied.
 
 use super::history::{HighWater, list};
-use super::{Fate, Findings, History, Request, is_final};
+use super::{Fate, Findings, History, Request, is_expired, is_final};
 use crate::cast::{BOOK, INBOX, partner};
 use crate::record::{Entry, Route};
-use lanternfall_model::{Code, Map, Set};
+use lanternfall_model::{Code, Map, Micros, SECOND, Set};
 use serde_json::Value as Json;
+
+/// Two minutes, on a clock that runs 1% fast.
+const MADE_KEY_LIFE_MIN: Micros = 118 * SECOND;
 
 pub fn lines(state: &Json) -> Vec<u64> {
     list(&state["lines"]).iter().filter_map(Json::as_u64).collect()
@@ -43,6 +46,16 @@ pub fn one_outcome(history: &History, findings: &mut Findings) {
         let first = outcomes.next();
         for outcome in outcomes {
             claim!(findings, Some(outcome) == first, "one key got two outcomes:{request}");
+        }
+    }
+}
+
+/// Only a key that a node made expires within a run, and not in its first two minutes.
+pub fn keys(history: &History, findings: &mut Findings) {
+    for request in &history.requests {
+        for call in &request.calls {
+            let may_expire = request.has_made_key() && call.done - request.sent >= MADE_KEY_LIFE_MIN;
+            claim!(findings, may_expire || !is_expired(call), "a request of {} expired early: {call}", request.sent);
         }
     }
 }
@@ -88,5 +101,25 @@ pub fn sends(history: &History, findings: &mut Findings) {
         posted.retain(|token| history.request(*token).is_some_and(|request| request.event() == "post"));
         let received = lines(&inbox.state.to_json());
         claim!(findings, posted == received, "{book} posted {posted:?}, and its inbox has {received:?}");
+    }
+}
+
+/// Once a follower has had an emit, it gets each later one, in order, or is told first that it missed some.
+pub fn emits(history: &History, findings: &mut Findings) {
+    let books = history.states_at_rest(BOOK);
+    let places: Map<u64, usize> = books.flat_map(|(_, state)| lines(&state).into_iter().zip(0..)).collect();
+    let mut last_places = Map::default();
+    for entry in history.entries {
+        match entry {
+            Entry::Missed { follower } => drop(last_places.remove(follower)),
+            Entry::Emit { follower, at, object, data } => {
+                // `only_saved_shown` reports an emit that is in no book.
+                let Some(&place) = data.to_json().as_u64().and_then(|token| places.get(&token)) else { continue };
+                if let Some(last) = last_places.insert(follower, place) {
+                    claim!(findings, place == last + 1, "at {at} {object} emitted line {place} after line {last}");
+                }
+            }
+            _ => {}
+        }
     }
 }

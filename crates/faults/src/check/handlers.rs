@@ -2,7 +2,7 @@
 
 use super::history::list;
 use super::{Fate, Findings, History};
-use crate::cast::{ALARM, COUNTER, DEPOT, ERRAND, WATCHER, partner};
+use crate::cast::{ALARM, COUNTER, DEPOT, ERRAND, NURSERY, WATCHER, partner};
 use crate::record::Entry;
 use lanternfall_model::{Code, MS, Micros, Set};
 use std::collections::BTreeMap;
@@ -70,6 +70,18 @@ pub fn no_lost_update(history: &History, findings: &mut Findings) {
         let (count, known) = (state["count"].as_u64().unwrap_or(0), numbers.len() as u64);
         let holds = (known..=known + unknown).contains(&count);
         claim!(findings, holds, "{counter} ends at {count}, after {known} increments and {unknown} unknown");
+    }
+}
+
+/// Each spawn made one object, whose `_init` ran once, and whose last send outlived it.
+pub fn spawns(history: &History, findings: &mut Findings) {
+    for (nursery, state) in history.states_at_rest(NURSERY) {
+        let asked = || history.to(nursery).filter(|request| request.event() == "breed");
+        let known = asked().filter(|request| matches!(request.fate, Fate::Answered(_))).count() as u64;
+        let unknown = asked().filter(|request| request.fate == Fate::Unknown).count() as u64;
+        let bred = state["bred"].as_u64().unwrap_or(0);
+        let holds = (known..=known + unknown).contains(&bred) && state["hatched"] == bred && state["left"] == bred;
+        claim!(findings, holds, "{nursery} ends with {state}, after {known} spawns and {unknown} unknown");
     }
 }
 

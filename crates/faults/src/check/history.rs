@@ -50,6 +50,15 @@ impl<'a> Request<'a> {
         Request { object: &call.object, op: &call.op, token: call.request, sent, done: call.done, fate, calls }
     }
 
+    pub fn first_call(&self) -> &'a Call {
+        self.calls.iter().min_by_key(|call| call.sent).expect("a request was sent")
+    }
+
+    /// Whether its resends carry a key that a node made.
+    pub fn has_made_key(&self) -> bool {
+        !self.first_call().keyed && self.calls.len() > 1
+    }
+
     pub fn kind(&self) -> &'a str {
         kind_of(self.object)
     }
@@ -71,6 +80,10 @@ impl<'a> Request<'a> {
     pub fn view(&self) -> Option<&'a ObjectView> {
         if let Fate::Answered(Reply::Object(view)) = self.fate { Some(view) } else { None }
     }
+}
+
+pub fn is_expired(call: &Call) -> bool {
+    matches!(&call.outcome, Some(Err(error)) if error.code == Code::Expired)
 }
 
 impl fmt::Display for Request<'_> {

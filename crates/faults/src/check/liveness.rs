@@ -1,21 +1,26 @@
 //! Timeouts and not hangs, and a world that works again once it is healed.
 //!
-//! These hold on a busy machine too. How fast answers come is judged by `timed::outage`.
+//! These hold on a busy machine too, but for `carries_on`, which only faults that last put to the test. How fast
+//! answers come is judged by `timed::outage`.
 
-use super::{Fate, Findings, History};
-use crate::cast::{BARTERER, COUNTER, REGISTER};
-use crate::record::{Call, Entry, Route};
+use super::{Fate, Findings, History, Request, is_final};
+use crate::cast::{BARTERER, COUNTER, FURNACE, REGISTER, kind_of};
+use crate::record::{Call, Entry, Fault, Route};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Micros, SECOND};
 
 /// How long past its deadline an answer may come before it counts as a hang.
 pub const GRACE: Micros = 3 * SECOND;
+/// How long after a node's failure the others must be doing all of its work.
+const TAKEOVER: Micros = 3 * SECOND;
+
+fn faults<'h>(history: &History<'h>) -> impl Iterator<Item = &'h Fault> {
+    history.entries.iter().filter_map(|entry| if let Entry::Fault(fault) = entry { Some(fault) } else { None })
+}
 
 /// Each call ends by its deadline, unless it went by HTTP to a node that was itself paused.
 pub fn no_hangs(history: &History, findings: &mut Findings) {
-    let faults =
-        history.entries.iter().filter_map(|entry| if let Entry::Fault(fault) = entry { Some(fault) } else { None });
-    let faults: Vec<_> = faults.collect();
+    let faults: Vec<_> = faults(history).collect();
     let excused = |call: &Call| {
         let Route::Http { node } = call.route else { return false };
         let mut meanwhile = faults.iter().filter(|fault| fault.began <= call.done && call.sent <= fault.repaired);
@@ -24,6 +29,40 @@ pub fn no_hangs(history: &History, findings: &mut Findings) {
     for call in history.requests.iter().flat_map(|request| &request.calls) {
         let in_time = call.done - call.sent < Micros::from(call.timeout_ms) * MS + GRACE;
         claim!(findings, in_time || excused(call), "a call hung: {call}");
+    }
+}
+
+/// Whether the request, or a call that its script made with ordinary limits, could not be served in time.
+fn went_unserved(request: &Request) -> bool {
+    let (call, args, result) = (request.first_call(), request.args(), request.result());
+    let is_unserved = |code: Option<&str>| matches!(code, Some("timeout" | "refused" | "stale" | "overloaded"));
+    let is_ordinary = |bound_ms: Option<u64>| bound_ms.is_none_or(|bound_ms| bound_ms >= 250);
+    match &call.outcome {
+        Some(Err(error)) if error.code == Code::Stale => is_ordinary(call.bound.map(|bound| bound.max_age_ms.into())),
+        Some(outcome) if is_final(outcome) => {
+            is_unserved(result["failed"].as_str())
+                || is_unserved(result["look_failed"].as_str()) && is_ordinary(args["bound"].as_u64())
+                || is_unserved(result.as_str()) && args["timeout_ms"].as_u64() >= Some(2_000) && args["kind"] != "read"
+        }
+        _ => true,
+    }
+}
+
+/// While one node stays dead, paused or cut off, the others serve everything. A fault that heals soon cannot show
+/// this, because the node comes back and passes on what was waiting for it.
+pub fn carries_on(history: &History, findings: &mut Findings) {
+    if history.objects().any(|object| kind_of(object) == FURNACE) {
+        return;
+    }
+    for fault in faults(history).filter(|fault| matches!(fault.kind.as_str(), "kill" | "pause" | "isolate")) {
+        for request in history.requests.iter().filter(|request| request.sent > fault.began + TAKEOVER) {
+            let call = request.first_call();
+            let avoids_it = !matches!(call.route, Route::Http { node } if fault.nodes.contains(&node));
+            if call.done < fault.healed && avoids_it && call.timeout_ms >= 2_000 {
+                let (kind, nodes, began) = (&fault.kind, &fault.nodes, fault.began);
+                claim!(findings, !went_unserved(request), "long after the {kind} of {nodes:?} at {began}:{request}");
+            }
+        }
     }
 }
 
@@ -40,12 +79,14 @@ pub fn progress(history: &History, findings: &mut Findings) {
     }
     for request in &history.requests {
         let Fate::Refused(code) = request.fate else { continue };
+        let is_burn = matches!(request.op, Op::Supply(supply) if !supply.burn.is_empty());
         let has_cause = match code {
             Code::Overloaded | Code::Refused => true,
             Code::Stale => request.calls[0].bound.is_some() || request.event() == "admit",
             Code::NotFound | Code::Exists => request.kind() == REGISTER,
-            Code::Conflict => matches!(request.kind(), REGISTER | COUNTER),
-            Code::Insufficient => request.kind() == BARTERER && matches!(request.op, Op::Transfer(_)),
+            // A burn is refused while trades have reserved its items.
+            Code::Conflict => matches!(request.kind(), REGISTER | COUNTER) || is_burn,
+            Code::Insufficient => request.kind() == BARTERER && (is_burn || matches!(request.op, Op::Transfer(_))),
             Code::ScriptError => request.event() == "spoil",
             _ => false,
         };

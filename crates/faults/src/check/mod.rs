@@ -14,6 +14,7 @@ macro_rules! claim {
     }};
 }
 
+mod backups;
 mod books;
 mod handlers;
 mod history;
@@ -25,7 +26,7 @@ mod tests;
 mod trades;
 
 use crate::record::Entry;
-pub use history::{Fate, History, Request, is_final};
+pub use history::{Fate, History, Request, is_expired, is_final};
 pub use liveness::GRACE;
 use std::fmt;
 
@@ -37,9 +38,10 @@ pub struct Findings {
 
 type Checker = fn(&History, &mut Findings);
 
-const CHECKERS: [(&str, Checker); 20] = [
+const CHECKERS: [(&str, Checker); 25] = [
     ("saved-once", books::saved_once),
     ("one-outcome", books::one_outcome),
+    ("keys", books::keys),
     ("one-order", books::one_order),
     ("linearizable", linearizable::registers),
     ("versions", reads::versions),
@@ -54,9 +56,13 @@ const CHECKERS: [(&str, Checker); 20] = [
     ("no-lost-update", handlers::no_lost_update),
     ("handlers-finish", handlers::finish_once),
     ("sends", books::sends),
+    ("emits", books::emits),
+    ("spawns", handlers::spawns),
     ("timers", handlers::timers),
     ("watches", handlers::watches),
+    ("backups", backups::whole),
     ("no-hangs", liveness::no_hangs),
+    ("carries-on", liveness::carries_on),
     ("progress", liveness::progress),
 ];
 

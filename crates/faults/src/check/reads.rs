@@ -90,7 +90,7 @@ pub fn high_waters<K: Hash + Eq>(marks: impl Iterator<Item = (K, (Micros, u64, u
     grouped.into_iter().map(|(key, marks)| (key, HighWater::of(marks))).collect()
 }
 
-fn mark(seen: &Sighting) -> (Micros, u64, u64) {
+pub fn mark(seen: &Sighting) -> (Micros, u64, u64) {
     (seen.request.done, seen.version, seen.request.token)
 }
 

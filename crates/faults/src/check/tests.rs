@@ -4,10 +4,10 @@ use super::check;
 use crate::cast::{PLENTY, PRICE};
 use crate::driver::event;
 use crate::load::create;
-use crate::record::{Call, Entry, Fault, Route};
+use crate::record::{Backup, Call, Entry, Fault, Route};
 use crate::timed::outage::Outage;
 use lanternfall_model::protocol::{ObjectView, Op, Outcome, Reply, Write};
-use lanternfall_model::{Code, Items, MS, Packed, SECOND};
+use lanternfall_model::{Code, Items, MS, Name, Packed, SECOND};
 use serde_json::{Value as Json, json};
 
 /// Requests one after another, a second apart, numbered from 1.
@@ -74,6 +74,22 @@ impl Story {
         self.call(token).outcome = Some(outcome);
     }
 
+    fn backup(&mut self) -> &mut Result<Vec<(Name, u64, Items)>, String> {
+        let backup = |entry| if let &mut Entry::Backup(ref mut backup) = entry { Some(backup) } else { None };
+        &mut self.entries.iter_mut().find_map(backup).unwrap().objects
+    }
+
+    fn backed_up(&mut self, object: &str) -> &mut (Name, u64, Items) {
+        self.backup().as_mut().unwrap().iter_mut().find(|saved| saved.0 == object).unwrap()
+    }
+
+    /// Request 9 again, by HTTP, under the key that a node made for it.
+    fn resend_made_key(&mut self, age_s: u64, outcome: Outcome) {
+        let (sent, route, outcome) = ((9 + age_s) * SECOND, Route::Http { node: 2 }, Some(outcome));
+        let resend = Call { route, keyed: true, sent, done: sent + MS, outcome, ..self.call(9).clone() };
+        self.entries.push(Entry::Call(resend));
+    }
+
     fn edit(&mut self, token: u64, field: &str, value: Json) {
         let Some(Ok(Reply::Object(view))) = &mut self.call(token).outcome else { panic!("{token} is no read") };
         view.state = view.state.patched(&Packed::from_json(&json!({field: value})));
@@ -118,11 +134,22 @@ fn honest() -> Story {
     story.add(28, "alarm.0", event("set", json!({"delay_ms": 500})), result(json!(2), 4));
 
     let resend = Call { route: Route::Http { node: 2 }, sent: 28 * SECOND, done: 29 * SECOND, ..story.call(3).clone() };
+    let saved = [
+        ("book.0", 3, Items::NONE),
+        ("inbox.0", 3, Items::NONE),
+        ("watcher.0", 2, Items::NONE),
+        ("booth.0", 2, Items::of([("apple", PLENTY - 1), ("coins", PRICE)])),
+        ("regular.0", 2, Items::of(paid)),
+    ];
+    let saved = saved.map(|(id, version, items)| (id.into(), version, items));
     story.entries.extend([
         Entry::Call(resend),
         Entry::Following { follower: 1, object: "register.0".into() },
         Entry::View { follower: 1, at: 12 * SECOND, object: "register.0".into(), version: 3, state: None },
         Entry::Emit { follower: 1, at: 4 * SECOND, object: "book.0".into(), data: Packed::number(3.0) },
+        Entry::Emit { follower: 1, at: 5 * SECOND, object: "book.0".into(), data: Packed::number(4.0) },
+        Entry::Fault(Fault { kind: "kill".into(), began: 6 * SECOND, healed: 23 * SECOND, ..Fault::default() }),
+        Entry::Backup(Backup { began: 18 * SECOND, done: 19 * SECOND, objects: Ok(saved.into()) }),
         Entry::Rest { at: 29 * SECOND },
     ]);
     story.read(29, "book.0", view(json!({"lines": [3, 4, 5]}), &[], 4));
@@ -136,6 +163,9 @@ fn honest() -> Story {
     story.read(37, "counter.0", view(json!({"count": 2}), &[], 3));
     story.read(38, "alarm.0", view(json!({"sets": 2, "rings": 2, "ticks": 100, "period_ms": 100}), &[], 200));
     story.read(39, "alarm.0", view(json!({"sets": 2, "rings": 2, "ticks": 110, "period_ms": 100}), &[], 210));
+    story.make(40, "nursery.0", &[]);
+    story.add(41, "nursery.0", plain("breed"), result(json!(1), 2));
+    story.read(42, "nursery.0", view(json!({"bred": 1, "hatched": 1, "left": 1}), &[], 4));
     story
 }
 
@@ -271,6 +301,45 @@ fn timers_and_watches_that_fail() {
     caught("timers", |story| story.call(27).op = event("set", json!({"delay_ms": 1_100})));
     caught("watches", |story| story.edit(32, "seen", json!(2)));
     caught("watches", |story| story.entries.retain(|entry| !matches!(entry, Entry::View { .. })));
+}
+
+#[test]
+fn spawns_and_emits_that_are_lost_or_doubled() {
+    caught("spawns", |story| story.edit(42, "hatched", json!(2)));
+    caught("spawns", |story| story.edit(42, "left", json!(0)));
+    caught("spawns", |story| story.answer(41, Err(Code::Overloaded.because(""))));
+    caught("emits", |story| story.edit(29, "lines", json!([3, 5, 4])));
+}
+
+#[test]
+fn only_an_old_key_that_a_node_made_expires() {
+    let expired = || Err(Code::Expired.because(""));
+    let mut story = honest();
+    story.resend_made_key(130, expired());
+    assert_eq!(check(&story.entries).broken(), [""; 0]);
+    caught("keys", |story| story.resend_made_key(100, expired()));
+    caught("keys", |story| story.answer(5, expired()));
+    caught("keys", |story| {
+        story.resend_made_key(130, expired());
+        story.call(9).keyed = true;
+    });
+    caught("one-outcome", |story| story.resend_made_key(200, Ok(Reply::Version(4))));
+}
+
+#[test]
+fn backups_that_are_not_whole() {
+    caught("backups", |story| story.backed_up("book.0").1 = 2);
+    caught("backups", |story| story.backed_up("book.0").1 = 5);
+    caught("backups", |story| story.backed_up("regular.0").2 = Items::of([("coins", PLENTY)]));
+    caught("backups", |story| drop(story.backup().as_mut().unwrap().remove(0)));
+    caught("backups", |story| *story.backup() = Err("no owner".into()));
+}
+
+#[test]
+fn a_failure_that_is_felt_for_as_long_as_it_lasts() {
+    caught("carries-on", |story| story.answer(13, Err(Code::Timeout.because(""))));
+    caught("carries-on", |story| story.answer(17, result(json!({"failed": "timeout"}), 2)));
+    caught("carries-on", |story| story.answer(12, result(json!({"look_failed": "stale"}), 1)));
 }
 
 #[test]

@@ -38,14 +38,15 @@ fn counts(items: &Items, sign: i64) -> impl Iterator<Item = (Name, i64)> {
 }
 
 fn minted<'h>(history: &'h History, object: &str) -> impl Iterator<Item = (Name, i64)> + use<'h> {
-    let made = history.to(object).filter_map(|request| match (request.op, request.fate) {
-        (Op::Create(create), Fate::Answered(_)) => Some(&create.items),
-        _ => None,
+    let made = history.to(object).flat_map(|request| match (request.op, request.fate) {
+        (Op::Create(create), Fate::Answered(_)) => vec![(&create.items, 1)],
+        (Op::Supply(supply), Fate::Answered(_)) => vec![(&supply.mint, 1), (&supply.burn, -1)],
+        _ => Vec::new(),
     });
-    made.flat_map(|items| counts(items, 1))
+    made.flat_map(|(items, sign)| counts(items, sign))
 }
 
-/// Each object ends with what it was made with, plus both halves of each acknowledged transfer, once, and no part of
+/// Each object ends with what was minted for it, plus both halves of each acknowledged transfer, once, and no part of
 /// a refused one.
 pub fn all_or_nothing(history: &History, findings: &mut Findings) {
     // The least and the most that the object can have gained.

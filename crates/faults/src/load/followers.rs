@@ -40,7 +40,8 @@ async fn record_updates(driver: Arc<Driver>, follower: u64, mut following: Follo
                 Entry::View { follower, at, object: id, version, state: object.map(|view| view.state.clone()) }
             }
             Update::Emit { id, data, .. } => Entry::Emit { follower, at, object: id, data },
-            _ => continue,
+            Update::Missed { .. } => Entry::Missed { follower },
+            Update::View { .. } => continue,
         });
     }
 }

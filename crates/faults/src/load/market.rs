@@ -6,7 +6,7 @@ use crate::cast::*;
 use crate::driver::{Ask, event};
 use crate::record::{Bound, Route};
 use anyhow::Result;
-use lanternfall_model::protocol::{Op, Transfer};
+use lanternfall_model::protocol::{Op, Supply, Transfer};
 use lanternfall_model::{Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
 
@@ -33,6 +33,7 @@ pub async fn start(lane: &mut Lane, mix: Mix) -> Result<()> {
         (0..3).for_each(|_| lane.spawn(|lane| audit_booth(lane, number)));
     }
     (0..8).for_each(|_| lane.spawn(barter));
+    (0..2).for_each(|_| lane.spawn(recast));
     Ok(())
 }
 
@@ -115,6 +116,18 @@ async fn barter(mut lane: Lane) {
         let [give, take] = sides;
         if from != to {
             lane.perform(&from, |_| Op::Transfer(Box::new(Transfer { to, give, take }))).await;
+        }
+    }
+}
+
+/// Burns a scarce item, which a swap may have reserved, and mints it again elsewhere.
+async fn recast(mut lane: Lane) {
+    let one = || Items::of([(SUPPLIED, 1)]);
+    while lane.next().await {
+        let (from, to) = (lane.any(BARTERER, BARTERERS), lane.any(BARTERER, BARTERERS));
+        let burnt = lane.insist(&from, |_| Op::Supply(Box::new(Supply { burn: one(), ..Supply::default() }))).await;
+        if let Some(Ok(_)) = burnt {
+            lane.insist(&to, |_| Op::Supply(Box::new(Supply { mint: one(), ..Supply::default() }))).await;
         }
     }
 }

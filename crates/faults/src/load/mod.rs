@@ -3,7 +3,9 @@
 //! A lane keeps to one route and waits for each answer. So the lanes of a paused node have requests waiting when it
 //! wakes up, which is when it is most likely to answer wrongly, and the other lanes go on meanwhile.
 
+pub mod backups;
 mod followers;
+pub mod furnaces;
 mod market;
 mod objects;
 
@@ -22,7 +24,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const SCRIPTS: [(&str, &str); 8] = [
+const SCRIPTS: [(&str, &str); 10] = [
     (cast::REGISTER, include_str!("../../scripts/register.luau")),
     (cast::OBSERVER, include_str!("../../scripts/observer.luau")),
     (cast::WATCHER, include_str!("../../scripts/watcher.luau")),
@@ -31,6 +33,8 @@ const SCRIPTS: [(&str, &str); 8] = [
     (cast::COUNTER, include_str!("../../scripts/counter.luau")),
     (cast::ALARM, include_str!("../../scripts/alarm.luau")),
     (cast::STALL, include_str!("../../scripts/stall.luau")),
+    (cast::NURSERY, include_str!("../../scripts/nursery.luau")),
+    (cast::FURNACE, include_str!("../../scripts/furnace.luau")),
 ];
 const ERRAND_SOURCE: &str = include_str!("../../scripts/errand.luau");
 
@@ -141,6 +145,7 @@ impl Lane {
         if mix == Mix::Everything {
             objects::start(self).await?;
             self.spawn(redeploy);
+            self.spawn(resend_made_keys);
         }
         (0..4).for_each(|_| self.spawn(resend_old_keys));
         Ok(())
@@ -164,6 +169,17 @@ async fn resend_old_keys(mut lane: Lane) {
         let ask = lane.rng.choice(lane.driver.old_asks.lock().unwrap().iter()).cloned();
         if let Some(ask) = ask {
             lane.driver.send(ask, lane.route).await;
+        }
+    }
+}
+
+/// A key that a node made gives its one outcome for minutes, and `expired` after that.
+async fn resend_made_keys(mut lane: Lane) {
+    lane.pace = lane.pace.max(Duration::from_millis(5));
+    while lane.next().await {
+        let ask = lane.rng.choice(lane.driver.old_made_asks.lock().unwrap().iter()).cloned();
+        if let (Some(ask), Some(node)) = (ask, lane.rng.choice(lane.driver.http.nodes())) {
+            lane.driver.tasks.spawn(lane.driver.send(ask, Route::Http { node }));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Lanes for registers, books, errands, counters and alarms.
+//! Lanes for registers, books, errands, counters, alarms and nurseries.
 
 use super::{Lane, create, followers};
 use crate::cast::*;
@@ -14,6 +14,7 @@ const REGISTERS: u64 = 8;
 pub(super) const OBSERVERS: u64 = 8;
 const COUNTERS: u64 = 4;
 const ALARMS: u64 = 5;
+const NURSERIES: u64 = 4;
 /// A lane then moves to a new book or errand, which keeps their states small.
 const BURSTS_PER_OBJECT: usize = 40;
 
@@ -49,6 +50,8 @@ pub async fn start(lane: &mut Lane) -> Result<()> {
     lane.make_all(WATCHER, 2 * REGISTERS, watcher).await?;
     lane.make_all(COUNTER, COUNTERS, counter).await?;
     lane.make_all(ALARM, ALARMS, alarm).await?;
+    let nursery = |_, _| create(Some(NURSERY), json!({"bred": 0, "hatched": 0, "left": 0}), &[]);
+    lane.make_all(NURSERY, NURSERIES, nursery).await?;
     for number in 0..REGISTERS {
         let register = lane.id(REGISTER, number);
         followers::start(lane, &register);
@@ -64,6 +67,7 @@ pub async fn start(lane: &mut Lane) -> Result<()> {
     (0..5).for_each(|_| lane.spawn(run_errands));
     (0..3 * COUNTERS).for_each(|number| lane.spawn(|lane| count(lane, number % COUNTERS)));
     (0..ALARMS).for_each(|number| lane.spawn(|lane| set_alarms(lane, number)));
+    (0..NURSERIES).for_each(|_| lane.spawn(breed));
     Ok(())
 }
 
@@ -192,5 +196,12 @@ async fn set_alarms(mut lane: Lane, number: u64) {
     while lane.next().await {
         let delay_ms = lane.rng.u32(10..600);
         lane.perform(&id, |token| event("set", json!({"token": token, "delay_ms": delay_ms}))).await;
+    }
+}
+
+async fn breed(mut lane: Lane) {
+    while lane.next().await {
+        let id = lane.any(NURSERY, NURSERIES);
+        lane.perform(&id, |token| event("breed", json!({"token": token}))).await;
     }
 }

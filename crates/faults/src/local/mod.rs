@@ -61,19 +61,23 @@ fn pid_of(child: &Child) -> Result<Pid> {
     child.id().and_then(|id| Pid::from_raw(id as i32)).context("the process has ended")
 }
 
-async fn found(layout: &Layout) -> Result<(ClusterFile, Child)> {
+fn joiner_host(id: NodeId) -> String {
+    format!("127.0.0.{id}")
+}
+
+async fn found(layout: &Layout, joiners: impl Iterator<Item = NodeId>) -> Result<(ClusterFile, Child)> {
     let Layout { program, dir, nodes, port, up_args, .. } = layout;
     let path = dir.join("cluster.json");
     ensure!(!path.exists(), "{} already holds a cluster", dir.display());
+    let mut credentials = Command::new(program);
+    credentials.arg("credentials").arg(dir.join("credentials"));
+    credentials.args(joiners.map(|id| format!("--name={}", joiner_host(id))));
+    let made = credentials.output().await.with_context(|| format!("running {}", program.display()))?;
+    ensure!(made.status.success(), "making credentials: {}", String::from_utf8_lossy(&made.stderr));
     let mut up = Command::new(program);
     up.arg("up").arg("--dir").arg(dir).args(["--nodes", &nodes.to_string(), "--port", &port.to_string()]).args(up_args);
-    let log = std::fs::create_dir_all(dir).and_then(|()| std::fs::File::create(dir.join("up.stderr")))?;
-    let mut up = up
-        .stdout(Stdio::null())
-        .stderr(log)
-        .kill_on_drop(true)
-        .spawn()
-        .with_context(|| format!("running {}", program.display()))?;
+    let log = std::fs::File::create(dir.join("up.stderr"))?;
+    let mut up = up.stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
     let began = Instant::now();
     while !path.exists() {
         ensure!(
@@ -96,7 +100,7 @@ async fn found(layout: &Layout) -> Result<(ClusterFile, Child)> {
 
 /// A node that can join later. It has a loopback address of its own, so it can use the first node's ports.
 fn joiner(file: &ClusterFile, id: NodeId, dir: &Path) -> ClusterNode {
-    let (first, host, dir) = (&file.nodes[0], format!("127.0.0.{id}"), dir.join(format!("node-{id}")));
+    let (first, host, dir) = (&file.nodes[0], joiner_host(id), dir.join(format!("node-{id}")));
     let [http, address] = [&first.http, &first.address].map(|text| text.replace("127.0.0.1", &host));
     let [http_port, port] = [&http, &address].map(|text| text.rsplit(':').next().unwrap_or_default());
     let seeds = file.nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(",");
@@ -115,12 +119,8 @@ fn joiner(file: &ClusterFile, id: NodeId, dir: &Path) -> ClusterNode {
 impl Local {
     /// Without proxies, links are as fast as they can be, and cannot be cut. `joiners` nodes may join later.
     pub async fn start(layout: Layout, proxied: bool, joiners: usize) -> Result<Local> {
-        let (mut file, up) = found(&layout).await?;
-        ensure!(
-            joiners == 0 || file.ca.is_none(),
-            "joiners' addresses are not in the certificate: leave out join or --tls"
-        );
         let ids = (1..).skip(layout.nodes).take(joiners);
+        let (mut file, up) = found(&layout, ids.clone()).await?;
         let mut joiners: VecDeque<_> = ids.map(|id| joiner(&file, id, &layout.dir)).collect();
         let (mut links, mut via) = (Links::default(), Map::default());
         let addresses: Vec<_> = file.nodes.iter().chain(&joiners).map(|node| (node.id, node.address.clone())).collect();

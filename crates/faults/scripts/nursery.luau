@@ -1,0 +1,26 @@
+-- Spawns short-lived objects. Each reports its `_init` and its end to its parent, so all three counts must agree.
+local nursery = {}
+
+function nursery.breed(self: any, event: any)
+    world.spawn({ name = `chick{event.args.token}`, script = "faults-nursery", state = { parent = self.id } })
+    self.state.bred += 1
+    return self.state.bred
+end
+
+function nursery._init(self: any)
+    if self.state.parent then
+        world.send(self.state.parent, "count", "hatched")
+        world.after(50, "_leave")
+    end
+end
+
+function nursery._leave(self: any)
+    world.send(self.state.parent, "count", "left")
+    world.destroy()
+end
+
+function nursery.count(self: any, event: any)
+    self.state[event.args] += 1
+end
+
+return nursery

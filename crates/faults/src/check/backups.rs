@@ -1,0 +1,53 @@
+//! A backup holds every change that was acknowledged before it began, nothing unsaved, and no transfer in half.
+//! It may fail while the cluster is broken, but not once it serves.
+
+use super::reads::{high_waters, mark, sightings};
+use super::{Fate, Findings, History};
+use crate::cast::{REGISTER, SUPPLIED, kind_of};
+use crate::record::{Backup, Entry};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Map, Set};
+
+pub fn whole(history: &History, findings: &mut Findings) {
+    let backups =
+        history.entries.iter().filter_map(|entry| if let Entry::Backup(backup) = entry { Some(backup) } else { None });
+    let backups: Vec<_> = backups.collect();
+    let Some(last) = backups.last() else { return };
+    claim!(findings, last.objects.is_ok(), "the backup after the faults failed: {:?}", last.objects);
+
+    let sightings = sightings(history);
+    let known = high_waters(sightings.iter().map(|seen| (seen.object.as_str(), mark(seen))));
+    let made = history.requests.iter().filter_map(|request| match (request.op, request.fate) {
+        (Op::Create(create), Fate::Answered(_)) => Some((request.object.as_str(), (request.done, &create.items))),
+        _ => None,
+    });
+    // Only registers are deleted, and they hold no items.
+    let made: Map<_, _> = made.filter(|(id, _)| kind_of(id) != REGISTER).collect();
+    for Backup { began, done, objects } in backups {
+        let Ok(objects) = objects else { continue };
+        let mut surplus = Map::<&[u8], i128>::default();
+        for (id, version, items) in objects {
+            if let Some(earlier) = known.get(id.as_str()).map(|known| known.before(*began)) {
+                claim!(
+                    findings,
+                    *version >= earlier.value,
+                    "the backup of {began} has {id} at {version}, but {earlier}"
+                );
+            }
+            if let Some(end) = history.reads_at_rest(id).next().filter(|read| read.sent > *done) {
+                let saved = end.view().is_some_and(|view| *version <= view.version);
+                claim!(findings, saved, "the backup of {began} has {id} at {version}, past its end:{end}");
+            }
+            let at_first = made.get(id.as_str()).map(|(_, items)| (*items, -1));
+            for (items, sign) in at_first.into_iter().chain([(items, 1)]) {
+                items.iter().for_each(|(item, count)| *surplus.entry(item).or_default() += sign * i128::from(count));
+            }
+        }
+        for (item, surplus) in surplus.into_iter().filter(|(item, _)| *item != SUPPLIED.as_bytes()) {
+            claim!(findings, surplus == 0, "the backup of {began} has {surplus:+} {}", String::from_utf8_lossy(item));
+        }
+        let held: Set<_> = objects.iter().map(|(id, ..)| id.as_str()).collect();
+        let missing = made.iter().find(|(id, (at, _))| at < began && !held.contains(*id));
+        claim!(findings, missing.is_none(), "the backup of {began} lacks {missing:?}");
+    }
+}

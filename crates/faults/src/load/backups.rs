@@ -1,0 +1,54 @@
+//! An operator who takes one backup after another, whatever is happening to the cluster.
+
+use super::Lane;
+use crate::record::{Backup, Entry};
+use anyhow::{Result, ensure};
+use lanternfall_model::{Items, Name};
+use serde_json::Value as Json;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::process::Command;
+
+/// Far more than eight tries need, so that only a hang reaches it.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+pub struct Operator {
+    pub program: PathBuf,
+    pub cluster: PathBuf,
+    /// Each backup replaces the last.
+    pub file: PathBuf,
+}
+
+impl Operator {
+    /// The last backup begins after the load has stopped.
+    pub fn start(self, lane: &mut Lane) {
+        lane.spawn(|mut lane| async move {
+            lane.pace = Duration::from_secs(2);
+            loop {
+                let (goes_on, record) = (lane.next().await, &lane.driver.record);
+                let began = record.now();
+                let objects = self.back_up(&lane.driver.run).await.map_err(|error| format!("{error:#}"));
+                record.push(Entry::Backup(Backup { began, done: record.now(), objects }));
+                if !goes_on {
+                    break;
+                }
+            }
+        });
+    }
+
+    async fn back_up(&self, run: &str) -> Result<Vec<(Name, u64, Items)>> {
+        let mut backup = Command::new(&self.program);
+        backup.arg("backup").arg(&self.file).arg("--cluster").arg(&self.cluster).kill_on_drop(true);
+        let output = tokio::time::timeout(PATIENCE, backup.output()).await??;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        let mut objects = Vec::new();
+        for line in tokio::fs::read_to_string(&self.file).await?.lines().filter(|line| line.contains(run)) {
+            let object = serde_json::from_str::<Json>(line)?["object"].take();
+            let (id, contents) = (&object["id"], &object["contents"]);
+            if id.as_str().is_some_and(|id| id.ends_with(run)) {
+                objects.push(serde_json::from_value(serde_json::json!([id, contents["version"], contents["items"]]))?);
+            }
+        }
+        Ok(objects)
+    }
+}
