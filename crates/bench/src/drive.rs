@@ -185,6 +185,9 @@ impl Drive<'_> {
             }
             Err(error) => {
                 stream.perhaps_applied += u64::from(matches!(error.code, Code::Timeout | Code::Expired));
+                if error.code == Code::Overloaded && self.schedule.is_timed(request.due_ms) {
+                    stream.refusals.record(((now_ms - request.due_ms) * 1000.0) as u64, 1);
+                }
                 self.count_error(request, now_ms, error.code.as_str(), &error.message);
             }
         }

@@ -19,6 +19,11 @@ impl Latencies {
     pub fn record(&mut self, micros: u64, count: u64) {
         self.0.record_n(micros, count).expect("the histogram grows to fit");
     }
+
+    /// `None` if there are none.
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
+    }
 }
 
 impl From<Vec<(u64, u64)>> for Latencies {
@@ -42,6 +47,8 @@ pub struct StreamTally {
     /// Of the requests that were due in the timed part, however late they ended.
     pub latencies: Latencies,
     pub errors: BTreeMap<String, u64>,
+    /// How long the errors that were `overloaded` took.
+    pub refusals: Latencies,
     /// From here on, the warm-up counts too.
     pub wrong: u64,
     pub applied: u64,
@@ -54,6 +61,7 @@ impl StreamTally {
     pub fn add(&mut self, other: &StreamTally) {
         self.answered += other.answered;
         self.latencies.0.add(&other.latencies.0).expect("the histogram grows to fit");
+        self.refusals.0.add(&other.refusals.0).expect("the histogram grows to fit");
         for (code, count) in &other.errors {
             *self.errors.entry(code.clone()).or_default() += count;
         }

@@ -104,7 +104,9 @@ async fn report_of(bench: Child) -> Result<Json> {
 
 fn brief(report: &Json) -> String {
     let fields = ["rate", "answered_per_s", "p50_ms", "p99_ms", "errors", "wrong", "conserved"];
-    fields.map(|field| format!("{field} {}", report[field])).join(", ")
+    let of_overload = ["answered_p99_ms", "overloaded_p50_ms", "overloaded_p99_ms", "client_lag_ms"];
+    let fields = fields.iter().chain(of_overload.iter().filter(|_| !report["overloaded_p99_ms"].is_null()));
+    fields.map(|field| format!("{field} {}", report[field])).collect::<Vec<_>>().join(", ")
 }
 
 /// Probes run until `driver.stop`.

@@ -50,6 +50,9 @@ pub async fn run(layout: Layout, background: Background) -> Result<()> {
             quantile_ms(calls, 0.99)
         );
     }
+    if let Some(Some(Err(error))) = failed.first().map(|call| &call.outcome) {
+        println!("the first other error: {error}");
+    }
     println!("afterwards: {}", brief(&after));
     ensure!(
         [&flood, &after].iter().all(|report| report["wrong"] == 0 && report["conserved"] == true),
