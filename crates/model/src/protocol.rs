@@ -119,7 +119,8 @@ pub struct Request {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extra {
     pub key: Option<Key>,
-    /// Whose request this is. Only an operator's connection, such as a node's HTTP gateway, may say.
+    /// Whose request this is. Only an operator's connection, such as a node's HTTP gateway, may say. Such a
+    /// request does not wait behind the session's events for an object that has yet to start.
     pub acting_for: Option<Principal>,
     /// How long a transfer may wait for its other side. The default is `limits::DEFAULT_TIMEOUT_MS`.
     pub timeout_ms: Option<u32>,

@@ -151,3 +151,15 @@ fn at_a_distance_ten_cold_reads_share_a_round_trip_and_warm_ones_take_none() {
     });
     assert!(metric(&cluster, "lanternfall_replica_hits_total") >= 10.0);
 }
+
+#[test]
+fn an_event_that_waits_for_init_holds_up_no_other_caller() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    operator.send("PUT /v1/scripts/sleeper", "return { _init = function() world.sleep(1e7) end }").ok();
+    operator.send("PUT /v1/objects/r:bed", json!({ "script": "sleeper" })).ok();
+    assert_eq!(operator.send("POST /v1/objects/r:bed/events/wake?timeout_ms=500", "").failure(), (504, "timeout"));
+
+    assert_eq!(operator.get("/v1/objects/r:bed")["script"], "sleeper");
+    assert_eq!(operator.send("DELETE /v1/objects/r:bed", "").ok(), json!({}));
+}

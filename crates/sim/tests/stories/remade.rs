@@ -2,8 +2,9 @@
 
 use crate::strangers::{Plaza, code, event, made_by};
 use crate::world::World;
-use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Items, MS, SECOND};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Create, Extra, Op};
+use lanternfall_model::{Code, Items, MS, Principal, SECOND};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -57,4 +58,21 @@ fn an_event_in_the_old_creators_queue_does_not_run_the_new_creators_script() {
     plaza.cluster.run_for(20 * MS);
     plaza.object("alice", "shop", json!({}));
     assert_eq!(code(plaza.cluster.wait(late)), Some(Code::Conflict));
+}
+
+#[test]
+fn a_delete_waits_for_its_own_clients_event_to_start_but_not_for_a_gateways() {
+    let mut plaza = Plaza::new();
+    let bed = plaza.object("mallory", "bed", json!({ "nap_ms": 3_000 }));
+    let ping = plaza.cluster.begin_event(&bed, "ping", json!(null));
+    plaza.cluster.call(&bed, Op::Delete).unwrap();
+    assert_eq!(plaza.cluster.wait_for_result(ping), Ok(json!("pong")));
+
+    plaza.object("mallory", "bed", json!({ "nap_ms": 3_000 }));
+    let [ping, delete] = [event("ping", json!(null)), Op::Delete].map(|op| {
+        let extra = Extra { acting_for: Some(Principal::operator()), ..Extra::default() };
+        plaza.cluster.submit(0, Call { extra: Some(Box::new(extra)), ..Call::new(&*bed, op) })
+    });
+    plaza.cluster.wait(delete).unwrap();
+    assert_eq!(code(plaza.cluster.wait(ping)), Some(Code::NotFound));
 }

@@ -1,6 +1,7 @@
 //! Clients' connections, and the requests that any node can serve.
 
 use super::Node;
+use crate::owner::no_such_object;
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
@@ -171,9 +172,7 @@ impl Node {
         let miss = match self.cx.replicas.look(id, need, &mut self.cx.link) {
             Ok((view, age_ms)) if view.version() >= peek.min_version => {
                 *sent += view.bytes();
-                let view = view
-                    .for_client(holder, age_ms)
-                    .ok_or_else(|| Code::NotFound.because(format!("there is no object {id}")));
+                let view = view.for_client(holder, age_ms).ok_or_else(|| no_such_object(id));
                 return self.answer_peek(&peek, view.map(Reply::Object));
             }
             Ok(_) => Miss::since(now),

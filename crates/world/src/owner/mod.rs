@@ -32,6 +32,7 @@ mod waits;
 mod watches;
 
 pub use reads::ReadAttempt;
+pub use requests::no_such_object;
 
 use crate::context::Context;
 use crate::ledger::{Effect, EntryHeader, Ledger, Object};

@@ -48,6 +48,8 @@ pub struct Job {
     pub object: Name,
     pub op: Op,
     pub caller: Caller,
+    /// A client's own requests to an object start in order. A gateway's come from callers who know nothing of each other.
+    pub is_ordered: bool,
 }
 
 pub enum Work {

@@ -148,7 +148,7 @@ impl Owner {
     fn is_behind_parked(&self, job: &Job) -> bool {
         let is_same_session =
             |work: &Work| matches!(work, Work::Request(it) if it.origin.session == job.origin.session);
-        matches!(job.caller, Caller::Client(..)) && self.queues.parked[&job.object].iter().any(is_same_session)
+        job.is_ordered && self.queues.parked[&job.object].iter().any(is_same_session)
     }
 
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
@@ -209,7 +209,9 @@ impl Owner {
             self.need_script(&job.object.clone(), kind, Work::Request(job), cx);
             return None;
         };
-        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller } = job else { unreachable!() };
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, .. } = job else {
+            unreachable!()
+        };
         let (from, depth, is_send) = match caller {
             Caller::Client(..) => (None, 0, false),
             Caller::Script { sender, is_send } => {

@@ -243,10 +243,11 @@ impl Owner {
                 self.skip(id, seq, too_old());
             } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
+                let is_ordered = extra.acting_for.is_none();
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
-                self.begin(Job { origin, object, op, caller }, extra.key, cx);
+                self.begin(Job { origin, object, op, caller, is_ordered }, extra.key, cx);
             }
         }
         Ok(())
@@ -279,7 +280,7 @@ impl Owner {
             if let Some(origin) = self.admit(id, seq, None) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
-                let job = Job { origin, object: letter.to, op: letter.op, caller };
+                let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false };
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
             }
         }
