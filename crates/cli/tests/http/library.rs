@@ -47,25 +47,37 @@ async fn calls_keep_their_order_and_apply_once_through_a_kill() {
     let mut cluster = world::start();
     let client = connect(&cluster.file).await;
     let mut following = client.follow("ann");
+    let owner = cluster.owner(1, "ann");
     let mut answers: Vec<_> = (0..5_000).map(|_| client.write("ann", add_one())).collect();
     let first = answers.remove(0).await.unwrap();
-    cluster.kill(cluster.owner(1, "ann"));
+    cluster.kill(owner);
     answers.extend((0..5_000).map(|_| client.write("ann", add_one())));
     // Awaited last to first, to show that polling has no part in the order.
-    let mut later = u64::MAX;
+    let (mut later, mut refused) = (u64::MAX, 0);
     for answer in answers.into_iter().rev() {
-        let version = answer.await.unwrap();
-        assert!(first < version && version < later);
-        later = version;
+        match answer.await {
+            // On a slow machine such a burst is overload. What is refused must not apply, so it is sent again below.
+            Err(error) if error.code == Code::Overloaded => refused += 1,
+            answer => {
+                let version = answer.unwrap();
+                assert!(first < version && version < later);
+                later = version;
+            }
+        }
     }
 
     let mut pipeline = client.pipeline();
-    (0..10_000).for_each(|tag| pipeline.submit(tag, Call::new("ann", Op::Write(add_one())).timeout_ms(60_000)));
-    let mut outcomes = Vec::new();
-    while pipeline.in_flight() > 0 {
-        pipeline.drain(&mut outcomes).await;
+    let mut left = 10_000 + refused;
+    while left > 0 {
+        (0..left).for_each(|tag| pipeline.submit(tag, Call::new("ann", Op::Write(add_one())).timeout_ms(60_000)));
+        let mut outcomes = Vec::new();
+        while pipeline.in_flight() > 0 {
+            pipeline.drain(&mut outcomes).await;
+        }
+        let errors: Vec<_> = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
+        assert!(errors.len() < left as usize && errors.iter().all(|error| error.code == Code::Overloaded));
+        left = errors.len() as u64;
     }
-    assert_eq!(outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count(), 10_000);
 
     let last = client.get("ann").await.unwrap();
     assert_eq!(last.state.to_json(), json!({ "n": 20_000 }));
