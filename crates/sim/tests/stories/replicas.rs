@@ -5,7 +5,7 @@ use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{MS, Principal, SECOND, ShardInfo, ShardMap};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Address, Fate, node_info};
+use lanternfall_sim::cluster::{Address, Fate, create_op, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 use std::cell::Cell;
@@ -231,4 +231,37 @@ fn a_read_does_not_chase_the_changes_that_its_neighbours_keep_making() {
     for read in reads {
         assert!(matches!(cluster.outcome(read), Some(Ok(_))), "{:?}", cluster.outcome(read));
     }
+}
+
+#[test]
+fn a_read_does_not_chase_the_changes_of_its_own_objects_other_handlers() {
+    let mut cluster = world_of(Setup { step_gap: 4 * MS, ..Setup::new(5, 1) });
+    cluster.network.delay = 20 * MS;
+    let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(2, "reader", &[]));
+    cluster.warm(&reader, &target);
+    let mut reads = Vec::new();
+    for _ in 0..400 {
+        for name in ["add", "missing"] {
+            cluster.begin_event(&reader, "call", json!({ "id": target, "name": name }));
+        }
+        reads.push(cluster.begin_event(&reader, "read", json!({ "id": target })));
+        cluster.run_for(2 * MS);
+        let overdue = reads.len().checked_sub(75).map(|at| cluster.outcome(reads[at]));
+        assert!(matches!(overdue, None | Some(Some(Ok(_)))), "{overdue:?} after 150 ms");
+    }
+}
+
+#[test]
+fn a_new_neighbours_state_is_read_without_waiting_for_its_trades() {
+    let mut cluster = world();
+    let (giver, reader) = (cluster.object_on(1, "giver", &[("coins", 5)]), cluster.object_on(2, "reader", &[]));
+    let newcomer = cluster.id_on(2, "newcomer");
+    cluster.network.slow(&[2], &[3, 4, 5], 50 * MS);
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    cluster.begin(&newcomer, create_op(None, json!({ "n": 7 }), &[]));
+    cluster.run_for(5 * MS);
+    cluster.begin_event(&giver, "give", json!({ "to": newcomer, "items": { "coins": 1 } }));
+    cluster.run_for(10 * MS);
+    assert_eq!(cluster.read_n(&reader, &newcomer, json!({})), Ok(json!(7)));
+    cluster.await_held();
 }

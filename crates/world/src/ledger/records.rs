@@ -194,6 +194,9 @@ pub struct Wait {
     pub on: Awaited,
     /// The letter that this call sent. It leaves the outbox in the same record as the turn that gets its answer.
     pub letter: Option<u64>,
+    /// What the letter's receipt said of its object.
+    #[serde(skip)]
+    pub version: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

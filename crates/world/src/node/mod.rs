@@ -101,7 +101,7 @@ impl Node {
             self.handle_peer_message(self.cx.link.me, message);
         }
         self.step_log();
-        self.wake_readers();
+        self.wake_watchers();
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
         self.run_scripts();
 
@@ -199,8 +199,9 @@ impl Node {
         }
     }
 
-    fn wake_readers(&mut self) {
-        for waiter in std::mem::take(&mut self.cx.replicas.woken) {
+    fn wake_fetchers(&mut self) {
+        let mut woken = std::mem::take(&mut self.cx.replicas.woken);
+        for waiter in woken.drain(..) {
             match waiter {
                 Waiter::Handler { shard, reign, handler, ticket } => {
                     if let Some(owner) = self.shards.owner(shard).filter(|owner| owner.reign == reign) {
@@ -213,6 +214,10 @@ impl Node {
                 Waiter::Peek(number) => self.retry_peek(number),
             }
         }
+        self.cx.replicas.woken = woken;
+    }
+
+    fn wake_watchers(&mut self) {
         for id in std::mem::take(&mut self.cx.replicas.changed) {
             if id == MAP_ID {
                 self.read_map();

@@ -64,7 +64,11 @@ impl Node {
             PeerMessage::Fetch(fetch) => {
                 self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now))
             }
-            PeerMessage::Fetched { fetch, view } => self.cx.replicas.handle_fetched(fetch, view),
+            PeerMessage::Fetched { fetch, view } => {
+                self.cx.replicas.handle_fetched(fetch, view);
+                // Its readers go ahead of the receipts behind it, which would make the view too old for them.
+                self.wake_fetchers();
+            }
             PeerMessage::Subscribe(subscribe) => {
                 let sources = Leased { shards: &self.shards, log: &self.log, now };
                 for id in

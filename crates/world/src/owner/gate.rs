@@ -8,6 +8,7 @@ use crate::PeerMessage;
 use crate::context::Context;
 use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Micros, Name, Packed, ShardId};
+use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
 /// A small request can have a large answer, so a step sends about this much of them, and of first views.
@@ -17,6 +18,7 @@ pub enum Gated {
     Answer { session: u64, seq: u64, outcome: Outcome },
     ToShard(ShardId, PeerMessage),
     Emit { id: Name, name: Name, data: Packed },
+    Read { handler: u64, ticket: Ticket },
 }
 
 #[derive(Default)]
@@ -96,6 +98,7 @@ impl Owner {
             Gated::Answer { session, seq, outcome } => self.sessions.add_answer(session, seq, outcome),
             Gated::ToShard(shard, message) => cx.link.send_to_shard(shard, message),
             Gated::Emit { id, name, data } => self.readers.send_emit(id, name, data, &mut cx.link),
+            Gated::Read { handler, ticket } => self.handle_read_ready(handler, ticket),
         }
     }
 }

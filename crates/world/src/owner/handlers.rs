@@ -206,7 +206,7 @@ impl Owner {
             let mut progress = handler.progress.clone();
             progress.locks.truncate(locks);
             progress.waits.truncate(waits);
-            progress.waits.push(Wait { ticket, due_ms: 0, on: Awaited::Turn(answer), letter: None });
+            progress.waits.push(Wait { ticket, due_ms: 0, on: Awaited::Turn(answer), letter: None, version: None });
             self.log_turn(&mut handler, engine.take_notes(frame), progress, cx);
         }
         let (is_alive, cost) = self.close_turn(&mut handler, turn, actions, engine, cx);

@@ -125,6 +125,14 @@ impl Owner {
         self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
     }
 
+    /// The handler is about to get its letter's answer, so from now on its object must see what the letter did.
+    pub(super) fn close_letter(&mut self, number: u64, version: Option<u64>, cx: &mut Context) {
+        if let Some(letter) = self.ahead.outbox.get(&number) {
+            cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
+        }
+        self.remove_letter(number, cx);
+    }
+
     pub(super) fn remove_letter(&mut self, number: u64, cx: &Context) {
         let Some(letter) = self.ahead.outbox.get(&number) else { return };
         let (session, bytes) = self.outbox.creators.get_mut(&letter.sender.creator).expect("counted when it was added");
@@ -180,10 +188,12 @@ impl Owner {
             Ok(_) => unreachable!("scripts only write, call and send"),
             Err(error) => (None, Err(error)),
         };
-        cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
         match self.handlers.by_id.get_mut(&handler).and_then(|handler| handler.wait(ticket)) {
             Some(wait) if wait.letter == Some(number) && matches!(wait.on, Awaited::Turn(_)) => {}
-            Some(wait) if wait.letter == Some(number) => self.end_wait(handler, ticket, answer),
+            Some(wait) if wait.letter == Some(number) => {
+                wait.version = version;
+                self.end_wait(handler, ticket, answer);
+            }
             _ => self.remove_letter(number, cx),
         }
     }

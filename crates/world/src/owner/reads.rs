@@ -1,6 +1,7 @@
 //! A script's reads. Objects of the same shard are read in place, and all others through the node's replicas.
 
 use super::Owner;
+use super::gate::Gated;
 use super::requests::no_such_object;
 use crate::context::Context;
 use crate::replica::{Miss, Need, Part, Waiter};
@@ -42,8 +43,10 @@ pub struct Seen {
 
 pub enum Unready {
     Remote(Miss),
-    /// It is in this shard, and its items are under a transfer or its creation is not saved yet.
+    /// It is in this shard, and its items are under a transfer.
     Held,
+    /// It is in this shard, and its creation is not saved yet.
+    Unsaved,
 }
 
 fn select(part: Part, state: &Packed, items: &Items, is_own_creator: bool) -> Packed {
@@ -110,11 +113,12 @@ impl Owner {
         }
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
         // older than what a neighbour has already seen.
-        let ledger = if need.reader == Some(id) { &self.ahead } else { &self.saved };
+        let own = need.reader.map(|(reader, _)| reader);
+        let ledger = if own == Some(id) { &self.ahead } else { &self.saved };
         let object = ledger.objects.get(id);
         // It may be the reader's own spawn.
         if self.ahead.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
-            return Err(Unready::Held);
+            return Err(Unready::Unsaved);
         }
         let Some(object) = object else {
             *needs = ledger.revision.max(*needs);
@@ -123,7 +127,7 @@ impl Owner {
         let mut age_ms = 0;
         for hold in ledger.holds_on(id).iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
             let is_readers_finished_trade =
-                need.reader == Some(&hold.coordinator) && self.ahead.verdicts.get(&hold.trade).is_some();
+                own == Some(&hold.coordinator) && self.ahead.verdicts.get(&hold.trade).is_some();
             age_ms = crate::replica::age_ms(cx.link.now, attempt.holds_as_of);
             if hold.number <= attempt.holds_up_to
                 || is_readers_finished_trade
@@ -149,7 +153,7 @@ impl Owner {
         cx: &mut Context,
     ) -> Option<Answer> {
         let since = if max_age_ms.is_some() { 0 } else { attempt.asked };
-        let is_new = attempt.rounds == 0;
+        let (asked, is_new) = (attempt.asked, attempt.rounds == 0);
         let may_wait = attempt.rounds <= ROUNDS;
         attempt.missing = 0;
         let mut awaits_change = false;
@@ -157,7 +161,7 @@ impl Owner {
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
             let unready = match self.look(
                 id,
-                Need { reader: Some(reader.object), part, max_age_ms, since, is_new },
+                Need { reader: Some((reader.object, asked)), part, max_age_ms, since, is_new },
                 reader.kind,
                 attempt,
                 needs,
@@ -177,10 +181,7 @@ impl Owner {
                 Err(unready) => unready,
             };
             attempt.missing += 1;
-            awaits_change |= matches!(
-                unready,
-                Unready::Held | Unready::Remote(Miss { settle: true, .. } | Miss { lacks_own: true, .. })
-            );
+            awaits_change |= !matches!(unready, Unready::Remote(Miss { settle: false, lacks_own: false, .. }));
             let Reader { handler, ticket, timeout_ms, .. } = reader;
             match unready {
                 Unready::Remote(miss) => {
@@ -191,6 +192,7 @@ impl Owner {
                     (attempt.holds_up_to, attempt.holds_as_of) = (self.ahead.revision, cx.link.now);
                     self.wake_when_settled(id, handler, ticket, cx);
                 }
+                Unready::Unsaved => self.emit(Gated::Read { handler, ticket }),
             }
             Ok(None)
         };

@@ -50,7 +50,7 @@ impl Owner {
         if progress.waits.capacity() == 0 {
             progress.waits.reserve_exact(1);
         }
-        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None })
+        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None, version: None })
     }
 
     /// Has the handler look at one of its waits in its next turn.
@@ -95,7 +95,7 @@ impl Owner {
             Awaited::Receipt | Awaited::Lock(_) | Awaited::Sleep => None,
         };
         if let (Some(letter), true) = (wait.letter, answer.is_some()) {
-            self.remove_letter(letter, cx);
+            self.close_letter(letter, wait.version, cx);
         }
         let handler = self.handlers.by_id.get_mut(&id).expect("found above");
         handler.needs = needs;

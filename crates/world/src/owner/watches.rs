@@ -261,7 +261,7 @@ impl Owner {
         }
         let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
         let need = Need {
-            reader: Some(&id),
+            reader: Some((&id, cx.link.now)),
             part: Part::State,
             max_age_ms: Some(groups[at].max_age_ms),
             since: 0,

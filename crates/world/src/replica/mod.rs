@@ -81,8 +81,8 @@ impl Part<'_> {
 
 #[derive(Clone, Copy)]
 pub struct Need<'a> {
-    /// The object that reads, which must see its own changes.
-    pub reader: Option<&'a Name>,
+    /// The object that reads, which must see its own changes, and when it asked.
+    pub reader: Option<(&'a Name, Micros)>,
     pub part: Part<'a>,
     pub max_age_ms: Option<u32>,
     /// The replica must have been vouched for at this time or later.
@@ -114,8 +114,7 @@ struct Replica {
     settled: Micros,
     /// An earlier copy on this node may have shown more, so nothing vouched for before this is served.
     not_before: Micros,
-    /// This node's own writes, calls and trades have reached this revision at most, the last at `raised`.
-    floor: u64,
+    /// When a script here last finished a write, call or trade with the object.
     raised: Micros,
     /// The cover that the replica arrived under.
     source: Option<Source>,
@@ -135,7 +134,6 @@ impl Replica {
             vouched: 0,
             settled: 0,
             not_before: now,
-            floor: 0,
             raised: 0,
             source: None,
             pace: None,
@@ -203,20 +201,21 @@ impl Replicas {
         let vouched = if settle { replica.settled } else { replica.vouched(&self.upstream) };
         let age_ms = age_ms(now, vouched);
         let is_young = vouched >= since && need.max_age_ms.is_none_or(|bound| age_ms <= bound);
-        let own_change = || need.reader.map_or(0, |reader| self.raises.latest(reader, id).min(replica.raised));
-        match &replica.view {
-            Some(view)
-                if is_young
-                    && (vouched >= replica.raised
-                        || (view.revision >= replica.floor && !settle)
-                        || vouched >= own_change()) =>
-            {
-                Ok((view, age_ms))
+        let own_since = match need.reader {
+            Some((reader, asked)) if vouched < replica.raised => {
+                let own = self.raises.of(reader, id);
+                let is_shown = !settle && replica.view.as_ref().is_some_and(|view| view.revision >= own.revision);
+                let changed_at = if is_shown { 0 } else { own.changed_at };
+                own.forgotten_at.max(own.failed_at.min(asked)).max(changed_at).min(replica.raised)
             }
+            _ => 0,
+        };
+        match &replica.view {
+            Some(view) if is_young && vouched >= own_since => Ok((view, age_ms)),
             _ => {
                 // A fetch that is already out will do, if half the bound is left for its answer to arrive.
                 let young = need.max_age_ms.map_or(0, |bound| now.saturating_sub(u64::from(bound) * MS / 2));
-                Err(Miss { since: since.max(young).max(own_change()), settle, lacks_own: is_young })
+                Err(Miss { since: since.max(young).max(own_since), settle, lacks_own: is_young })
             }
         }
     }
@@ -250,13 +249,11 @@ impl Replicas {
         }
     }
 
-    /// `reader` has finished a write, call or trade, and must see it. With no revision, only a newer vouch will do.
+    /// `reader` has finished a write, call or trade, and must see it.
     pub fn raise(&mut self, reader: &Name, id: &Name, revision: Option<u64>, now: Micros) {
         let Some(replica) = (if self.table.is_empty() { None } else { self.table.get_mut(id) }) else { return };
-        let has_earlier = replica.vouched(&self.upstream) >= replica.raised;
-        replica.floor = revision.unwrap_or(u64::MAX).max(if has_earlier { 0 } else { replica.floor });
         replica.raised = now;
-        self.raises.note(reader, id, now);
+        self.raises.note(reader, id, revision, now);
     }
 
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
@@ -361,7 +358,7 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Micros {
-        if !(self.woken.is_empty() && self.changed.is_empty() && self.streamed.is_empty()) {
+        if !(self.changed.is_empty() && self.streamed.is_empty()) {
             return 0;
         }
         let sweep = (self.table.len() > self.pins.len()).then_some(self.next_sweep);
