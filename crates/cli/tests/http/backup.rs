@@ -1,8 +1,9 @@
 use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
 use crate::library::connect;
 use crate::world::{self, PURCHASE, Visitor};
-use lanternfall_client::{Client, Event};
-use lanternfall_model::Items;
+use lanternfall_client::{Call, Client, Event};
+use lanternfall_model::protocol::{Key, Op, Reply, Supply};
+use lanternfall_model::{Items, Packed};
 use serde_json::{Value, json};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -110,4 +111,59 @@ async fn a_backup_taken_during_purchases_restores_whole_into_a_larger_cluster() 
     assert_eq!(wait_for("the timer and the watch", || Some(clock_of(&new)).filter(has_gone_on))["state"]["inits"], 1);
     operator.send("POST /v1/scripts/clock/rollback?creator=cleo", "").ok();
     assert_eq!(operator.get("/v1/scripts/clock?creator=cleo")["source"], "return {}");
+}
+
+const RELAY: &str = r#"
+local relay = {}
+function relay.run(self, event)
+    self.state.runs = (self.state.runs or 0) + 1
+    for n = 1, 12 do
+        world.after(3600000, `_timer{n}`, string.rep("x", 60000))
+        world.send("far:end", "hear", { n = n, padding = string.rep("x", 20000) })
+    end
+    repeat world.sleep(200) until self.state.go
+    return "done"
+end
+function relay._init(self)
+    while self.id == "far:end" and not self.state.go do world.sleep(200) end
+end
+function relay.hear(self, event)
+    self.state.heard = `{self.state.heard or ""}{event.args.n} `
+end
+return relay
+"#;
+
+#[tokio::test]
+async fn a_restore_brings_back_suspended_handlers_undelivered_sends_and_keys() {
+    let old = world::start();
+    old.ok(1, "PUT", "/v1/scripts/relay", RELAY);
+    let client = connect(&old.file).await;
+    for id in ["near:start", "far:end"] {
+        old.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "relay" }));
+    }
+    let keyed = |op| Call::new("near:start", op).key(Key::Caller("order-1".into())).timeout_ms(60_000);
+    let run = keyed(Op::Event { name: "run".into(), args: Packed::NIL, avatar: None, offer: None });
+    let supply = Supply { mint: Items::of([("coins", 5)]), ..Supply::default() };
+    let mint = keyed(Op::Supply(Box::new(supply))).key(Key::Caller("order-2".into()));
+    let minted = client.request(mint.clone()).await.unwrap();
+    let _running = client.request(run.clone());
+    while client.get("near:start").await.unwrap().state.to_json()["runs"] != 1 {}
+    old.ok(1, "PUT", "/v1/scripts/relay", RELAY.replace("done", "new code"));
+    let file = old.dir().join("world.jsonl");
+    let saved = succeed(command("backup", &old, &file));
+    assert_eq!((&saved["suspended_handlers"], &saved["undelivered_sends"]), (&json!(2), &json!(12)));
+
+    let new = Cluster::start(4);
+    succeed(command("restore", &new, &file));
+    let client = connect(&new.file).await;
+    assert_eq!(client.request(mint).await, Ok(minted));
+    let resent = client.request(run);
+    for id in ["near:start", "far:end"] {
+        new.ok(1, "PATCH", &format!("/v1/objects/{id}"), json!({ "set": { "go": true } }));
+    }
+    assert!(matches!(resent.await, Ok(Reply::Result { result, .. }) if result.to_json() == "done"));
+    let heard = || new.ok(1, "GET", "/v1/objects/far:end", "")["state"]["heard"] == "1 2 3 4 5 6 7 8 9 10 11 12 ";
+    wait_for("the sends", || heard().then_some(()));
+    let start = new.ok(1, "GET", "/v1/objects/near:start", "");
+    assert_eq!((&start["state"]["runs"], &start["items"]), (&json!(1), &json!({ "coins": 5 })));
 }

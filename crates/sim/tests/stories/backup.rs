@@ -1,8 +1,8 @@
 //! Backups taken while items change hands.
 
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, cover_the_world, shard_addresses};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, shard_addresses};
 use lanternfall_model::protocol::{Op, Outcome, Reply, Transfer};
-use lanternfall_model::{Code, Items, MS, Name, SECOND, Set};
+use lanternfall_model::{Code, Items, MS, Name, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup};
 use serde_json::json;
 
@@ -17,7 +17,7 @@ fn market(seed: u64) -> Cluster {
     cluster
 }
 
-fn ask(cluster: &mut Cluster, shard: &Name, request: Backup) -> Outcome {
+pub fn ask(cluster: &mut Cluster, shard: &Name, request: Backup) -> Outcome {
     cluster.call(shard, Op::Backup(Box::new(request)))
 }
 
@@ -55,17 +55,17 @@ fn captures_taken_one_by_one_hold_no_transfer_in_half() {
                 }
             }
             assert!(cover_the_world(&captures) && !cover_the_world(&captures[1..]));
-            let verdicts: Set<_> = captures.into_iter().flat_map(|captured| captured.verdicts).collect();
-            let mut coins = 0;
+            let (settlement, mut coins) = (Settlement::of(captures), 0);
             for shard in &shards {
-                let Ok(Reply::Page(page)) = ask(&mut cluster, shard, Backup::Page { take, at: 0 }) else { panic!() };
-                for mut row in page.rows {
-                    let committed =
-                        row.holds.iter().filter(|hold| verdicts.contains(&(row.id.clone(), hold.number))).count();
+                let Ok(Reply::Page(mut page)) = ask(&mut cluster, shard, Backup::Page { take, at: 0 }) else {
+                    panic!()
+                };
+                for row in &page.rows {
+                    let committed = row.holds.iter().filter(|hold| settlement.is_committed(&row.id, hold)).count();
                     (counted, dropped) = (counted + committed, dropped + row.holds.len() - committed);
-                    row.settle(&verdicts);
-                    coins += row.object.items.count(b"coins");
                 }
+                settlement.settle(&mut page);
+                coins += page.rows.iter().map(|row| row.object.items.count(b"coins")).sum::<u64>();
             }
             assert_eq!(coins, TRADERS as u64 * COINS, "seed {seed}, take {take}");
         }

@@ -8,6 +8,7 @@ mod quotas;
 mod remade;
 mod replicas;
 mod resends;
+mod restore;
 mod shares;
 mod strangers;
 mod trades;

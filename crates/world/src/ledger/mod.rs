@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 
 /// The first byte of every snapshot and log entry.
-const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 1;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {

@@ -79,17 +79,18 @@ impl Node {
             }
             PeerMessage::Feed(feed) => self.cx.replicas.handle_feed(from, feed, now),
 
-            PeerMessage::Letters(letters) => {
-                let shard = letters.to;
-                if !self.shards.owner(shard).is_some_and(|owner| owner.handle_letters(from, letters, &mut self.cx)) {
-                    self.redirect(from, shard);
+            // If the sender disagrees on where the shard ends, its `heard` may speak for the wrong slots.
+            PeerMessage::Letters(letters) => match self.shards.owner(letters.to) {
+                Some(owner) if owner.saved.last_slot == letters.last_slot => {
+                    owner.unless_frozen(&mut self.cx, move |owner, cx| owner.handle_letters(from, letters, cx));
                 }
-            }
+                _ => self.redirect(from, letters.to),
+            },
             PeerMessage::Receipts { shard, outcomes } => {
                 if let Some(owner) = self.shards.owner(shard) {
-                    outcomes
-                        .into_iter()
-                        .for_each(|(letter, outcome)| owner.handle_receipt(letter, outcome, &mut self.cx));
+                    owner.unless_frozen(&mut self.cx, move |owner, cx| {
+                        outcomes.into_iter().for_each(|(letter, outcome)| owner.handle_receipt(letter, outcome, cx));
+                    });
                 }
             }
             PeerMessage::LetterGap { shard, to, session } => {
@@ -101,7 +102,9 @@ impl Node {
                 }
             }
             PeerMessage::Retired { to, session, slots } => {
-                self.shards.owner(to).into_iter().for_each(|owner| owner.handle_retired(session, slots, &mut self.cx));
+                if let Some(owner) = self.shards.owner(to) {
+                    owner.unless_frozen(&mut self.cx, move |owner, cx| owner.handle_retired(session, slots, cx));
+                }
             }
 
             PeerMessage::Prepare(prepare) => {

@@ -75,7 +75,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         Op::Write(write) => check_write(write),
         Op::Backup(request) => {
             allow(is_operator, "only an operator can back up or restore")?;
-            super::backup::check_request(request)
+            super::restore::check_request(request)
         }
         Op::Supply(supply) => {
             allow(is_operator, "only an operator can mint or burn")?;

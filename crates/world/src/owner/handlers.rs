@@ -81,6 +81,11 @@ impl Handlers {
         self.by_id.len()
     }
 
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
     pub fn locks(&self) -> usize {
         self.locks.len()
     }
@@ -94,24 +99,27 @@ impl Owner {
     pub(super) fn restore_handlers(&mut self, cx: &mut Context) {
         let mut saved: Vec<_> = self.saved.handlers.iter().cloned().collect();
         saved.sort_by_key(|(id, _)| *id);
-        for (id, saved) in &saved {
-            let script = self.saved.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
-            let mut handler = Handler::new(Start::clone(&saved.start), script, true);
-            (handler.id, handler.is_logged, handler.has_logged_start) = (*id, true, true);
-            (handler.progress, handler.frame) = (saved.progress.clone(), Frame::ToReplay(saved.clone()));
-            let Start { event, origin, is_init, .. } = &saved.start.as_ref();
-            origin.iter().for_each(|origin| self.restore_origin(origin));
-            for name in &handler.progress.locks {
-                self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
-            }
-            if *is_init && self.object_of(&handler).is_some() {
-                self.queues.park(&event.object);
-            }
-            self.handlers.last_id = *id;
-            self.keep(Box::new(handler));
-        }
+        saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
         // Only now, when every lock has its holder.
-        saved.iter().for_each(|(id, _)| self.restore_waits(*id, cx));
+        saved.iter().for_each(|(id, _)| self.restore_waits_unless_held(*id, cx));
+    }
+
+    /// Gives a logged handler its locks and its request back.
+    pub(super) fn adopt_handler(&mut self, id: u64, saved: &Arc<SavedHandler>) {
+        let script = self.ahead.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
+        let mut handler = Handler::new(Start::clone(&saved.start), script, true);
+        (handler.id, handler.is_logged, handler.has_logged_start) = (id, true, true);
+        (handler.progress, handler.frame) = (saved.progress.clone(), Frame::ToReplay(saved.clone()));
+        let Start { event, origin, is_init, .. } = &saved.start.as_ref();
+        origin.iter().for_each(|origin| self.restore_origin(origin));
+        for name in &handler.progress.locks {
+            self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
+        }
+        if *is_init && self.object_of(&handler).is_some() {
+            self.queues.park(&event.object);
+        }
+        self.handlers.last_id = id;
+        self.keep(Box::new(handler));
     }
 
     pub(super) fn abandon_handlers(&mut self, cx: &mut Context) {
@@ -151,8 +159,7 @@ impl Owner {
     /// Runs a handler's first turn, and returns the cost.
     #[inline]
     pub(super) fn start(&mut self, mut handler: Handler, engine: &mut Engine, cx: &mut Context) -> u64 {
-        self.handlers.last_id += 1;
-        handler.id = self.handlers.last_id;
+        handler.id = self.handlers.next_id();
         cx.link.counters.handlers_run += 1;
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
         let (is_alive, cost) = self.first_turn(&mut handler, engine, cx);
@@ -332,8 +339,7 @@ impl Owner {
         if std::mem::take(&mut handler.is_logged) {
             self.record(Effect::Finish { handler: handler.id }, cx);
         }
-        self.handlers.last_id += 1;
-        handler.id = self.handlers.last_id;
+        handler.id = self.handlers.next_id();
         self.first_turn(handler, engine, cx)
     }
 

@@ -23,6 +23,7 @@ mod quotas;
 mod readers;
 mod reads;
 mod requests;
+mod restore;
 mod scripts;
 mod sessions;
 mod timers;

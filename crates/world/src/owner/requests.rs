@@ -183,7 +183,7 @@ impl Owner {
                 Ok(Reply::Version(self.create(id, kind, create, cx)))
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
-            Op::Deploy { .. } => return self.begin_deploy(job, cx),
+            Op::Deploy { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => return self.perform_backup(job, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::ledger::{Binding, Delta, Effect, INIT_TIMER, Kind};
 use crate::replica::{Need, Part};
 use crate::{Output, Pace};
+use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::{Create, Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
 use lanternfall_model::{format_name, script_object_id, wire};
@@ -165,12 +166,18 @@ impl Owner {
             return;
         };
         let script = Arc::new(stored(state, CURRENT).expect("a script object holds a script"));
-        if self.ahead.scripts.get(&script.hash).is_none() {
-            self.record(Effect::Script(script.clone()), cx);
-        }
+        self.keep_script(&script, cx);
         self.scripts.may_have_unused |= kind.code.replace(Binding { hash: script.hash, rank }).is_some();
         self.record(Effect::Kind { position, kind: Box::new(kind) }, cx);
         self.scripts.kinds[position as usize].script = Some(script);
+    }
+
+    /// Logs the code, unless the shard has it. It stays while a kind or a handler uses it.
+    pub(super) fn keep_script(&mut self, script: &Arc<Script>, cx: &Context) {
+        if self.ahead.scripts.get(&script.hash).is_none() {
+            self.record(Effect::Script(script.clone()), cx);
+            self.scripts.may_have_unused = true;
+        }
     }
 
     /// `work` needs a handler of an object whose kind has no code.
@@ -300,7 +307,8 @@ impl Owner {
         old.into_iter().for_each(|hash| self.record(Effect::ForgetScript(hash), cx));
     }
 
-    pub(super) fn begin_deploy(&mut self, job: Job, cx: &mut Context) {
+    /// The job is a deploy, or restores a handler whose code this shard lacks.
+    pub(super) fn begin_compile(&mut self, job: Job, cx: &mut Context) {
         let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
         let creator = Name::from(holder.creator().expect("checked"));
         let deploys = self.scripts.deploys.entry(creator.clone()).or_default();
@@ -317,10 +325,16 @@ impl Owner {
         let Some(job) = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::front_mut) else {
             return drop(self.scripts.deploys.remove(&creator));
         };
-        let Op::Deploy { source } = &mut job.op else { unreachable!("only deploys wait here") };
-        let name = access::script_name(&job.object, &creator).expect("checked");
+        let (name, source) = match &mut job.op {
+            Op::Deploy { source } => (access::script_name(&job.object, &creator).expect("checked").into(), source),
+            Op::Backup(request) => match &mut **request {
+                Backup::RestoreHandler { code, .. } => (code.name.clone(), &mut code.text),
+                _ => unreachable!("no other request brings code"),
+            },
+            _ => unreachable!("no other request brings code"),
+        };
         let number = cx.link.random.u64(..);
-        cx.link.outputs.push_back(Output::Compile { job: number, name: name.into(), source: std::mem::take(source) });
+        cx.link.outputs.push_back(Output::Compile { job: number, name, source: std::mem::take(source) });
         self.scripts.compiling.insert(number, creator);
     }
 
@@ -331,24 +345,31 @@ impl Owner {
     pub fn handle_compiled(&mut self, number: u64, script: Result<Script, Error>, cx: &mut Context) {
         let creator = self.scripts.compiling.remove(&number).expect("the caller checked");
         let job = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::pop_front).expect("it was compiling");
-        let outcome = script.and_then(|script| {
-            let encoded = Packed::build(|writer| writer.text(&wire::encode(&script)));
-            let old = self.ahead.objects.get(&job.object).map(|object| object.state.clone());
-            let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
-            self.check_growth(&creator, encoded.bytes().len().saturating_sub(replaced))?;
-            match old {
-                Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
-                Some(old) => self.replace_script(&job.object, encoded, &old, cx),
-                None => {
-                    let kind = self.kind(&creator, &None, cx);
-                    let state = Packed::map([(CURRENT, encoded)]);
-                    self.create(&job.object, kind, &Create { state, ..Create::default() }, cx);
-                }
+        let outcome = script.and_then(|script| match &job.op {
+            Op::Backup(request) if let Backup::RestoreHandler { frame, .. } = &**request => {
+                self.restore_suspended(&job.object, frame, Arc::new(script), cx)
             }
-            Ok(deployed(&script))
+            _ => self.deploy(&job.object, &creator, &script, cx),
         });
         self.answer_logged(job.origin, outcome, cx);
         self.compile_next(creator, cx);
+    }
+
+    fn deploy(&mut self, id: &Name, creator: &Name, script: &Script, cx: &mut Context) -> Outcome {
+        let encoded = Packed::build(|writer| writer.text(&wire::encode(script)));
+        let old = self.ahead.objects.get(id).map(|object| object.state.clone());
+        let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
+        self.check_growth(creator, encoded.bytes().len().saturating_sub(replaced))?;
+        match old {
+            Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
+            Some(old) => self.replace_script(id, encoded, &old, cx),
+            None => {
+                let kind = self.kind(creator, &None, cx);
+                let state = Packed::map([(CURRENT, encoded)]);
+                self.create(id, kind, &Create { state, ..Create::default() }, cx);
+            }
+        }
+        Ok(deployed(script))
     }
 
     fn replace_script(&mut self, id: &Name, current: Packed, old: &Packed, cx: &Context) {

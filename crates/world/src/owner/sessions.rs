@@ -253,17 +253,13 @@ impl Owner {
         Ok(())
     }
 
-    /// Returns false if the sender and this shard disagree on where it ends, and then runs nothing.
-    pub fn handle_letters(&mut self, from: NodeId, batch: Letters, cx: &mut Context) -> bool {
-        if batch.last_slot != self.saved.last_slot {
-            return false;
-        }
+    /// Takes a batch whose sender agrees on where this shard ends.
+    pub fn handle_letters(&mut self, from: NodeId, batch: Letters, cx: &mut Context) {
         let id = batch.session;
         let sender = self.sessions.by_id.entry(id).or_default().sender.get_or_insert(batch.from_slots);
         *sender = (sender.0.max(batch.from_slots.0), sender.1.min(batch.from_slots.1));
         if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
-            cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
-            return true;
+            return cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
         }
         if batch.letters.is_empty() {
             self.free_heard(id, cx);
@@ -284,7 +280,6 @@ impl Owner {
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
             }
         }
-        true
     }
 
     /// Says whether the batch follows on from what this reign has taken.

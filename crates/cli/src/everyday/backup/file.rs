@@ -4,13 +4,14 @@ use anyhow::{Context, bail};
 use lanternfall_model::{Name, backup};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::Xxh3;
 
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -27,6 +28,15 @@ pub enum Line {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         plans: Option<backup::Plans>,
     },
+    Key(backup::Key),
+    Send(backup::Send),
+    Source(backup::Source),
+    Handler {
+        object: Name,
+        code: u128,
+        #[serde(with = "hex")]
+        frame: Vec<u8>,
+    },
     End {
         summary: Summary,
         checksum: String,
@@ -37,12 +47,47 @@ pub enum Line {
 pub struct Summary {
     pub objects: u64,
     pub scripts: u64,
+    pub keys: u64,
+    pub undelivered_sends: u64,
+    pub suspended_handlers: u64,
     /// Each item's total.
     pub items: BTreeMap<String, u128>,
     /// From the first freeze to the last capture.
     pub trades_paused_ms: u64,
+    /// Those past `backup::HANDLER_BYTES`.
     pub suspended_handlers_left_out: u64,
-    pub undelivered_messages_left_out: u64,
+}
+
+impl Summary {
+    fn count(&mut self, line: &Line) {
+        match line {
+            Line::Script(_) => self.scripts += 1,
+            Line::Key(_) => self.keys += 1,
+            Line::Send(_) => self.undelivered_sends += 1,
+            Line::Handler { .. } => self.suspended_handlers += 1,
+            Line::Object { contents, .. } => {
+                self.objects += 1;
+                for (item, count) in contents.items.iter() {
+                    *self.items.entry(String::from_utf8_lossy(item).into()).or_default() += u128::from(count);
+                }
+            }
+            Line::LanternfallBackup { .. } | Line::Source(_) | Line::End { .. } => {}
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Summary { objects, scripts, keys, undelivered_sends: sends, suspended_handlers: handlers, .. } = self;
+        write!(
+            f,
+            "{objects} objects, {scripts} scripts, {keys} keys, {sends} sends and {handlers} suspended handlers"
+        )?;
+        match self.suspended_handlers_left_out {
+            0 => Ok(()),
+            count => write!(f, "; {count} more handlers were too large, and are left out"),
+        }
+    }
 }
 
 /// Writes beside the file and renames at the end, so that a failed backup spares an earlier one.
@@ -66,13 +111,7 @@ impl Writer {
     }
 
     pub fn write(&mut self, line: &Line) -> anyhow::Result<()> {
-        self.summary.scripts += u64::from(matches!(line, Line::Script(_)));
-        if let Line::Object { contents, .. } = line {
-            self.summary.objects += 1;
-            for (item, count) in contents.items.iter() {
-                *self.summary.items.entry(String::from_utf8_lossy(item).into()).or_default() += u128::from(count);
-            }
-        }
+        self.summary.count(line);
         let text = serde_json::to_string(line)?;
         self.hash.update(text.as_bytes());
         writeln!(self.partial, "{text}").with_context(|| format!("cannot write {}", self.path.display()))

@@ -1,15 +1,15 @@
-//! Restoring a backup. The file is read whole before the cluster is touched, and timers and watches start last.
+//! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
-use super::file::{self, Line};
+use super::file::{self, Line, Summary};
 use super::{call, count, progress};
 use crate::everyday::Common;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanternfall_client::{Call, Client};
-use lanternfall_model::backup::{Backup, Script};
+use lanternfall_model::backup::{Backup, Plans, Script, Send, Source, address_of, rounds_of, shard_addresses};
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, MAP_OBJECT, Map, Name, OPERATOR, Principal, Role, limits, script_object_id};
-use std::path::PathBuf;
+use lanternfall_model::{Code, MAP_OBJECT, Map, Name, OPERATOR, Principal, Role, Set, limits, script_object_id};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const IN_FLIGHT: usize = 4_000;
@@ -31,16 +31,60 @@ fn deploy(script: &Script, source: &str) -> Call {
     call
 }
 
-pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let (mut revocations, mut scripts, mut planned, mut summary) = (Vec::new(), Vec::new(), 0, Default::default());
-    for line in file::read(&args.file)? {
-        match line? {
-            Line::LanternfallBackup { revoked_tokens, .. } => revocations = revoked_tokens,
-            Line::Script(script) => scripts.push(script),
-            Line::Object { plans, .. } => planned += u64::from(plans.is_some()),
-            Line::End { summary: end, .. } => summary = end,
+/// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
+#[derive(Default)]
+struct Outline {
+    revocations: Vec<u64>,
+    scripts: Vec<Script>,
+    sources: Map<u128, Source>,
+    sends: Vec<Send>,
+    timers: usize,
+    /// The objects that have anything to run.
+    held: Set<Name>,
+    summary: Summary,
+}
+
+impl Outline {
+    fn read(path: &Path) -> anyhow::Result<Outline> {
+        let mut outline = Outline::default();
+        for line in file::read(path)? {
+            match line? {
+                Line::LanternfallBackup { revoked_tokens, .. } => outline.revocations = revoked_tokens,
+                Line::Script(script) => outline.scripts.push(script),
+                Line::Object { id, plans: Some(plans), .. } => {
+                    outline.timers += plans.timers.len();
+                    outline.held.insert(id);
+                }
+                Line::Object { .. } | Line::Key(_) => {}
+                Line::Send(send) => {
+                    outline.held.insert(send.from.clone());
+                    outline.sends.push(send);
+                }
+                Line::Source(source) => drop(outline.sources.insert(source.hash, source)),
+                Line::Handler { object, code, .. } => {
+                    anyhow::ensure!(outline.sources.contains_key(&code), "a handler of {object} has no source");
+                    outline.held.insert(object);
+                }
+                Line::End { summary, .. } => outline.summary = summary,
+            }
         }
+        Ok(outline)
     }
+}
+
+/// The calls that `requests` makes of the file's lines.
+fn calls_of(
+    path: &Path,
+    requests: impl Fn(Line) -> Vec<(Name, Backup)>,
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Call>>> {
+    Ok(file::read(path)?.flat_map(move |line| match line {
+        Ok(line) => requests(line).into_iter().map(|(id, request)| Ok(call(&id, request, TIMEOUT_MS))).collect(),
+        Err(error) => vec![Err(error)],
+    }))
+}
+
+pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
+    let Outline { revocations, scripts, sources, sends, timers, held, summary } = Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
@@ -49,29 +93,48 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let revoked = revocations.iter().map(|token| Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(*token)))));
-    let first: Vec<Call> = revoked.chain(previous).collect();
-    let progress = progress(first.len() as u64 + summary.scripts + summary.objects + planned);
-    let objects = |request: fn(Line) -> Option<(Name, Backup)>| {
-        let as_call = move |line| request(line).map(|(id, request)| call(&id, request, TIMEOUT_MS));
-        file::read(&args.file).map(|lines| lines.filter_map(move |line| line.map(as_call).transpose()))
+    let (first, rounds): (Vec<Call>, _) = (revoked.chain(previous).collect(), rounds_of(sends));
+    let others = first.len() + held.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
+    let progress =
+        progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
+    let map = client.map();
+    let shards = shard_addresses(&map);
+    let objects_and_keys = |line| match line {
+        Line::Object { id, contents: object, .. } => {
+            vec![(id.clone(), Backup::RestoreObject { object, is_held: held.contains(&id) })]
+        }
+        Line::Key(key) => vec![(address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key))],
+        _ => Vec::new(),
+    };
+    let handlers_and_timers = |line| match line {
+        Line::Handler { object, code, frame } if let Some(code) = sources.get(&code) => {
+            vec![(object, Backup::RestoreHandler { frame, code: code.clone() })]
+        }
+        Line::Object { id, plans: Some(plans), .. } => {
+            plans.timers.into_iter().map(|timer| (id.clone(), Backup::RestoreTimer(timer))).collect()
+        }
+        _ => Vec::new(),
+    };
+    let starts = |line| match line {
+        Line::Object { id, plans, .. } if held.contains(&id) => {
+            let Plans { awaits_init, watches, .. } = plans.unwrap_or_default();
+            vec![(id, Backup::Start { awaits_init, watches })]
+        }
+        _ => Vec::new(),
     };
     let stages = async {
         send_all(&client, first.into_iter().map(Ok), &progress).await?;
         send_all(&client, scripts.iter().map(|script| Ok(deploy(script, &script.source))), &progress).await?;
-        let contents = objects(|line| match line {
-            Line::Object { id, contents, .. } => Some((id, Backup::RestoreObject(contents))),
-            _ => None,
-        });
-        send_all(&client, contents?, &progress).await?;
-        let plans = objects(|line| match line {
-            Line::Object { id, plans: Some(plans), .. } => Some((id, Backup::RestorePlans(plans))),
-            _ => None,
-        });
-        send_all(&client, plans?, &progress).await
+        send_all(&client, calls_of(&args.file, objects_and_keys)?, &progress).await?;
+        send_all(&client, calls_of(&args.file, handlers_and_timers)?, &progress).await?;
+        for round in rounds {
+            send_all(&client, round.into_iter().map(|(id, sends)| Ok(call(&id, sends, TIMEOUT_MS))), &progress).await?;
+        }
+        send_all(&client, calls_of(&args.file, starts)?, &progress).await
     };
     stages.await.context("the restore stopped part of the way; run it again on a new, empty cluster")?;
     progress.finish_and_clear();
-    common.answer(&summary, format!("restored {} objects and {} scripts", summary.objects, summary.scripts));
+    common.answer(&summary, format!("restored {summary}"));
     Ok(())
 }
 

@@ -4,7 +4,8 @@ use super::file::{FORMAT, Line, Summary, Writer};
 use super::{ask_all, call, count, progress, unexpected};
 use crate::everyday::Common;
 use lanternfall_client::Client;
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Row, cover_the_world, shard_addresses};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Handler, Page, Row, Settlement};
+use lanternfall_model::backup::{cover_the_world, shard_addresses};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Set};
 use std::collections::VecDeque;
@@ -13,13 +14,13 @@ use std::time::{Duration, Instant};
 
 const TRIES: u32 = 8;
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
-/// The longest that trades wait in the first try. Each further try allows this much more.
+/// The longest that trades and letters wait in the first try. Each further try allows this much more.
 const FREEZE_STEP_MS: u32 = 250;
 const PAGES_IN_FLIGHT: usize = 16;
 
 #[derive(clap::Args)]
-#[command(after_help = "Kept: objects, items, scripts, timers, watches and revocations.
-Not kept: suspended handlers, undelivered sends, idempotency keys, transfer history and logs.")]
+#[command(after_help = "Kept: objects, items, scripts, timers, watches, suspended handlers, undelivered sends,
+idempotency keys and revocations. Not kept: transfer history and logs.")]
 pub struct Args {
     /// Where to write it. An existing file is replaced only by a complete backup
     file: PathBuf,
@@ -54,18 +55,17 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         eprintln!("{failure}; starting again");
         tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
     };
-    let Summary {
-        objects,
-        scripts,
-        suspended_handlers_left_out: handlers,
-        undelivered_messages_left_out: messages,
-        ..
-    } = summary;
-    let text = format!(
-        "saved {objects} objects and {scripts} scripts; left out {handlers} suspended handlers and {messages} undelivered messages"
-    );
-    common.answer(&summary, text);
+    common.answer(&summary, format!("saved {summary}"));
     Ok(())
+}
+
+fn lines_of(Page { scripts, rows, keys, sends, handlers, sources, .. }: Page) -> impl Iterator<Item = Line> {
+    (scripts.into_iter().map(Line::Script))
+        .chain(rows.into_iter().map(|Row { id, object, plans, .. }| Line::Object { id, contents: object, plans }))
+        .chain(keys.into_iter().map(Line::Key))
+        .chain(sends.into_iter().map(|(_, send)| Line::Send(send)))
+        .chain(sources.into_iter().map(Line::Source))
+        .chain(handlers.into_iter().map(|Handler { object, code, frame }| Line::Handler { object, code, frame }))
 }
 
 impl Attempt<'_> {
@@ -84,10 +84,8 @@ impl Attempt<'_> {
         writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
         let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), self.client.map().revoked.clone());
         writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens })?;
-        writer.summary.suspended_handlers_left_out = captures.iter().map(|it| it.suspended_handlers).sum();
-        writer.summary.undelivered_messages_left_out = captures.iter().map(|it| it.undelivered_messages).sum();
         let total = captures.iter().map(|it| it.objects).sum();
-        let verdicts: Set<_> = captures.into_iter().flat_map(|it| it.verdicts).collect();
+        let (settlement, mut sources) = (Settlement::of(captures), Set::default());
 
         // The shards take turns, so that no capture lies unread for long enough to be freed.
         let mut waiting: VecDeque<_> = self.shards.iter().map(|shard| (shard, 0)).collect();
@@ -98,14 +96,12 @@ impl Attempt<'_> {
                 asked.push_back((shard, self.client.request(page)));
             }
             let Some((shard, answer)) = asked.pop_front() else { break };
-            let Reply::Page(page) = answer.await? else { return Err(unexpected().into()) };
+            let Reply::Page(mut page) = answer.await? else { return Err(unexpected().into()) };
             waiting.extend(page.next.map(|at| (shard, at)));
-            page.scripts.into_iter().try_for_each(|script| writer.write(&Line::Script(script)))?;
-            for mut row in page.rows {
-                row.settle(&verdicts);
-                let Row { id, object, plans, .. } = row;
-                writer.write(&Line::Object { id, contents: object, plans })?;
-            }
+            settlement.settle(&mut page);
+            page.sources.retain(|source| sources.insert(source.hash));
+            writer.summary.suspended_handlers_left_out += page.handlers_left_out;
+            lines_of(*page).try_for_each(|line| writer.write(&line))?;
             progress.set_position(writer.summary.objects + writer.summary.scripts);
         }
         progress.finish_and_clear();

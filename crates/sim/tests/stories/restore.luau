@@ -1,0 +1,57 @@
+--!nonstrict
+-- Work that a backup may catch half done.
+
+local busy = {}
+
+function busy._init(self: any)
+    if self.state.slow_init then
+        world.sleep(3000)
+        self.state.trail ..= "init, "
+    end
+end
+
+function busy.mark(self: any, event: any)
+    self.state.trail ..= event.args
+end
+
+-- Numbers 1 to `last` go to `to`, one for each tick. The timer is set again only after a wait.
+function busy.count(self: any, event: any)
+    self.state.n += 1
+    world.send(event.args.to, "hear", self.state.n)
+    world.sleep(1)
+    if self.state.n < event.args.last then
+        world.after(1, "count", event.args)
+    end
+end
+
+function busy.hear(self: any, event: any)
+    self.state.trail ..= `{event.args} `
+end
+
+-- Every coin comes back, if every handler finishes and every send arrives once.
+function busy.lend(_: any, event: any)
+    world.trade({ with = event.args, give = { coins = 1 } })
+    world.send(event.args, "repay")
+end
+
+function busy.repay(_: any, event: any)
+    world.sleep(2)
+    world.trade({ with = event.from, give = { coins = 1 } })
+end
+
+function busy.hold_lock(self: any, event: any)
+    world.lock("till")
+    self.state.trail ..= `{event.args} in, `
+    world.sleep(3000)
+    self.state.trail ..= `{event.args} out, `
+    return "old code"
+end
+
+function busy.call_until_heard(self: any, event: any)
+    repeat
+        local is_heard, result = pcall(world.call, event.args, "hold_lock", "callee", { key = "once", timeout_ms = 9000 })
+        self.state.trail ..= if is_heard then result else `{result.code}, `
+    until is_heard
+end
+
+return busy

@@ -1,0 +1,184 @@
+//! Backups taken while scripts are at work, and restored into a cluster of another size.
+
+use crate::backup::ask;
+use crate::world::World;
+use fastrand::Rng;
+use lanternfall_client::Call;
+use lanternfall_model::backup::{Backup, FREEZE_MS, Page, Plans, Settlement, address_of, rounds_of, shard_addresses};
+use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Transfer};
+use lanternfall_model::{Items, MS, Name, SECOND, Set};
+use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+const BUSY: &str = include_str!("restore.luau");
+
+fn world(seed: u64, ids: &[&str]) -> Cluster {
+    let mut cluster = Cluster::ready(Setup { seed, ..Setup::new(5, 1) });
+    cluster.deploy("busy", BUSY).unwrap();
+    for id in ids {
+        cluster.create(id, Some("busy"), json!({ "n": 0, "trail": "" }), &[("coins", 100)]).unwrap();
+    }
+    cluster
+}
+
+/// Freezes and captures the shards one by one, with time passing between them.
+fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
+    let (mut shards, mut captures) = (shard_addresses(cluster.map()), Vec::new());
+    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
+        random.shuffle(&mut shards);
+        for shard in &shards {
+            cluster.run_for(random.u64(..10 * MS));
+            if let Reply::Captured(captured) = ask(cluster, shard, request.clone()).unwrap() {
+                captures.push(*captured);
+            }
+        }
+    }
+    let settlement = Settlement::of(captures);
+    let read = |shard| {
+        let Ok(Reply::Page(mut page)) = ask(cluster, shard, Backup::Page { take: 1, at: 0 }) else { panic!() };
+        assert_eq!(page.next, None);
+        settlement.settle(&mut page);
+        *page
+    };
+    shards.iter().map(read).collect()
+}
+
+/// The command's stages, each in any order, with an owner's crash somewhere among them.
+fn restore(pages: &[Page], random: &mut Rng) -> Cluster {
+    let mut cluster = Cluster::ready(Setup { seed: random.u64(..), ..Setup::new(7, 1) });
+    let (map, shards) = (cluster.map().clone(), shard_addresses(cluster.map()));
+    let sends: Vec<_> = pages.iter().flat_map(|page| &page.sends).map(|(_, send)| send.clone()).collect();
+    let mut held: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
+    held.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
+    let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
+    for page in pages.iter().cloned() {
+        page.scripts.iter().for_each(|script| drop(cluster.deploy(&script.name, &script.source).unwrap()));
+        for row in page.rows {
+            let is_held = row.plans.is_some() || held.contains(&row.id);
+            let Plans { awaits_init, timers, watches } = row.plans.unwrap_or_default();
+            objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_held }));
+            handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
+            starts.extend(is_held.then_some((row.id, Backup::Start { awaits_init, watches })));
+        }
+        for key in page.keys {
+            objects.push((address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key)));
+        }
+        for handler in page.handlers {
+            let code = page.sources.iter().find(|source| source.hash == handler.code).unwrap().clone();
+            handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code }));
+        }
+    }
+    let stages = [objects, handlers].into_iter().chain(rounds_of(sends)).chain([starts]);
+    let requests = stages.flat_map(|mut stage| {
+        random.shuffle(&mut stage);
+        stage
+    });
+    let requests: Vec<_> = requests.collect();
+    let crash_at = random.usize(..requests.len());
+    for (at, (id, request)) in requests.into_iter().enumerate() {
+        ask(&mut cluster, &id, request).unwrap();
+        if at == crash_at {
+            cluster.crash(cluster.owner_of(&id).unwrap(), Crash::PowerLoss);
+            cluster.run_for(SECOND);
+        }
+    }
+    cluster
+}
+
+fn begin_keyed(cluster: &mut Cluster, id: &str, op: Op) -> RequestId {
+    cluster.submit(0, Call::new(id, op).key(Key::Caller("order-1".into())).timeout_ms(30_000))
+}
+
+fn keyed(cluster: &mut Cluster, id: &str, op: Op) -> Outcome {
+    let request = begin_keyed(cluster, id, op);
+    cluster.wait(request)
+}
+
+#[test]
+fn every_send_arrives_once_and_in_order_across_a_restore() {
+    let (mut sends, mut handlers) = (0, 0);
+    for seed in 0..25 {
+        let ids = ["a", "b", "c", "d", "e", "f"];
+        let (mut old, mut random) = (world(seed, &ids), Rng::with_seed(seed));
+        for (at, id) in ids.iter().enumerate() {
+            old.begin_event(id, "count", json!({ "to": ids[(at + 1) % ids.len()], "last": 100 }));
+        }
+        old.run_for(20 * MS);
+        let pages = back_up(&mut old, &mut random);
+        sends += pages.iter().map(|page| page.sends.len()).sum::<usize>();
+        handlers += pages.iter().map(|page| page.handlers.len()).sum::<usize>();
+        let mut new = restore(&pages, &mut random);
+        new.run_for(3 * SECOND);
+        let all: String = (1..=100).map(|number| format!("{number} ")).collect();
+        ids.iter().for_each(|id| assert_eq!(new.field(id, "trail"), all, "seed {seed}, object {id}"));
+    }
+    assert!(sends > 100 && handlers > 25, "too little was under way: {sends} sends and {handlers} handlers");
+}
+
+#[test]
+fn handlers_between_two_trades_finish_after_a_restore() {
+    let mut handlers = 0;
+    for seed in 0..40 {
+        let ids = ["a", "b", "c", "d", "e"];
+        let (mut old, mut random) = (world(seed, &ids), Rng::with_seed(seed));
+        for _ in 0..60 {
+            let from = random.usize(..ids.len());
+            old.begin_event(ids[from], "lend", json!(ids[(from + random.usize(1..ids.len())) % ids.len()]));
+            old.run_for(random.u64(..MS / 4));
+        }
+        let pages = back_up(&mut old, &mut random);
+        handlers += pages.iter().map(|page| page.handlers.len()).sum::<usize>();
+        let mut new = restore(&pages, &mut random);
+        new.run_for(3 * SECOND);
+        ids.iter().for_each(|id| assert_eq!(new.count(id, "coins"), 100, "seed {seed}, object {id}"));
+    }
+    assert!(handlers > 100, "only {handlers} handlers were under way");
+}
+
+#[test]
+fn restored_handlers_keep_their_locks_their_code_and_their_keys() {
+    for seed in 0..10 {
+        let (mut old, mut random) = (world(seed, &["till", "caller", "callee"]), Rng::with_seed(seed));
+        old.create("slow", Some("busy"), json!({ "slow_init": true, "trail": "" }), &[]).unwrap();
+        let first = || event_op("hold_lock", json!("first"), None, None);
+        begin_keyed(&mut old, "till", first());
+        old.begin_event("caller", "call_until_heard", json!("callee"));
+        old.run_for(100 * MS);
+        old.deploy("busy", &BUSY.replace("old code", "new code")).unwrap();
+
+        let mut new = restore(&back_up(&mut old, &mut random), &mut random);
+        let second = new.begin_event("till", "hold_lock", json!("second"));
+        let mark = new.begin_event("slow", "mark", json!("event"));
+        let resent = begin_keyed(&mut new, "till", first());
+        assert_eq!(new.wait_for_result(resent), Ok(json!("old code")));
+        assert_eq!(new.wait_for_result(second), Ok(json!("new code")));
+        new.wait(mark).unwrap();
+        assert_eq!(new.field("till", "trail"), "first in, first out, second in, second out, ");
+        assert_eq!(new.field("slow", "trail"), "init, event");
+        assert_eq!(new.field("callee", "trail"), "callee in, callee out, ");
+        assert_eq!(new.field("caller", "trail"), "timeout, old code");
+    }
+}
+
+#[test]
+fn a_keyed_transfer_that_is_in_a_backup_does_not_apply_again() {
+    for is_answered in [true, false] {
+        let (mut old, mut random) = (world(1, &[]), Rng::with_seed(1));
+        let (from, to) = (old.id_on(1, "from"), old.id_on(3, "to"));
+        [&from, &to].iter().for_each(|id| drop(old.create(id, None, json!({}), &[("coins", 10)]).unwrap()));
+        let pay =
+            Op::Transfer(Box::new(Transfer { to: to.clone(), give: Items::of([("coins", 3)]), take: Items::NONE }));
+        if !is_answered {
+            old.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+        }
+        let request = begin_keyed(&mut old, &from, pay.clone());
+        old.run_for(100 * MS);
+        assert_eq!(old.outcome(request).is_some(), is_answered);
+
+        let mut new = restore(&back_up(&mut old, &mut random), &mut random);
+        let Ok(Reply::Transferred { to_version, .. }) = keyed(&mut new, &from, pay) else { panic!() };
+        assert_eq!((new.count(&from, "coins"), new.count(&to, "coins")), (7, 13));
+        assert!(new.get(&to).unwrap().version >= to_version);
+    }
+}
