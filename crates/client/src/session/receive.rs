@@ -53,7 +53,9 @@ impl Session {
             ToClient::Map(map) => self.handle_map(now, map),
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
-                if self.lanes[self.routes.shard_of(&id) as usize].follows.get_mut(&id).is_some() {
+                // A deposed owner's emits would come after its successor's, and have been reported as missed.
+                let shard = self.routes.shard_of(&id);
+                if self.routes.route(shard).node == from && self.lanes[shard as usize].follows.get_mut(&id).is_some() {
                     self.events.push_back(Event::Emit { id, name, data });
                 }
             }

@@ -50,6 +50,31 @@ fn following_resumes_with_a_new_owner_and_never_goes_back() {
 }
 
 #[test]
+fn a_deposed_owners_late_emit_is_not_shown_after_its_successors() {
+    let mut stage = stage();
+    let emit = |stage: &mut Stage, from, name: &str| {
+        stage.tell(from, ToClient::Emit { id: "a".into(), name: name.into(), data: Packed::EMPTY_MAP });
+    };
+    stage.session.follow(0, "a".into()).unwrap();
+    stage.run(10 * MS);
+    stream(&mut stage, 5);
+    let old_owner = stage.shard("a").owner;
+    emit(&mut stage, old_owner, "first");
+    stage.paused.insert(old_owner);
+    stage.fail_over("a");
+    stage.run(400 * MS);
+    let new_owner = stage.shard("a").owner;
+    emit(&mut stage, new_owner, "third");
+    emit(&mut stage, old_owner, "second");
+    let heard = stage.events.iter().filter_map(|event| match event {
+        Event::Emit { name, .. } => Some(name.as_str()),
+        Event::Interrupted { .. } => Some("missed"),
+        _ => None,
+    });
+    assert_eq!(heard.collect::<Vec<_>>(), ["first", "missed", "third"]);
+}
+
+#[test]
 fn an_overtaken_get_shows_the_newer_view() {
     let mut stage = stage();
     stage.session.follow(0, "a".into()).unwrap();
