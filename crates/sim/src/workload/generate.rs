@@ -8,9 +8,6 @@ use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, format_name, region_of, script_object_id};
 
 const NESTING: usize = 2;
-/// These keep states and answers within their limits.
-const STEPS: usize = 1_000;
-const VIEWS_PER_REQUEST: usize = 20;
 const TIMERS: [&str; 2] = ["_alarm", "_bell"];
 
 #[derive(Clone, Copy)]
@@ -60,11 +57,8 @@ struct Generator<'a> {
     step_mix: Mix<StepKind>,
     /// The share of calls with a timeout short enough to strike.
     impatience: f32,
-    /// Tight bounds bring many watermarks, which make a run slow.
-    tightest_bound_ms: u64,
     /// A loose one outlasts a failover, so that a reader's next node may still have an older replica.
     usual_bound: Bound,
-    views_left: usize,
 }
 
 pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
@@ -100,17 +94,11 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
         Mix::draw(changes.into_iter().chain([(Get, 4), (Peek, 3), (Announce, 1)]), rng)
     };
     let impatience = if rng.bool() { 0.0 } else { 0.2 };
-    let tightest_bound_ms = if rng.u8(..6) == 0 { 5 } else { 150 };
     let usual_bound = if rng.u8(..4) == 0 { Bound::Ms(5000) } else { Bound::Default };
-    let mut generator =
-        Generator { rng, plan: Plan::default(), step_mix, impatience, tightest_bound_ms, usual_bound, views_left: 0 };
+    let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience, usual_bound };
     generator.populate(scenario.actors);
     let mut at = 0;
     for _ in 0..scenario.requests {
-        if generator.plan.steps.len() > STEPS {
-            break;
-        }
-        generator.views_left = VIEWS_PER_REQUEST;
         // Requests come in bursts, so that they meet each other.
         let rng = &mut *generator.rng;
         at = if rng.u8(..3) == 0 { rng.u64(..scenario.storm) } else { at + spread(rng, 10, 50 * MS) };
@@ -314,11 +302,7 @@ impl Generator<'_> {
             _ => return None,
         };
         let read = Action::Read { ids: vec![id.clone()], part, bound: Bound::Default };
-        (id != host && self.spend_views(1)).then(|| self.plan.add(&host, Some(parent), read))
-    }
-
-    fn spend_views(&mut self, views: usize) -> bool {
-        self.views_left.checked_sub(views).map(|left| self.views_left = left).is_some()
+        (id != host).then(|| self.plan.add(&host, Some(parent), read))
     }
 
     fn step(&mut self, kind: StepKind, host: &Name, parent: Tag, depth: usize) -> Tag {
@@ -333,9 +317,7 @@ impl Generator<'_> {
             StepKind::Spin => Action::Spin { rounds: spread(self.rng, 20_000, 600_000) },
             StepKind::Emit => Action::Emit,
             StepKind::Sleep => Action::Sleep { ms: spread(self.rng, 1, 400) },
-            StepKind::Read | StepKind::ReadItems if self.spend_views(1) => {
-                self.read(matches!(kind, StepKind::ReadItems), host, other)
-            }
+            StepKind::Read | StepKind::ReadItems => self.read(matches!(kind, StepKind::ReadItems), host, other),
             StepKind::Write => Action::Write { id: other, guarded: self.chance(0.2), bumps: self.rng.bool(), coins: 0 },
             StepKind::Call if nests => Action::Call { handler: self.handler(&anyone, Some(tag), depth + 1, false) },
             StepKind::Purchase if nests => Action::Call { handler: self.sale(&other, host, Some(tag)) },
@@ -388,7 +370,7 @@ impl Generator<'_> {
     fn read(&mut self, items: bool, host: &Name, id: Name) -> Action {
         let bound = match self.rng.u8(..6) {
             0 => Bound::Fresh,
-            1 => Bound::Ms(spread(self.rng, self.tightest_bound_ms, 2000) as u32),
+            1 => Bound::Ms(spread(self.rng, 5, 2000) as u32),
             _ => self.usual_bound,
         };
         let partner = self.other(&id);
@@ -397,7 +379,7 @@ impl Generator<'_> {
         let part = match (items, self.rng.u8(..4)) {
             (true, 0 | 1) => Part::Items,
             (true, _) => Part::Count(lane.expect("both are actors")),
-            (false, 0) if self.spend_views(3) => {
+            (false, 0) => {
                 ids.extend((0..self.rng.u8(1..4)).map(|_| self.other(host)));
                 Part::State
             }
