@@ -2,11 +2,12 @@
 //!
 //! Only one assumption of the design is kept: a disk is damaged only when no other is waiting for repair.
 
+use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};
 use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
-use crate::reshaping;
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::Plan;
+use crate::{load, reshaping};
 use fastrand::Rng;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND, Set, ShardId, limits};
 use std::collections::BTreeMap;
@@ -81,6 +82,7 @@ pub struct Faults {
     /// Each damage to a disk so far.
     pub damage: Vec<(Micros, NodeId)>,
     pub victim: Option<Victim>,
+    pub backups: Vec<Taken>,
 }
 
 impl Faults {
@@ -95,6 +97,7 @@ impl Faults {
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
             damage: Vec::new(),
             victim: None,
+            backups: Vec::new(),
         };
         for node in cluster.nodes() {
             faults.drift(cluster, node);
@@ -119,6 +122,14 @@ impl Faults {
         for (at, actor) in plan.duels.clone() {
             let lead = faults.rng.u64(200 * MS..480 * MS);
             faults.at(start + at - lead, move |faults, cluster| faults.unseat(cluster, &actor, lead));
+        }
+        if let Some(flood) = &plan.flood {
+            let mut rng = faults.rng.fork();
+            load::plan_flood(&mut faults, plan, flood, start, &mut rng);
+        }
+        for _ in 0..scenario.backups {
+            let (at, rng) = (plan.sendings[faults.rng.usize(..plan.sendings.len())].at, faults.rng.fork());
+            backups::plan(&mut faults, cluster, start + at, rng);
         }
         if scenario.trouble == Trouble::Reshaping {
             let mut rng = faults.rng.fork();

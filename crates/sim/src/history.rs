@@ -1,10 +1,12 @@
 //! All that clients and scripts got in one run, on one true clock. The checkers read this and nothing of the core.
 
+use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
-use crate::workload::{Action, Bound, LANE_SUPPLY, Part, Plan, Tag};
+use crate::workload::{Action, Bound, LANE_SUPPLY, Part, Plan, SECRET, Tag};
 use lanternfall_client::session;
+use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
 use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Packed, Value, limits};
 use serde::Deserialize;
@@ -57,6 +59,8 @@ pub struct Sight {
     pub oddity: Option<String>,
     /// All of the items, if the view also has the state.
     pub inventory: Option<Items>,
+    /// Whether it has the private field, if it has the state.
+    pub shows_secret: Option<bool>,
 }
 
 /// One line of an object's diary: a mark, a tick (with no signature) or `_init` (with no tag either).
@@ -71,6 +75,7 @@ pub struct Entry {
 #[derive(Default)]
 pub struct Ending {
     pub healed_at: Micros,
+    pub backups: Vec<Taken>,
     /// Every actor was then followed and written to. This is the version that the write gave it.
     pub poked: BTreeMap<Name, u64>,
     /// Every object that exists at the very end.
@@ -116,6 +121,7 @@ struct NotedView {
     version: u64,
     age_ms: u32,
     marks: Option<String>,
+    secret: Option<u64>,
     items: Option<BTreeMap<Name, u64>>,
 }
 
@@ -127,7 +133,12 @@ pub fn number_in(state: &Packed, field: &str) -> u64 {
     if let Value::Number(number) = Value::read(state.field(field.as_bytes())) { number as u64 } else { 0 }
 }
 
-fn diary_of(object: &ObjectView) -> Vec<Entry> {
+pub fn view_of(row: &Row) -> ObjectView {
+    let Object { creator, script, state, items, version } = row.object.clone();
+    ObjectView { id: row.id.clone(), script, creator, state, items, version, age_ms: 0 }
+}
+
+pub fn diary_of(object: &ObjectView) -> Vec<Entry> {
     let diary: String = parse(&Packed::from_bytes(object.state.field(b"diary")));
     let entry = |line: &str| {
         let numbers: Vec<u64> = line.split(' ').map(|number| number.parse().expect("a number")).collect();
@@ -207,6 +218,10 @@ impl<'a> History<'a> {
         };
         sent.iter().for_each(|(request, tag)| history.read_request(*request, *tag));
         cluster.clients().for_each(|client| history.read_follows(client));
+        for backup in &ending.backups {
+            let sights: Vec<_> = backup.rows.iter().map(|row| history.backup_sight(backup, row, false)).collect();
+            history.sights.extend(sights);
+        }
         for object in ending.objects.values() {
             let now = cluster.now();
             let sight = history.client_sight(0, 0, object, true, (now, now), Some(Bound::Fresh));
@@ -244,6 +259,11 @@ impl<'a> History<'a> {
         let step = &self.plan.steps[tag];
         let root = self.plan.ancestors(tag).last().unwrap_or(tag);
         format!("step {tag} ({} on {}, from request step {root})", step.action.summary(), step.host)
+    }
+
+    /// A backup counts as a fresh read by the operator.
+    pub fn backup_sight(&self, backup: &Taken, row: &Row, items: bool) -> Sight {
+        self.client_sight(0, 0, &view_of(row), items, (backup.began, backup.ended), Some(Bound::Fresh))
     }
 
     fn next_order(&mut self) -> usize {
@@ -311,6 +331,7 @@ impl<'a> History<'a> {
             let mut sight = blank_sight(tag, by.clone(), &view.id, view.version, view.age_ms, (began, ended));
             (sight.bound, sight.order) = (bound, order);
             if let Some(marks) = &view.marks {
+                sight.shows_secret = Some(view.secret.is_some());
                 let marks = marks.split_whitespace().map(|mark| mark.split_once('x').unwrap_or((mark, "1")));
                 self.read_marks(&mut sight, marks.map(|(tag, count)| (tag, count.parse().expect("a count"))));
             }
@@ -348,6 +369,7 @@ impl<'a> History<'a> {
             Some((str::from_utf8(field.strip_prefix(b"t-")?).ok()?, count))
         });
         self.read_marks(&mut sight, marks);
+        sight.shows_secret = Some(number_in(&view.state, SECRET) != 0);
         if items {
             self.read_lanes(&mut sight, |lane| Some(view.items.count(lane.as_bytes())));
             sight.inventory = Some(view.items.clone());
@@ -407,6 +429,7 @@ fn blank_sight(
         lacks,
         oddity: None,
         inventory: None,
+        shows_secret: None,
     }
 }
 

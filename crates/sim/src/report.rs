@@ -3,7 +3,7 @@
 use crate::history::{History, Party};
 use crate::scenario::Scenario;
 use crate::workload::Action;
-use lanternfall_model::{MS, Micros, Name, ShardInfo};
+use lanternfall_model::{Code, MS, Micros, Name, ShardInfo};
 use std::fmt;
 
 #[derive(Clone, Debug)]
@@ -20,6 +20,10 @@ pub struct Tally {
     pub trades_applied: u64,
     pub views: u64,
     pub errors: u64,
+    /// Of the errors.
+    pub overloaded: u64,
+    pub denied: u64,
+    pub backups: u64,
     pub simulated: Micros,
 }
 
@@ -38,6 +42,7 @@ pub struct Report {
 impl Tally {
     pub(crate) fn of(history: &History) -> Tally {
         let applied = || history.plan.tags().filter(|tag| history.happened[*tag]);
+        let count = |code| history.all_attempts().filter(|attempt| attempt.code() == Some(code)).count() as u64;
         Tally {
             requests: history.all_attempts().filter(|attempt| matches!(attempt.by, Party::Client(_))).count() as u64,
             steps_applied: applied().count() as u64,
@@ -45,6 +50,9 @@ impl Tally {
                 as u64,
             views: history.sights.len() as u64,
             errors: history.all_attempts().filter(|attempt| attempt.error.is_some()).count() as u64,
+            overloaded: count(Code::Overloaded),
+            denied: count(Code::Denied),
+            backups: history.ending.backups.len() as u64,
             simulated: history.cluster.now(),
         }
     }
@@ -55,19 +63,26 @@ impl Tally {
         self.trades_applied += other.trades_applied;
         self.views += other.views;
         self.errors += other.errors;
+        self.overloaded += other.overloaded;
+        self.denied += other.denied;
+        self.backups += other.backups;
         self.simulated += other.simulated;
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { requests, steps_applied, trades_applied, views, errors, simulated } = self;
+        let Tally { requests, steps_applied, trades_applied, views, errors, overloaded, denied, backups, simulated } =
+            self;
         let seconds = simulated / MS / 1000;
         write!(
             f,
-            "{requests} requests, {steps_applied} changes ({trades_applied} trades), {views} views and {errors} errors"
+            "{requests} requests, {steps_applied} changes ({trades_applied} trades), {views} views, {backups} backups"
         )?;
-        write!(f, " checked, in {seconds} simulated seconds")
+        write!(
+            f,
+            " and {errors} errors ({overloaded} overloaded, {denied} denied) checked, in {seconds} simulated seconds"
+        )
     }
 }
 

@@ -4,9 +4,10 @@ use crate::check::{CHECKERS, Verdict, progress, saved};
 use crate::cluster::{Cluster, Crash, RequestId, event_op};
 use crate::faults::Faults;
 use crate::history::{Ending, History};
+use crate::load;
 use crate::report::{Report, Tally, Violation};
 use crate::scenario::{Scenario, Trouble};
-use crate::workload::{self, Action, Bound, Plan, Sending, Tag};
+use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag};
 use fastrand::Rng;
 use lanternfall_client::Peek;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
@@ -103,17 +104,20 @@ impl Run<'_> {
         }
         by("progress", progress::await_ready(self.cluster))?;
         served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
-        let creations: Vec<_> =
-            self.plan.actors.iter().map(|actor| self.cluster.begin(&actor.id, Plan::creation(&actor.items))).collect();
+        let create = |actor: &Actor| self.cluster.begin(&actor.id, Plan::creation(&actor.creator, &actor.items));
+        let creations: Vec<_> = self.plan.actors.iter().map(create).collect();
         for creation in creations {
             served("a creation", self.cluster.wait(creation))?;
         }
-        while self.cluster.clients().end < self.scenario.clients {
-            self.cluster.add_client(Principal::operator(), self.rng.bool());
+        for holder in &self.plan.holders[1..] {
+            self.cluster.add_client(holder.clone(), self.rng.bool());
         }
         for _ in 0..self.rng.u8(..3) {
             let client = self.rng.usize(self.cluster.clients());
             self.follow_all(client);
+        }
+        if self.scenario.has_heat && !load::heat(self.cluster, &self.plan.actors[0].id) {
+            return by("progress", Err("no shard leaves a hot node".into()));
         }
         if self.scenario.trouble == Trouble::OneVictim {
             // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
@@ -177,6 +181,7 @@ impl Run<'_> {
         Faults::heal(self.cluster);
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_operator(self.cluster, faults))?;
+        ending.backups = std::mem::take(&mut faults.backups);
         by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
         if self.cluster.map().version > 1 {
             by("progress", progress::await_preferred_owners(self.cluster))?;
@@ -234,11 +239,11 @@ impl Run<'_> {
 
     /// Ends every watch, after which nothing should be left in memory.
     fn let_go(&mut self) -> Result<(), Violation> {
-        let unwatch = |target: &workload::Actor| json!({ "op": "unwatch", "id": target.id, "tag": 0 });
+        let unwatch = |target: &Actor| json!({ "op": "unwatch", "id": target.id, "tag": 0 });
         let handler = json!({ "tag": 0, "steps": self.plan.actors.iter().map(unwatch).collect::<Vec<_>>() });
         for actor in &self.plan.actors {
             served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
         }
-        by("progress", progress::await_idle(self.cluster))
+        by("progress", progress::await_idle(self.cluster, self.plan.creators.len()))
     }
 }

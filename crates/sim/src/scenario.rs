@@ -35,6 +35,12 @@ pub struct Scenario {
     pub requests: usize,
     /// How long requests and faults keep coming.
     pub storm: Micros,
+    /// Whether objects have several creators, and clients every role.
+    pub has_roles: bool,
+    pub has_flood: bool,
+    /// Whether the storm begins as a hot shard starts to move.
+    pub has_heat: bool,
+    pub backups: usize,
 }
 
 impl Scenario {
@@ -47,12 +53,13 @@ impl Scenario {
         };
         let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
         let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
+        let (is_stormy, has_heat) = (trouble != Trouble::OneVictim, trouble == Trouble::Storm && rng.u8(..40) == 0);
         Scenario {
             seed,
             trouble,
             nodes,
             cell_size: [nodes, nodes, 2, nodes.isqrt() + 1][rng.usize(..4)],
-            shards_per_node: [1, 1, 1, 2][rng.usize(..4)],
+            shards_per_node: if has_heat || rng.u8(..4) == 0 { 2 } else { 1 },
             snapshot_after_bytes: spread(rng, 2 << 10, 256 << 10),
             delay: spread(rng, 100, 20 * MS),
             disk_delay: spread(rng, 100, 5 * MS),
@@ -61,6 +68,10 @@ impl Scenario {
             actors: rng.usize(3..9),
             requests: spread(rng, 50, 300) as usize,
             storm: rng.u64(2 * SECOND..8 * SECOND) + if has_death { LONG_DEATH } else { 0 },
+            has_roles: rng.u8(..4) == 0,
+            has_flood: is_stormy && rng.u8(..6) == 0,
+            has_heat,
+            backups: if is_stormy && rng.u8(..4) == 0 { rng.usize(1..6) } else { 0 },
         }
     }
 

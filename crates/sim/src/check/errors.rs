@@ -1,6 +1,6 @@
 //! Every error is one that its step could rightly get. Without this, a world that refused everything would pass.
 
-use super::{Verdict, offers};
+use super::{Verdict, access, offers};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Plan, Tag};
@@ -39,6 +39,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,
+        (Code::Denied, _) if access::is_forbidden(plan, tag) => true,
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,

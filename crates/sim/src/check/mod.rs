@@ -13,7 +13,9 @@ macro_rules! require {
     };
 }
 
+mod access;
 mod age;
+mod backups;
 mod emits;
 mod errors;
 mod follows;
@@ -42,7 +44,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved` and `progress` judge while the run goes on.
-pub const CHECKERS: [(&str, Checker); 20] = [
+pub const CHECKERS: [(&str, Checker); 22] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -61,6 +63,8 @@ pub const CHECKERS: [(&str, Checker); 20] = [
     ("init", init::check),
     ("emits", emits::check),
     ("follows", follows::check),
+    ("access", access::check),
+    ("backups", backups::check),
     ("errors", errors::check),
     ("isolation", isolation::check),
 ];

@@ -14,8 +14,6 @@ const RECOVERY: Micros = 10 * SECOND;
 const DRAINING: Micros = 120 * SECOND;
 /// The director takes its next step within this time.
 const PLANNING: Micros = 3 * SECOND;
-/// Every node keeps a replica of the script and of the map.
-const PINNED: u64 = 2;
 
 pub fn await_ready(cluster: &mut Cluster) -> Verdict {
     require!(
@@ -26,11 +24,11 @@ pub fn await_ready(cluster: &mut Cluster) -> Verdict {
     Ok(())
 }
 
-/// Joins are answered, and drained nodes leave the map.
+/// Joins are answered, drained nodes leave the map, and backups succeed.
 pub fn await_operator(cluster: &mut Cluster, faults: &mut Faults) -> Verdict {
     let end = cluster.now() + DRAINING;
     while let Some(at) = faults.next_at() {
-        require!(at < end, "a join or drain does not end: {:?} {}", cluster.map().plan, astray(cluster));
+        require!(at < end, "a join, drain or backup does not end: {:?} {}", cluster.map().plan, astray(cluster));
         cluster.run_to(at);
         faults.do_next(cluster);
     }
@@ -95,9 +93,8 @@ pub fn await_rest(cluster: &mut Cluster) -> Verdict {
 /// A client's last report of what it has heard can be lost. Its next request repeats that, or else its outcomes stay
 /// for the ten minutes in which it may resend.
 fn nudge_sessions(cluster: &mut Cluster) {
-    let map = cluster.map().clone();
-    let id_in = |shard| (0..).map(|number| format!("nudge{number}")).find(|id| map.shard_of(id).id == shard);
-    for id in map.shards.iter().filter_map(|shard| id_in(shard.id)) {
+    for shard in &cluster.map().clone().shards {
+        let id = cluster.id_in(shard.id, "nudge");
         for client in cluster.clients() {
             cluster.submit(client, Call::new(id.as_str(), Op::Get { items: false }));
         }
@@ -105,10 +102,11 @@ fn nudge_sessions(cluster: &mut Cluster) {
 }
 
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.
-pub fn await_idle(cluster: &mut Cluster) -> Verdict {
-    let nodes = cluster.nodes().len() as u64;
+pub fn await_idle(cluster: &mut Cluster, creators: usize) -> Verdict {
+    // Every node keeps a replica of the map and of each creator's script.
+    let (nodes, pinned) = (cluster.nodes().len() as u64, 1 + creators as u64);
     let holds = |gauges: &Gauges| {
-        gauges.watches > 0 || gauges.replicas > PINNED || gauges.subscriptions_served > PINNED * nodes
+        gauges.watches > 0 || gauges.replicas > pinned || gauges.subscriptions_served > pinned * nodes
     };
     let idle = cluster.poll_until(DRAINING, |cluster| busy(cluster, holds).is_empty());
     require!(idle, "memory does not return to its idle level: {:?}", busy(cluster, holds));

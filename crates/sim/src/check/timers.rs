@@ -13,7 +13,9 @@ fn shortest(ms: u64) -> Micros {
 
 pub fn check(history: &History) -> Verdict {
     for diary in history.diaries.values() {
-        check_alarms(history, diary)?;
+        if let Some(set) = alarms_left(history, diary)?.values().next() {
+            return Err(format!("{} never fired", history.name(set.tag)));
+        }
         check_ticks(history, diary)?;
     }
     for attempt in history.all_attempts() {
@@ -31,7 +33,8 @@ fn alarm_behind(history: &History, mark: Tag) -> Option<Tag> {
     history.plan.steps[handler].parent.filter(|_| history.plan.handler(handler).is_some_and(|it| it.steps[0] == mark))
 }
 
-fn check_alarms(history: &History, diary: &[Entry]) -> Verdict {
+/// Checks the one-time timers in a diary, and gives those that are still set at its end.
+pub fn alarms_left<'d>(history: &History, diary: &'d [Entry]) -> Result<Map<&'static str, &'d Entry>, String> {
     let mut armed: Map<&str, &Entry> = Map::default();
     for entry in diary {
         match history.plan.action(entry.tag) {
@@ -51,7 +54,7 @@ fn check_alarms(history: &History, diary: &[Entry]) -> Verdict {
             (entry.at - set.at) / MS
         );
     }
-    armed.values().next().map_or(Ok(()), |set| Err(format!("{} never fired", history.name(set.tag))))
+    Ok(armed)
 }
 
 fn check_ticks(history: &History, diary: &[Entry]) -> Verdict {

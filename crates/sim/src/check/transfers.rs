@@ -23,7 +23,7 @@ pub fn check(history: &History) -> Verdict {
 }
 
 /// An actor's coins follow exactly from the steps that the same view shows.
-fn check_coins(history: &History, sight: &Sight) -> Verdict {
+pub fn check_coins(history: &History, sight: &Sight) -> Verdict {
     let actor = history.plan.actors.iter().find(|actor| actor.id == sight.object);
     let (Some(actor), Some(inventory)) = (actor, &sight.inventory) else { return Ok(()) };
     let coins = |items: &Items| items.count(COINS.as_bytes()) as i64;

@@ -54,6 +54,10 @@ impl Cluster {
         0..self.clients.len()
     }
 
+    pub fn holder(&self, client: ClientIndex) -> &Principal {
+        &self.clients[client].holder
+    }
+
     pub fn is_lossy(&self, client: ClientIndex) -> bool {
         self.clients[client].lossy
     }

@@ -4,7 +4,7 @@ use super::{Cluster, RequestId, Setup};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Create, ObjectView, Op, Outcome, Reply};
 use lanternfall_model::{
-    Error, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, format_name, limits, script_object_id,
+    Error, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, ShardId, format_name, limits, script_object_id,
 };
 use serde_json::Value as Json;
 
@@ -31,6 +31,12 @@ impl Cluster {
     pub fn id_on(&self, node: NodeId, prefix: &str) -> Name {
         let mut ids = (0..100_000).map(|number| format_name!("{prefix}{number}"));
         ids.find(|id| self.map.shard_of(id).members[0] == node).expect("the node is the preferred owner of a shard")
+    }
+
+    /// The same for an id in `shard`.
+    pub fn id_in(&self, shard: ShardId, prefix: &str) -> Name {
+        let mut ids = (0..).map(|number| format_name!("{prefix}{number}"));
+        ids.find(|id| self.map.shard_of(id).id == shard).expect("the search has no end")
     }
 
     /// Submits a request that waits out a failover. No time passes.

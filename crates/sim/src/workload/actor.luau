@@ -32,7 +32,9 @@ local function describe(view: any): Note
             table.insert(marks, if count == 1 then string.sub(field, 4) else `{string.sub(field, 4)}x{count}`)
         end
     end
-    return { id = view.id, version = view.version, age_ms = view.age_ms, marks = table.concat(marks, " ") }
+    local note: Note = { id = view.id, version = view.version, age_ms = view.age_ms, secret = view.state._secret }
+    note.marks = table.concat(marks, " ")
+    return note
 end
 
 local function run_steps(actions: any, run: Run, steps: { Step }?)
@@ -178,7 +180,7 @@ function actions.cancel(run: Run, step: Step)
 end
 
 function actions.spawn(run: Run, step: Step)
-    local id = world.spawn({ name = step.name, script = "actor", state = { total = 0, diary = "" } })
+    local id = world.spawn({ name = step.name, script = "actor", state = { total = 0, diary = "", _secret = 1 } })
     world.send(id, "run", step.handler)
     mark(run, step.tag)
 end

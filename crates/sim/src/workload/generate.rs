@@ -5,7 +5,7 @@ use super::{Action, Actor, Bound, COINS, GEMS, Handler, LANE_BITS, LANE_SUPPLY, 
 use crate::chance::{Mix, spread};
 use crate::scenario::{Scenario, Trouble};
 use fastrand::Rng;
-use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, format_name, region_of, script_object_id};
+use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, Principal, format_name, region_of, script_object_id};
 
 const NESTING: usize = 2;
 const TIMERS: [&str; 2] = ["_alarm", "_bell"];
@@ -97,14 +97,25 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     let usual_bound = if rng.u8(..4) == 0 { Bound::Ms(5000) } else { Bound::Default };
     let mut generator = Generator { rng, plan: Plan::default(), step_mix, impatience, usual_bound };
     generator.populate(scenario.actors);
+    generator.plan.holders = vec![Principal::operator(); scenario.clients];
+    if scenario.has_flood {
+        generator.plan.add_flood(scenario, generator.rng);
+    }
     let mut at = 0;
     for _ in 0..scenario.requests {
         // Requests come in bursts, so that they meet each other.
         let rng = &mut *generator.rng;
-        at = if rng.u8(..3) == 0 { rng.u64(..scenario.storm) } else { at + spread(rng, 10, 50 * MS) };
+        at = match (rng.u8(..9), &generator.plan.flood) {
+            (0 | 1, Some(flood)) => rng.u64(flood.during.clone()),
+            (0..3, _) => rng.u64(..scenario.storm),
+            _ => at + spread(rng, 10, 50 * MS),
+        };
         let kind = request_mix.pick(rng);
         let tag = generator.request(kind);
         generator.send(tag, at, scenario.clients);
+    }
+    if scenario.has_roles {
+        generator.plan.share_out(generator.rng);
     }
     if scenario.trouble != Trouble::OneVictim && generator.chance(0.3) {
         generator.plan.add_duel(scenario, generator.rng);
@@ -120,6 +131,7 @@ impl Generator<'_> {
 
     fn populate(&mut self, count: usize) {
         self.plan.add(&Name::default(), None, Action::Sleep { ms: 0 });
+        self.plan.creators.push(OPERATOR.into());
         let salt = self.rng.u8(..);
         let mut name = |kind: &str, index: usize| match self.rng.u8(..3) {
             0 => format_name!("r{salt}-{}:{kind}{index}", self.rng.u8(..2)),
@@ -135,7 +147,7 @@ impl Generator<'_> {
                 items.push((item, LANE_SUPPLY));
             }
             let items = Items::of(items.iter().map(|(item, count)| (item.as_str(), *count)));
-            self.plan.actors.push(Actor { id: id.clone(), items });
+            self.plan.actors.push(Actor { id: id.clone(), creator: OPERATOR.into(), items });
         }
     }
 

@@ -5,14 +5,17 @@
 //! therefore says exactly which steps it holds, and how many times.
 
 mod duel;
+mod flood;
 mod generate;
 mod render;
+mod roles;
 
+pub use flood::Flood;
 pub use generate::generate;
 pub use render::{field_of, source};
 
 use crate::cluster::ClientIndex;
-use lanternfall_model::{Items, Map, Micros, Name, Offer};
+use lanternfall_model::{Items, Map, Micros, Name, Offer, Principal};
 
 /// A place in `Plan::steps`. No step has tag 0.
 pub type Tag = usize;
@@ -20,6 +23,8 @@ pub type Tag = usize;
 pub const COINS: &str = "coins";
 /// What ghosts trade in, since they come and go and can keep no lane.
 pub const GEMS: &str = "gems";
+/// A private field of every object.
+pub const SECRET: &str = "_secret";
 pub const LANE_BITS: usize = 50;
 pub const LANE_SUPPLY: u64 = (1 << LANE_BITS) - 1;
 
@@ -163,6 +168,7 @@ pub struct Lane {
 #[derive(Clone, Debug)]
 pub struct Actor {
     pub id: Name,
+    pub creator: Name,
     pub items: Items,
 }
 
@@ -172,6 +178,11 @@ pub struct Plan {
     pub actors: Vec<Actor>,
     /// Objects that are made and deleted over and over.
     pub ghosts: Vec<Name>,
+    /// The operator comes first.
+    pub creators: Vec<Name>,
+    /// Whose token each client has.
+    pub holders: Vec<Principal>,
+    pub flood: Option<Flood>,
     pub lanes: Map<Name, Lane>,
     pub steps: Vec<Step>,
     /// In order of time.

@@ -1,10 +1,10 @@
 //! Steps as the requests that clients send, and as the tables that `actor.luau` runs.
 
-use super::{Action, Bound, COINS, GEMS, Part, Plan, Tag};
-use crate::cluster::{create_op, event_op};
+use super::{Action, Bound, COINS, GEMS, Part, Plan, SECRET, Tag};
+use crate::cluster::event_op;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
-use lanternfall_model::{Items, Packed};
+use lanternfall_model::protocol::{Create, Key, Op, Supply, Transfer, Write};
+use lanternfall_model::{Items, Name, Packed};
 use serde_json::{Value as Json, json};
 
 /// Longer than any storm, so that most requests learn their outcome.
@@ -30,9 +30,10 @@ fn without_blanks(mut table: Json) -> Json {
 }
 
 impl Plan {
-    pub fn creation(items: &Items) -> Op {
-        let items: Vec<_> = items.iter().map(|(item, count)| (str::from_utf8(item).expect("a name"), count)).collect();
-        create_op(Some("actor"), json!({ "total": 0, "diary": "" }), &items)
+    pub fn creation(creator: &Name, items: &Items) -> Op {
+        let state = Packed::from_json(&json!({ "total": 0, "diary": "", SECRET: 1 }));
+        let (script, creator) = (Some("actor".into()), Some(creator.clone()));
+        Op::Create(Box::new(Create { script, state, items: items.clone(), creator }))
     }
 
     /// The call that a client makes for a step with no parent. Peeks and announcements are not calls.
@@ -56,7 +57,9 @@ impl Plan {
             Action::Trade { with, give, take } => {
                 Op::Transfer(Box::new(Transfer { to: with.clone(), give: give.clone(), take: take.clone() }))
             }
-            Action::Create { gems } => Plan::creation(&Items::of([(GEMS, *gems)])),
+            Action::Create { gems } => {
+                Plan::creation(&self.creators[tag % self.creators.len()], &Items::of([(GEMS, *gems)]))
+            }
             Action::Delete => Op::Delete,
             Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
             other => unreachable!("a client cannot {other:?}"),

@@ -1,0 +1,96 @@
+//! A backup holds every object and script once, no transfer in half, every change that was acknowledged before it
+//! began and none that was lost. Its timers and watches are those that its own states say were set.
+//!
+//! Its states are also among the history's views, where `once`, `survival`, `order` and `age` judge them. Its items
+//! are judged only here, since settling a hold changes them and not the version.
+
+use super::{Verdict, timers, transfers};
+use crate::backups::Taken;
+use crate::history::{History, diary_of, view_of};
+use crate::workload::{Action, GEMS};
+use lanternfall_model::backup::Row;
+use lanternfall_model::{MS, OPERATOR, Set};
+use std::collections::BTreeSet;
+
+pub fn check(history: &History) -> Verdict {
+    history.ending.backups.iter().try_for_each(|backup| {
+        check_contents(history, backup)
+            .and_then(|()| check_items(history, backup))
+            .and_then(|()| backup.rows.iter().try_for_each(|row| check_plans(history, backup, row)))
+            .map_err(|fault| format!("in the backup from {} to {} ms, {fault}", backup.began / MS, backup.ended / MS))
+    })
+}
+
+fn check_contents(history: &History, backup: &Taken) -> Verdict {
+    let ids: Set<_> = backup.rows.iter().map(|row| &row.id).collect();
+    let counted: u64 = backup.captures.iter().map(|captured| captured.objects).sum();
+    require!(ids.len() == backup.rows.len(), "an object comes twice");
+    require!(counted as usize == ids.len() + backup.scripts.len(), "the pages do not hold all {counted} entries");
+    require!(backup.scripts.iter().any(|script| script.creator == OPERATOR), "the script is missing");
+    for actor in &history.plan.actors {
+        let row = backup.rows.iter().find(|row| row.id == actor.id);
+        require!(row.is_some_and(|row| row.object.creator == actor.creator), "{} is missing or another's", actor.id);
+    }
+    for (spawn, child) in history.plan.children() {
+        let is_due = history.acknowledged_at(spawn).is_some_and(|at| at < backup.began);
+        require!(!is_due || ids.contains(child), "{child} is missing");
+    }
+    Ok(())
+}
+
+fn check_items(history: &History, backup: &Taken) -> Verdict {
+    let plan = history.plan;
+    let is_older = |tag| history.acknowledged_at(tag).is_some_and(|at| at < backup.began);
+    let sights: Vec<_> = backup.rows.iter().map(|row| history.backup_sight(backup, row, true)).collect();
+    let shown: Set<_> = sights.iter().flat_map(|sight| &sight.shows).collect();
+    for sight in &sights {
+        require!(sight.oddity.is_none(), "{} shows {:?}", sight.object, sight.oddity);
+        transfers::check_coins(history, sight)?;
+        for tag in &sight.lacks {
+            require!(!shown.contains(tag), "{} lacks its half of {}", sight.object, history.name(*tag));
+            require!(!is_older(*tag), "{} lacks {}, which was acknowledged", sight.object, history.name(*tag));
+        }
+        for tag in &sight.shows {
+            require!(history.happened[*tag], "{} shows {}, which never applied", sight.object, history.name(*tag));
+        }
+    }
+    let mut least: u64 = plan.actors.iter().map(|actor| actor.items.count(GEMS.as_bytes())).sum();
+    let mut doubtful = 0;
+    for tag in plan.tags() {
+        let Action::Create { gems } = plan.action(tag) else { continue };
+        let mut sent = history.attempts[tag].iter().filter(|attempt| attempt.began < backup.ended);
+        if is_older(tag) {
+            least += gems;
+        } else if sent.any(|attempt| attempt.error.is_none() || attempt.is_in_doubt()) {
+            doubtful += gems;
+        }
+    }
+    let found: u64 = backup.rows.iter().map(|row| row.object.items.count(GEMS.as_bytes())).sum();
+    require!((least..=least + doubtful).contains(&found), "there are {found} gems, of {least} and {doubtful} in doubt");
+    Ok(())
+}
+
+fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
+    let (diary, plans) = (diary_of(&view_of(row)), row.plans.clone().unwrap_or_default());
+    let mut watched = BTreeSet::new();
+    for entry in &diary {
+        match history.plan.action(entry.tag) {
+            Action::Watch { id, .. } => watched.insert(id),
+            Action::Unwatch { id } => watched.remove(id),
+            _ => continue,
+        };
+    }
+    let kept: BTreeSet<_> = plans.watches.iter().map(|watch| &watch.target).collect();
+    require!(kept == watched, "{} has the watches {kept:?}, and set {watched:?}", row.id);
+    let armed: BTreeSet<_> = timers::alarms_left(history, &diary)?.into_keys().collect();
+    let kept: BTreeSet<_> =
+        plans.timers.iter().filter(|it| it.every_ms.is_none() && !it.name.is_empty()).map(|it| &*it.name).collect();
+    // A timer that has just fired is a suspended handler until its first turn ends, and those are left out.
+    let running: u64 = backup.captures.iter().map(|captured| captured.suspended_handlers).sum();
+    require!(
+        kept.is_subset(&armed) && (armed.len() - kept.len()) as u64 <= running.min(1),
+        "{} has the timers {kept:?}, and set {armed:?}",
+        row.id
+    );
+    Ok(())
+}
