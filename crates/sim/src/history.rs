@@ -332,8 +332,12 @@ impl<'a> History<'a> {
             (sight.bound, sight.order) = (bound, order);
             if let Some(marks) = &view.marks {
                 sight.shows_secret = Some(view.secret.is_some());
-                let marks = marks.split_whitespace().map(|mark| mark.split_once('x').unwrap_or((mark, "1")));
-                self.read_marks(&mut sight, marks.map(|(tag, count)| (tag, count.parse().expect("a count"))));
+                let (mut counts, mut tag) = (Map::default(), 0);
+                for distance in marks.chars() {
+                    tag += distance as Tag;
+                    *counts.entry(tag).or_default() += 1;
+                }
+                self.read_marks(&mut sight, counts);
             }
             let count = |item: &Name| view.items.as_ref().and_then(|items| items.get(item)).copied().unwrap_or(0);
             match action {
@@ -366,9 +370,9 @@ impl<'a> History<'a> {
             Sight { bound, ..blank_sight(tag, Party::Client(client), &view.id, view.version, view.age_ms, times) };
         let marks = view.state.fields().filter_map(|(field, count)| {
             let count = if let Value::Number(count) = Value::read(count) { count as u64 } else { 0 };
-            Some((str::from_utf8(field.strip_prefix(b"t-")?).ok()?, count))
+            Some((str::from_utf8(field.strip_prefix(b"t-")?).ok()?.parse().expect("a tag"), count))
         });
-        self.read_marks(&mut sight, marks);
+        self.read_marks(&mut sight, marks.collect());
         sight.shows_secret = Some(number_in(&view.state, SECRET) != 0);
         if items {
             self.read_lanes(&mut sight, |lane| Some(view.items.count(lane.as_bytes())));
@@ -377,8 +381,7 @@ impl<'a> History<'a> {
         sight
     }
 
-    fn read_marks<'m>(&self, sight: &mut Sight, marks: impl Iterator<Item = (&'m str, u64)>) {
-        let mut marks: Map<Tag, u64> = marks.map(|(tag, count)| (tag.parse().expect("a tag"), count)).collect();
+    fn read_marks(&self, sight: &mut Sight, mut marks: Map<Tag, u64>) {
         for tag in self.markable.get(&sight.object).into_iter().flatten() {
             let count = marks.remove(tag);
             sight.sort(*tag, count.is_some());

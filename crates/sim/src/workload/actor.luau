@@ -25,15 +25,18 @@ local function mark(run: Run, tag: number)
     write_diary(run.self, tag, run.signature)
 end
 
+-- Each mark is one character, its tag's distance from the one before, so that any answer stays within its limit.
 local function describe(view: any): Note
-    local marks = {}
+    local marks, last = {}, 0
     for field, count in view.state do
         if string.sub(field, 1, 2) == "t-" then
-            table.insert(marks, if count == 1 then string.sub(field, 4) else `{string.sub(field, 4)}x{count}`)
+            local tag = tonumber(string.sub(field, 3))
+            table.insert(marks, utf8.char(tag - last) .. string.rep("\0", count - 1))
+            last = tag
         end
     end
     local note: Note = { id = view.id, version = view.version, age_ms = view.age_ms, secret = view.state._secret }
-    note.marks = table.concat(marks, " ")
+    note.marks = table.concat(marks)
     return note
 end
 
