@@ -223,6 +223,8 @@ impl Lane {
         let (now, clock_ms, events) = (context.now, self.clock_ms, &mut *context.events);
         let requests = self.queue.iter_mut_from(first).take_while(|it| it.request.seq <= last).map(|pending| {
             pending.last_sent = now;
+            // A new owner's clock lacks whatever the last did not log. An earlier stamp can only expire sooner.
+            pending.request.born_ms = pending.request.born_ms.min(clock_ms);
             if pending.first_sent.is_none() {
                 pending.first_sent = Some(now);
                 pending.request.born_ms = clock_ms;

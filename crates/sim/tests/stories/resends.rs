@@ -161,3 +161,21 @@ fn a_long_idle_shard_takes_a_request_that_was_first_sent_before_every_node_resta
     nodes.iter().for_each(|node| cluster.start(*node));
     cluster.wait(request).unwrap();
 }
+
+#[test]
+fn a_request_stamped_just_after_a_long_outage_is_taken_once_every_node_has_restarted() {
+    let mut cluster = world();
+    let counter = cluster.object_on(1, "counter", &[]);
+    let nodes = cluster.nodes();
+    cluster.run_for(5 * SECOND);
+    cluster.network.cut(&nodes, &nodes);
+    cluster.run_for(11 * 60 * SECOND);
+    // The next owner adds the outage to the shard's clock, and tells the client before it has logged that.
+    cluster.network.heal();
+    cluster.get(&counter).unwrap();
+    nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    let request = cluster.begin(&counter, Op::Get { items: false });
+    cluster.run_for(10 * MS);
+    nodes.iter().for_each(|node| cluster.start(*node));
+    cluster.wait(request).unwrap();
+}
