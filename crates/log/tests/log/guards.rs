@@ -51,6 +51,56 @@ fn a_winner_whose_disk_goes_back_does_not_win_the_same_term_again() {
 }
 
 #[test]
+fn a_voter_refuses_a_winner_that_has_forgotten_its_term_and_heard_out_only_a_learner_and_the_old_owner() {
+    let mut sim = Sim::settled(1, Setup { round_trip: 40 * MS, ..idle() });
+    sim.process(0).log.set_members(0, vec![0, 1, 2, 4]);
+    sim.wait(SECOND, MS, |sim| !sim.status(4).is_empty());
+    (0..4).for_each(|other| sim.cut_both_ways(4, other));
+    sim.run_for(200 * MS);
+    assert_eq!(sim.owner_status(0).unwrap().learners, [4]);
+
+    let (before_election, term) = (sim.node(1).disk.clone(), sim.status(1)[0].term + 1);
+    (1..4).for_each(|other| sim.cut_both_ways(0, other));
+    sim.wait(SECOND, MS, |sim| sim.status(3)[0].term == term);
+    sim.cuts.insert((1, 3));
+    sim.wait(SECOND, MS, |sim| sim.status(2)[0].leader == Some(1));
+
+    // Node 3 has voted for node 1 and heard no more. Nodes 0 and 4 know nothing of the term.
+    sim.kill(2);
+    sim.cuts.clear();
+    [0, 1, 4].into_iter().for_each(|other| sim.cut_both_ways(3, other));
+    [0, 3].into_iter().for_each(|voter| sim.process(voter).log.retire());
+    sim.replace_disk(1, before_election);
+    sim.run_for(2 * SECOND);
+    assert_eq!(sim.status(1)[0].term, term - 1);
+    sim.cuts.retain(|link| ![(1, 3), (3, 1)].contains(link));
+    sim.wait(5 * SECOND, MS, |sim| sim.owner(0).is_some());
+    assert!(sim.owner_status(0).unwrap().term > term);
+}
+
+#[test]
+fn voters_whose_disks_go_back_in_turn_do_not_vote_again_in_a_term_that_they_hear_of() {
+    let mut sim = Sim::settled(1, idle());
+    let before_election = [2, 3].map(|voter| (voter, sim.node(voter).disk.clone()));
+    (1..4).for_each(|other| sim.cut_both_ways(0, other));
+    sim.wait(SECOND, MS, |sim| sim.owner(0) == Some(1));
+    let term = sim.owner_status(0).unwrap().term;
+    sim.kill(1);
+    [2, 3].into_iter().for_each(|voter| sim.process(voter).log.retire());
+    sim.run_for(SECOND);
+
+    // Each hears out the other and node 0, which missed the election and so still wants that term.
+    for (voter, disk) in before_election {
+        sim.replace_disk(voter, disk);
+        sim.process(voter).log.retire();
+        sim.cuts.retain(|link| ![(0, voter), (voter, 0)].contains(link));
+        sim.run_for(2 * SECOND);
+    }
+    sim.wait(5 * SECOND, MS, |sim| sim.owner(0) == Some(0));
+    assert!(sim.owner_status(0).unwrap().term > term);
+}
+
+#[test]
 fn an_owner_notices_that_a_followers_log_has_gone_back() {
     let mut sim = Sim::settled(1, Setup { snapshot_after_bytes: 1 << 20, ..Setup::default() });
     let old = sim.node(2).disk.clone();

@@ -2,8 +2,8 @@
 
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
-use lanternfall_model::{MAP_OBJECT, MS, Map, NodeId, Packed, Principal, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, create_op, node_info};
+use lanternfall_model::{MAP_OBJECT, MS, Map, NodeId, Packed, Principal, SECOND, ShardInfo};
+use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, SimDisk, create_op, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -70,6 +70,31 @@ fn a_drained_node_leaves_the_map() {
     write_until(&mut cluster, 120, |cluster| cluster.map().node(2).is_none() && is_even(cluster, &[1, 3, 4, 5], 5));
     let refused = cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(1)))).unwrap_err();
     assert!(refused.message.contains("fewer than 4 nodes"), "{refused}");
+}
+
+#[test]
+fn a_founder_with_an_empty_disk_learns_that_a_group_has_left_all_its_founders() {
+    let mut cluster = filled(4, 1);
+    for node in 5..=11 {
+        administer(&mut cluster, Admin::Join(node_info(node)));
+        cluster.add_node(node);
+    }
+    assert!(cluster.poll_until(120 * SECOND, |cluster| is_even(cluster, &(1..=11).collect::<Vec<_>>(), 1)));
+    (2..=4).for_each(|node| _ = administer(&mut cluster, Admin::Drain(node)));
+    let is_whole = |cluster: &Cluster| {
+        let kept = cluster.host(1).status().unwrap().groups.len();
+        cluster.is_ready() && kept == cluster.map().shards.iter().filter(|shard| shard.members.contains(&1)).count()
+    };
+    write_until(&mut cluster, 120, |cluster| cluster.map().nodes.len() == 8 && is_whole(cluster));
+    let has_left = |shard: &ShardInfo| shard.id < 4 && !shard.members.contains(&1);
+    assert!(cluster.map().shards.iter().any(has_left), "{:#?}", cluster.map());
+    for node in 1..=4 {
+        cluster.crash(node, Crash::PowerLoss);
+        cluster.host_mut(node).is_scrapped = node != 1;
+    }
+    cluster.host_mut(1).disk = SimDisk::default();
+    cluster.start(1);
+    assert!(cluster.poll_until(20 * SECOND, is_whole), "{:#?}", cluster.host(1).status().unwrap().groups);
 }
 
 #[test]
