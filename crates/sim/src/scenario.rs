@@ -54,6 +54,8 @@ impl Scenario {
         let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
         let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
         let (is_stormy, has_heat) = (trouble != Trouble::OneVictim, trouble == Trouble::Storm && rng.u8(..40) == 0);
+        // Some bugs need many changes to be under way at once.
+        let is_dense = rng.u8(..4) == 0;
         Scenario {
             seed,
             trouble,
@@ -66,8 +68,9 @@ impl Scenario {
             step_delay: spread(rng, 20, 2 * MS),
             clients: rng.usize(2..5),
             actors: rng.usize(3..9),
-            requests: spread(rng, 50, 300) as usize,
-            storm: rng.u64(2 * SECOND..8 * SECOND) + if has_death { LONG_DEATH } else { 0 },
+            requests: if is_dense { rng.usize(250..=300) } else { spread(rng, 50, 300) as usize },
+            storm: rng.u64(2 * SECOND..8 * SECOND) / if is_dense { 6 } else { 1 }
+                + if has_death { LONG_DEATH } else { 0 },
             has_roles: rng.u8(..4) == 0,
             has_flood: is_stormy && rng.u8(..6) == 0,
             has_heat,

@@ -16,7 +16,7 @@ impl Plan {
     pub(super) fn add_duel(&mut self, scenario: &Scenario, rng: &mut Rng) {
         let pair = rng.choose_multiple(self.actors.iter().map(|actor| actor.id.clone()), 2);
         let (target, reader) = (&pair[1], &pair[0]);
-        let start = rng.u64(LENGTH..scenario.storm);
+        let start = rng.u64(LENGTH..=scenario.storm.max(LENGTH));
         let read = |bound| Action::Read { ids: vec![target.clone()], part: Part::State, bound };
         for at in (start - WARM_UP..start + LENGTH).step_by(BEAT as usize) {
             let tag = if rng.bool() {

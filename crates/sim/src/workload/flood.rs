@@ -15,7 +15,7 @@ pub struct Flood {
 impl Plan {
     pub(super) fn add_flood(&mut self, scenario: &Scenario, rng: &mut Rng) {
         let length = rng.u64(600 * MS..2000 * MS);
-        let start = rng.u64(..scenario.storm - length);
+        let start = rng.u64(..=scenario.storm.saturating_sub(length));
         // The first actor is the busiest.
         let places = [0, rng.usize(..self.actors.len())];
         let targets = places[..rng.usize(1..3)].iter().map(|place| self.actors[*place].id.clone()).collect();
