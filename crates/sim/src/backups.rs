@@ -8,7 +8,7 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Row, Script, cover_the_world, shard_addresses};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Micros, Name, Principal, Set};
+use lanternfall_model::{Code, Micros, Name, Principal, SECOND, Set};
 
 /// A complete backup, with its holds settled.
 #[derive(Default)]
@@ -58,7 +58,12 @@ impl Taker {
         if self.unsent.is_empty() && self.asked.iter().all(|request| cluster.outcome(*request).is_some()) {
             let (take, has_failed) = (self.take, !self.read_answers(cluster));
             match self.round {
-                Backup::Abandon { .. } => return Taker::begin(self.client, self.rng, faults, cluster),
+                Backup::Abandon { .. } => {
+                    // Takers that never paused could spoil each other's freezes for ever.
+                    let at = cluster.now() + self.rng.u64(..2 * SECOND);
+                    return faults
+                        .errand_at(at, move |faults, cluster| Taker::begin(self.client, self.rng, faults, cluster));
+                }
                 _ if has_failed => self.begin_round(Backup::Abandon { take }),
                 Backup::Freeze { .. } => self.begin_round(Backup::Capture { take }),
                 Backup::Capture { .. } if cover_the_world(&self.taken.captures) => {

@@ -175,8 +175,12 @@ impl Faults {
 
     /// Plans the next look at something that the operator is waiting for.
     pub fn soon(&mut self, cluster: &Cluster, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
+        self.errand_at(cluster.now() + 20 * MS, deed);
+    }
+
+    pub fn errand_at(&mut self, time: Micros, deed: impl FnOnce(&mut Faults, &mut Cluster) + 'static) {
         self.deeds_made += 1;
-        self.agenda.insert((cluster.now() + 20 * MS, self.deeds_made), (true, Box::new(deed)));
+        self.agenda.insert((time, self.deeds_made), (true, Box::new(deed)));
     }
 
     /// Cuts a node's power for so long that no other fault's end brings it back.
