@@ -6,18 +6,23 @@ use crate::cluster::{ClientIndex, Cluster, RequestId};
 use crate::faults::Faults;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Row, Script, cover_the_world, shard_addresses};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Page, Row, Settlement, cover_the_world, shard_addresses};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Micros, Name, Principal, SECOND, Set};
+use lanternfall_model::{Code, Micros, Name, Principal, SECOND};
 
-/// A complete backup, with its holds settled.
+/// A complete backup, with its holds and sends settled.
 #[derive(Default)]
 pub struct Taken {
     pub began: Micros,
     pub ended: Micros,
     pub captures: Vec<Captured>,
-    pub scripts: Vec<Script>,
-    pub rows: Vec<Row>,
+    pub pages: Vec<Page>,
+}
+
+impl Taken {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.pages.iter().flat_map(|page| &page.rows)
+    }
 }
 
 /// One try at a backup.
@@ -88,8 +93,7 @@ impl Taker {
                 Ok(Reply::Page(page)) => {
                     let shard = cluster.requests[request].object.clone();
                     self.unsent.extend(page.next.map(|at| (shard, Backup::Page { take: self.take, at })));
-                    self.taken.scripts.extend(page.scripts);
-                    self.taken.rows.extend(page.rows);
+                    self.taken.pages.push(*page);
                 }
                 Ok(_) => {}
                 Err(error) => {
@@ -104,10 +108,10 @@ impl Taker {
     }
 
     fn finish(mut self, faults: &mut Faults, cluster: &mut Cluster) {
-        let verdicts: Set<_> = self.taken.captures.iter().flat_map(|it| it.verdicts.iter().cloned()).collect();
-        let holds: usize = self.taken.rows.iter().map(|row| row.holds.len()).sum();
-        cluster.tell(format!("a backup is complete, with {holds} holds and {} verdicts", verdicts.len()));
-        self.taken.rows.iter_mut().for_each(|row| row.settle(&verdicts));
+        let holds: usize = self.taken.rows().map(|row| row.holds.len()).sum();
+        cluster.tell(format!("a backup is complete, with {holds} holds"));
+        let settlement = Settlement::of(self.taken.captures.clone());
+        self.taken.pages.iter_mut().for_each(|page| settlement.settle(page));
         faults.backups.push(Taken { ended: cluster.now(), ..self.taken });
     }
 }

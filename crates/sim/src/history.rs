@@ -219,7 +219,7 @@ impl<'a> History<'a> {
         sent.iter().for_each(|(request, tag)| history.read_request(*request, *tag));
         cluster.clients().for_each(|client| history.read_follows(client));
         for backup in &ending.backups {
-            let sights: Vec<_> = backup.rows.iter().map(|row| history.backup_sight(backup, row, false)).collect();
+            let sights: Vec<_> = backup.rows().map(|row| history.backup_sight(backup, row, false)).collect();
             history.sights.extend(sights);
         }
         for object in ending.objects.values() {

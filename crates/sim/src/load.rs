@@ -19,6 +19,8 @@ const LATER_WAVES: std::ops::Range<usize> = 2..8;
 const DIRECTORS_CAUTION: Micros = 63 * SECOND;
 /// For each of a node's two shards, enough to look hot in one report.
 const HEAT: usize = 10_000;
+const REPORT_INTERVAL: Micros = 2 * SECOND;
+const HOT_REPORTS: usize = 4;
 
 pub fn plan_flood(faults: &mut Faults, plan: &Plan, flood: &Flood, start: Micros, rng: &mut Rng) {
     let (during, gap) = (start + flood.during.start..start + flood.during.end, rng.u64(2 * MS..8 * MS));
@@ -53,9 +55,11 @@ pub fn heat(cluster: &mut Cluster, object: &str) -> bool {
     cluster.run_for(DIRECTORS_CAUTION);
     let (map, hot) = (cluster.map().clone(), cluster.map().shard_of(object).members[0]);
     cluster.tell(format!("node {hot} gets hot"));
-    for shard in map.shards.iter().filter(|shard| shard.members[0] == hot) {
-        let id = cluster.id_in(shard.id, "heat");
-        (0..HEAT).for_each(|_| _ = cluster.begin(&id, Op::Get { items: false }));
-    }
-    cluster.poll_until(10 * SECOND, |cluster| cluster.map().plan.homes != map.plan.homes)
+    (0..HOT_REPORTS).any(|_| {
+        for shard in map.shards.iter().filter(|shard| shard.members[0] == hot) {
+            let id = cluster.id_in(shard.id, "heat");
+            (0..HEAT).for_each(|_| _ = cluster.begin(&id, Op::Get { items: false }));
+        }
+        cluster.poll_until(REPORT_INTERVAL, |cluster| cluster.map().plan.homes != map.plan.homes)
+    })
 }

@@ -16,19 +16,20 @@ pub fn check(history: &History) -> Verdict {
     history.ending.backups.iter().try_for_each(|backup| {
         check_contents(history, backup)
             .and_then(|()| check_items(history, backup))
-            .and_then(|()| backup.rows.iter().try_for_each(|row| check_plans(history, backup, row)))
+            .and_then(|()| backup.rows().try_for_each(|row| check_plans(history, backup, row)))
             .map_err(|fault| format!("in the backup from {} to {} ms, {fault}", backup.began / MS, backup.ended / MS))
     })
 }
 
 fn check_contents(history: &History, backup: &Taken) -> Verdict {
-    let ids: Set<_> = backup.rows.iter().map(|row| &row.id).collect();
+    let ids: Set<_> = backup.rows().map(|row| &row.id).collect();
     let counted: u64 = backup.captures.iter().map(|captured| captured.objects).sum();
-    require!(ids.len() == backup.rows.len(), "an object comes twice");
-    require!(counted as usize == ids.len() + backup.scripts.len(), "the pages do not hold all {counted} entries");
-    require!(backup.scripts.iter().any(|script| script.creator == OPERATOR), "the script is missing");
+    require!(ids.len() == backup.rows().count(), "an object comes twice");
+    let scripts: Vec<_> = backup.pages.iter().flat_map(|page| &page.scripts).collect();
+    require!(counted as usize == ids.len() + scripts.len(), "the pages do not hold all {counted} entries");
+    require!(scripts.iter().any(|script| script.creator == OPERATOR), "the script is missing");
     for actor in &history.plan.actors {
-        let row = backup.rows.iter().find(|row| row.id == actor.id);
+        let row = backup.rows().find(|row| row.id == actor.id);
         require!(row.is_some_and(|row| row.object.creator == actor.creator), "{} is missing or another's", actor.id);
     }
     for (spawn, child) in history.plan.children() {
@@ -41,7 +42,7 @@ fn check_contents(history: &History, backup: &Taken) -> Verdict {
 fn check_items(history: &History, backup: &Taken) -> Verdict {
     let plan = history.plan;
     let is_older = |tag| history.acknowledged_at(tag).is_some_and(|at| at < backup.began);
-    let sights: Vec<_> = backup.rows.iter().map(|row| history.backup_sight(backup, row, true)).collect();
+    let sights: Vec<_> = backup.rows().map(|row| history.backup_sight(backup, row, true)).collect();
     let shown: Set<_> = sights.iter().flat_map(|sight| &sight.shows).collect();
     for sight in &sights {
         require!(sight.oddity.is_none(), "{} shows {:?}", sight.object, sight.oddity);
@@ -65,7 +66,7 @@ fn check_items(history: &History, backup: &Taken) -> Verdict {
             doubtful += gems;
         }
     }
-    let found: u64 = backup.rows.iter().map(|row| row.object.items.count(GEMS.as_bytes())).sum();
+    let found: u64 = backup.rows().map(|row| row.object.items.count(GEMS.as_bytes())).sum();
     require!((least..=least + doubtful).contains(&found), "there are {found} gems, of {least} and {doubtful} in doubt");
     Ok(())
 }
@@ -83,12 +84,11 @@ fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
     let kept: BTreeSet<_> = plans.watches.iter().map(|watch| &watch.target).collect();
     require!(kept == watched, "{} has the watches {kept:?}, and set {watched:?}", row.id);
     let armed: BTreeSet<_> = timers::alarms_left(history, &diary)?.into_keys().collect();
-    let kept: BTreeSet<_> =
-        plans.timers.iter().filter(|it| it.every_ms.is_none() && !it.name.is_empty()).map(|it| &*it.name).collect();
-    // A timer that has just fired is a suspended handler until its first turn ends, and those are left out.
-    let running: u64 = backup.captures.iter().map(|captured| captured.suspended_handlers).sum();
+    let kept: BTreeSet<_> = plans.timers.iter().filter(|it| it.every_ms.is_none()).map(|it| &*it.name).collect();
+    // A timer that has just fired is a suspended handler until its first turn ends.
+    let running = backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id).count();
     require!(
-        kept.is_subset(&armed) && (armed.len() - kept.len()) as u64 <= running.min(1),
+        kept.is_subset(&armed) && armed.len() - kept.len() <= running.min(1),
         "{} has the timers {kept:?}, and set {armed:?}",
         row.id
     );
