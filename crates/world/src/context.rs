@@ -19,6 +19,11 @@ pub struct Context {
 }
 
 impl Context {
+    /// For measuring work. Without a clock it stands still.
+    pub fn real_time(&self) -> Micros {
+        self.watchdog.map_or(0, |clock| clock())
+    }
+
     /// Tells whether `span` has passed from now, in real time. Without a clock it never has.
     pub fn time_limit(&self, span: Micros) -> impl Fn() -> bool + use<> {
         let limit = self.watchdog.map(|clock| (clock, clock() + span));

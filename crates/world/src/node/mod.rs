@@ -17,10 +17,16 @@ use shards::{Leased, Shards};
 use std::ops::RangeInclusive;
 use std::{io, sync::Arc};
 
-/// The script work of one step, in the engine's units of about a nanosecond. Leases and the log come between steps.
-const STEP_BUDGET: u64 = 4_000_000;
-/// The same in real time, where there is a clock: a busy machine runs far slower than the count assumes.
+/// Script work is measured by the engine's count, and also by the clock if there is one: a busy machine runs far
+/// slower than the count assumes.
+const UNITS_PER_MICRO: u64 = 1_000;
+/// The script work of one step at most. Leases and the log come between steps.
 const STEP_TIME: Micros = 4_000;
+/// Once every shard has had a turn, a backlog gets this long, or as long as the step's input and log took.
+///
+/// A commit takes several steps on each of three nodes, so long steps delay shards that have no backlog several times
+/// over. But a node that is flooded with input must not spend most of its time reading it.
+const BACKLOG_TIME: Micros = 1_000;
 
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
 /// `poll_output`. Frames between nodes may be lost, repeated or reordered.
@@ -34,6 +40,9 @@ pub struct Node {
     /// When each node last asked who owns a shard that this one backs.
     askers: lanternfall_model::Map<(ShardId, lanternfall_model::NodeId), Micros>,
     inbox: Vec<PeerMessage>,
+    /// By the watchdog's clock.
+    input_began: Micros,
+    last_input_time: Micros,
     placement: placement::Placement,
     cx: Context,
     engine: Engine,
@@ -62,6 +71,8 @@ impl Node {
             redirected: Vec::new(),
             askers: Default::default(),
             inbox: Vec::new(),
+            input_began: 0,
+            last_input_time: 0,
             placement: Default::default(),
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map.clone()), now),
@@ -82,6 +93,7 @@ impl Node {
         // No two steps share a time, so "sent no earlier than it was asked for" also means "sent after".
         self.cx.link.now = now.max(self.cx.link.now + 1);
         self.cx.link.unix_ms = unix_ms;
+        self.input_began = self.cx.real_time();
         self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
     }
 
@@ -228,11 +240,20 @@ impl Node {
 
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
-        let mut spent = 0;
-        let is_late = self.cx.time_limit(STEP_TIME);
-        while spent < STEP_BUDGET && (spent == 0 || !is_late()) {
+        let began = self.cx.real_time();
+        // One large frame is no flood, so the last step must have had as much input.
+        let input_time = began - self.input_began;
+        let flood_time = std::mem::replace(&mut self.last_input_time, input_time).min(input_time);
+        let backlog_time = flood_time.clamp(BACKLOG_TIME, STEP_TIME);
+        let (mut spent, mut first_turns) = (0, self.shards.owners.iter().filter(|owner| owner.has_work()).count());
+        loop {
+            let taken = (self.cx.real_time() - began).max(spent / UNITS_PER_MICRO);
+            if spent > 0 && taken >= if first_turns > 0 { STEP_TIME } else { backlog_time } {
+                break;
+            }
             let Some(owner) = self.shards.next_with_work() else { break };
             spent += owner.run_queue(&mut self.engine, &mut self.cx);
+            first_turns = first_turns.saturating_sub(1);
         }
         // A lost shard may leave many behind, so they are freed a few at a time.
         let kept = self.cx.abandoned.len().saturating_sub(2_000);
