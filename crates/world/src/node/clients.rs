@@ -5,7 +5,9 @@ use crate::owner::no_such_object;
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, Role, Set, ShardId, check_id, limits, wire};
+use lanternfall_model::{
+    Code, Error, MS, Map, Micros, Name, Principal, Role, SECOND, Set, ShardId, check_id, limits, wire,
+};
 
 const PEEKS: usize = 100_000;
 /// Creators' reads are refused sooner, so that they cannot keep others' out.
@@ -36,6 +38,8 @@ pub struct Clients {
     /// What connections have been sent in this step.
     peeked_bytes: Map<ClientId, usize>,
     given_map: Set<ClientId>,
+    /// When each connection last asked who owns a shard that this node backs.
+    askers: Map<ShardId, Map<ClientId, Micros>>,
     next_check: Micros,
 }
 
@@ -55,6 +59,7 @@ impl Node {
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.holders.remove(&client);
+        self.clients.askers.values_mut().for_each(|askers| _ = askers.remove(&client));
         self.shards.owners.iter_mut().for_each(|owner| owner.handle_client_closed(client));
     }
 
@@ -146,7 +151,21 @@ impl Node {
                 let message = ToClient::Owner { shard, reign: owner.reign, clock_ms: owner.clock_ms(), map_version };
                 self.cx.link.send_to_client(client, &message);
             }
-            None => self.redirect_client(client, shard),
+            None => {
+                if self.is_listed(shard, self.cx.link.me) {
+                    self.clients.askers.entry(shard).or_default().insert(client, self.cx.link.now);
+                }
+                self.redirect_client(client, shard);
+            }
+        }
+    }
+
+    /// Tells the clients that lately asked who owns the shard that this node now does, ahead of their next probe.
+    pub(super) fn answer_asking_clients(&mut self, shard: ShardId) {
+        for (client, asked) in self.clients.askers.remove(&shard).unwrap_or_default() {
+            if self.cx.link.now < asked + SECOND {
+                self.locate(client, shard);
+            }
         }
     }
 

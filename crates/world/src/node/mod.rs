@@ -197,6 +197,7 @@ impl Node {
         self.placement.next_check = 0;
         self.learn_owner(shard, self.cx.link.me, reign);
         self.answer_askers(shard, reign);
+        self.answer_asking_clients(shard);
     }
 
     fn end_reign(&mut self, shard: ShardId) {

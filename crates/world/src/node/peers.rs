@@ -155,7 +155,7 @@ impl Node {
         }
     }
 
-    fn is_listed(&self, shard: ShardId, node: NodeId) -> bool {
+    pub(super) fn is_listed(&self, shard: ShardId, node: NodeId) -> bool {
         self.cx.link.routes.members(shard).contains(&node)
     }
 
