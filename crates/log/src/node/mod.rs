@@ -242,29 +242,35 @@ impl<M: Machine> Log<M> {
         });
     }
 
+    /// The events that cannot wait for a later step. Saved entries can, and `deadline` then asks for that step.
+    pub fn poll_urgent_event(&mut self) -> Option<Event<M>> {
+        self.cx.deposed.pop_front().map(|shard| Event::Deposed { shard }).or_else(|| self.events.pop_front())
+    }
+
+    pub fn has_undelivered(&self) -> bool {
+        !self.deliverable.is_empty()
+    }
+
+    /// Groups take turns to deliver, an entry at a time.
     pub fn poll_event(&mut self) -> Option<Event<M>> {
         loop {
-            if let Some(shard) = self.cx.deposed.pop_front() {
-                return Some(Event::Deposed { shard });
-            }
-            if let Some(event) = self.events.pop_front() {
+            if let Some(event) = self.poll_urgent_event() {
                 return Some(event);
             }
-            let Some(&shard) = self.deliverable.front() else { return self.poll_snapshot_wanted() };
-            let group = self.groups.all.get_mut(&shard);
-            let Some(group) = group else {
-                self.deliverable.pop_front();
-                continue;
-            };
+            let Some(shard) = self.deliverable.pop_front() else { return self.poll_snapshot_wanted() };
+            let Some(group) = self.groups.all.get_mut(&shard) else { continue };
             let delivery = group.deliver(&mut self.cx);
+            if group.can_deliver() {
+                self.deliverable.push_back(shard);
+            }
             if group.needs_flush() || group.ending.is_some() {
                 self.groups.touch(shard);
             }
             match delivery {
                 Some(Delivery::Entry(data)) => return Some(Event::Committed { shard, data }),
                 Some(Delivery::Leading { term }) => return Some(Event::Leading { shard, term }),
-                None => self.deliverable.pop_front(),
-            };
+                None => {}
+            }
         }
     }
 
@@ -284,7 +290,7 @@ impl<M: Machine> Log<M> {
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
         let has_work = !self.groups.dirty.is_empty() || self.cx.links.has_unsealed() || self.cx.wal.can_write();
-        if has_work { self.cx.now } else { self.next_timer }
+        if has_work || self.has_undelivered() { self.cx.now } else { self.next_timer }
     }
 
     /// Whether no other node can own the shard at `now`.

@@ -4,6 +4,7 @@ mod clients;
 mod peers;
 mod placement;
 mod shards;
+mod time_shares;
 
 use crate::context::{Context, Link, Usage};
 use crate::directory::MAP_ID;
@@ -16,17 +17,7 @@ use lanternfall_script::{Engine, Script};
 use shards::{Leased, Shards};
 use std::ops::RangeInclusive;
 use std::{io, sync::Arc};
-
-/// Script work is measured by the engine's count, and also by the clock if there is one: a busy machine runs far
-/// slower than the count assumes.
-const UNITS_PER_MICRO: u64 = 1_000;
-/// The script work of one step at most. Leases and the log come between steps.
-const STEP_TIME: Micros = 4_000;
-/// Once every shard has had a turn, a backlog gets this long, or as long as the step's input and log took.
-///
-/// A commit takes several steps on each of three nodes, so long steps delay shards that have no backlog several times
-/// over. But a node that is flooded with input must not spend most of its time reading it.
-const BACKLOG_TIME: Micros = 1_000;
+use time_shares::{Allowance, TimeShares};
 
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
 /// `poll_output`. Frames between nodes may be lost, repeated or reordered.
@@ -40,9 +31,7 @@ pub struct Node {
     /// When each node last asked who owns a shard that this one backs.
     askers: lanternfall_model::Map<(ShardId, lanternfall_model::NodeId), Micros>,
     inbox: Vec<PeerMessage>,
-    /// By the watchdog's clock.
-    input_began: Micros,
-    last_input_time: Micros,
+    time_shares: TimeShares,
     placement: placement::Placement,
     cx: Context,
     engine: Engine,
@@ -71,8 +60,7 @@ impl Node {
             redirected: Vec::new(),
             askers: Default::default(),
             inbox: Vec::new(),
-            input_began: 0,
-            last_input_time: 0,
+            time_shares: TimeShares::default(),
             placement: Default::default(),
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map.clone()), now),
@@ -85,7 +73,7 @@ impl Node {
             first_map: map,
         };
         node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
-        node.take_log_events()?;
+        node.take_log_events(&mut Allowance::of(Micros::MAX))?;
         Ok(node)
     }
 
@@ -93,7 +81,7 @@ impl Node {
         // No two steps share a time, so "sent no earlier than it was asked for" also means "sent after".
         self.cx.link.now = now.max(self.cx.link.now + 1);
         self.cx.link.unix_ms = unix_ms;
-        self.input_began = self.cx.real_time();
+        self.time_shares.begin_step(self.cx.real_time());
         self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
     }
 
@@ -112,7 +100,8 @@ impl Node {
         for message in std::mem::take(&mut self.cx.link.to_self) {
             self.handle_peer_message(self.cx.link.me, message);
         }
-        self.step_log();
+        let mut for_entries = self.time_shares.for_entries();
+        self.step_log(&mut for_entries);
         self.wake_watchers();
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
         self.run_scripts();
@@ -129,7 +118,7 @@ impl Node {
             }
         }
         if has_proposed {
-            self.step_log();
+            self.step_log(&mut for_entries);
         }
 
         let now = self.cx.link.now;
@@ -147,9 +136,9 @@ impl Node {
         self.redirected.clear();
     }
 
-    fn step_log(&mut self) {
+    fn step_log(&mut self, allowance: &mut Allowance) {
         self.log.step(self.cx.link.now);
-        self.take_log_events().expect("a saved entry must be readable; is a newer version in this cluster?");
+        self.take_log_events(allowance).expect("a saved entry must be readable; is a newer version in this cluster?");
         while let Some((to, message)) = self.log.poll_message() {
             self.cx.link.send(to, PeerMessage::Log(message));
         }
@@ -161,10 +150,15 @@ impl Node {
         }
     }
 
-    fn take_log_events(&mut self) -> io::Result<()> {
-        while let Some(event) = self.log.poll_event() {
+    fn take_log_events(&mut self, allowance: &mut Allowance) -> io::Result<()> {
+        let began = self.cx.real_time();
+        loop {
+            let may_apply = !self.log.has_undelivered() || allowance.is_left(self.cx.real_time() - began);
+            let event = if may_apply { self.log.poll_event() } else { self.log.poll_urgent_event() };
+            let Some(event) = event else { return Ok(()) };
             match event {
                 Event::Committed { shard, data } => {
+                    allowance.spend_on_entry(data.len());
                     if let Some(child) = self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)? {
                         self.log.fork(shard, child.shard, Box::new(child));
                         if let Some(&term) = self.shards.terms.get(&shard) {
@@ -185,7 +179,6 @@ impl Node {
                 }
             }
         }
-        Ok(())
     }
 
     fn begin_reign(&mut self, shard: ShardId, term: u64) {
@@ -242,24 +235,15 @@ impl Node {
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
         let began = self.cx.real_time();
-        // One large frame is no flood, so the last step must have had as much input.
-        let input_time = began - self.input_began;
-        let flood_time = std::mem::replace(&mut self.last_input_time, input_time).min(input_time);
-        let backlog_time = flood_time.clamp(BACKLOG_TIME, STEP_TIME);
-        let (mut spent, mut first_turns) = (0, self.shards.owners.iter().filter(|owner| owner.has_work()).count());
-        loop {
-            let taken = (self.cx.real_time() - began).max(spent / UNITS_PER_MICRO);
-            if spent > 0 && taken >= if first_turns > 0 { STEP_TIME } else { backlog_time } {
-                break;
-            }
+        let mut allowance = self.time_shares.for_scripts(began, self.log.has_undelivered());
+        while allowance.is_left(self.cx.real_time() - began) {
             let Some(owner) = self.shards.next_with_work() else { break };
-            spent += owner.run_queue(&mut self.engine, &mut self.cx);
-            first_turns = first_turns.saturating_sub(1);
+            allowance.spend(owner.run_queue(&mut self.engine, &mut self.cx));
         }
         // A lost shard may leave many behind, so they are freed a few at a time.
         let kept = self.cx.abandoned.len().saturating_sub(2_000);
         self.cx.abandoned.drain(kept..).for_each(|handler| self.engine.discard(handler));
-        if spent == 0 {
+        if allowance.is_untouched() {
             self.engine.collect();
         }
     }
