@@ -26,7 +26,12 @@ async fn promises_hold(up_args: &[&str], kinds: &[Kind], manner: Manner) {
 async fn every_promise_holds_through_every_kind_of_fault() {
     promises_hold(&[], &[], Manner::default()).await;
 
-    // Relays, sealed datagrams and TLS, and a node that never comes back.
+    // Relays, sealed datagrams and TLS, a node that never comes back, and a restore.
     let kinds = [Kind::Kill, Kind::Pause, Kind::EmptyDisk, Kind::Blackout, Kind::Join, Kind::Ambush];
-    promises_hold(&["--tls", "--cell-size=2"], &kinds, Manner { direct: true, abandon: true, hold_s: None }).await;
+    promises_hold(
+        &["--tls", "--cell-size=2"],
+        &kinds,
+        Manner { direct: true, abandon: true, hold_s: None, restores: 1 },
+    )
+    .await;
 }

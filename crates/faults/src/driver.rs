@@ -58,6 +58,16 @@ pub fn event(name: &str, args: Json) -> Op {
 impl Driver {
     /// `via` maps nodes' addresses to those that the library should dial.
     pub async fn connect(cluster: &ClusterFile, via: Map<String, String>) -> Result<Arc<Driver>> {
+        Driver::new(cluster, via).await.map(Arc::new)
+    }
+
+    /// Goes on with this run's ids and keys on another cluster, from the given record.
+    pub async fn move_to(&self, cluster: &ClusterFile, entries: Vec<Entry>) -> Result<Arc<Driver>> {
+        let (record, run, next_token) = (self.record.with_entries(entries), self.run.clone(), self.token().into());
+        Ok(Arc::new(Driver { record, run, next_token, ..Driver::new(cluster, Map::default()).await? }))
+    }
+
+    async fn new(cluster: &ClusterFile, via: Map<String, String>) -> Result<Driver> {
         let http = Http::new(cluster)?;
         let mut clients = Vec::new();
         for _ in 0..CLIENTS {
@@ -65,7 +75,7 @@ impl Driver {
         }
         let by_library = (0..http.nodes().len()).map(|at| Route::Library { client: at % CLIENTS });
         let routes = by_library.zip(http.nodes()).flat_map(|(library, node)| [library, Route::Http { node }]).collect();
-        Ok(Arc::new(Driver {
+        Ok(Driver {
             record: Recorder::default(),
             http,
             clients,
@@ -77,7 +87,7 @@ impl Driver {
             old_made_asks: Mutex::default(),
             routes,
             next_token: AtomicU64::new(1),
-        }))
+        })
     }
 
     /// Stops the load, and waits for what is under way.

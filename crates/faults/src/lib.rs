@@ -12,6 +12,7 @@ mod load;
 mod local;
 mod nemesis;
 pub mod record;
+mod restore;
 pub mod run;
 mod summary;
 pub mod timed;

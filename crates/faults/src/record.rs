@@ -142,6 +142,11 @@ impl Default for Recorder {
 }
 
 impl Recorder {
+    /// Another record on the same clock.
+    pub fn with_entries(&self, entries: Vec<Entry>) -> Recorder {
+        Recorder { start: self.start, entries: Mutex::new(entries) }
+    }
+
     pub fn now(&self) -> Micros {
         self.start.elapsed().as_micros() as Micros
     }

@@ -6,6 +6,7 @@ use crate::load::{self, Lane, Mix, backups::Operator, furnaces};
 use crate::local::{Layout, Local};
 use crate::nemesis::{Kind, Nemesis};
 use crate::record::{self, Entry, Fault};
+use crate::restore;
 use crate::summary::Summary;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -56,6 +57,9 @@ pub struct Manner {
     /// Kill one more node at the end, and require the world to come to rest without it
     #[arg(long)]
     pub abandon: bool,
+    /// Afterwards, restore this many of the run's backups into new clusters, and check each
+    #[arg(long, default_value_t = 0)]
+    pub restores: usize,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -86,13 +90,14 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
     let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
     kinds.retain(is_possible);
     let (program, dir) = (layout.program.clone(), &layout.dir);
-    let operator = Operator { program, cluster: dir.join("cluster.json"), file: dir.join("backup.jsonl") };
+    let (file, keeps_all) = (dir.join("backup.jsonl"), manner.restores > 0);
+    let operator = Operator { program, cluster: dir.join("cluster.json"), file, keeps_all };
     let joiners = faults.rounds * kinds.iter().filter(|kind| **kind == Kind::Join).count();
     let mut cluster = Local::start(layout, !manner.direct, joiners).await?;
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
     let mut nemesis = Nemesis { cluster: &mut cluster, lane: lane.fork() };
-    load.start(&mut lane, operator).await?;
+    load.start(&mut lane, operator.clone()).await?;
 
     let (objects, mut rng) = (driver.objects.lock().unwrap().clone(), lane.rng.fork());
     'rounds: for _ in 0..faults.rounds {
@@ -119,7 +124,35 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
     if let Some((node, why)) = cluster.take_ended() {
         driver.record.push(Entry::NodeFailed { at: driver.record.now(), node, why });
     }
-    conclude(&driver, &cluster.layout.dir.join("record.jsonl"))
+    let mut verdict = conclude(&driver, &cluster.layout.dir.join("record.jsonl"))?;
+    if manner.restores > 0 {
+        let layout = cluster.layout.clone();
+        drop(cluster);
+        verdict.report.add("restores", restore_some(&mut lane, &operator, &layout, manner.restores).await?);
+    }
+    Ok(verdict)
+}
+
+async fn restore_some(
+    lane: &mut Lane,
+    operator: &Operator,
+    old: &Layout,
+    count: usize,
+) -> Result<Vec<(String, Report)>> {
+    let taken = |entry: &Entry| match entry {
+        Entry::Backup(backup) if backup.objects.is_ok() => Some(backup.clone()),
+        _ => None,
+    };
+    let backups = lane.rng.choose_multiple(lane.driver.record.entries().iter().filter_map(taken), count);
+    let mut reports = Vec::new();
+    for backup in backups {
+        let name = format!("restored-{}", backup.began);
+        // One node more, so that the shards differ, and other ports, which the old clients do not dial.
+        let port = if old.port == 0 { 0 } else { old.port + 2 * old.nodes as u16 };
+        let layout = Layout { dir: old.dir.join(&name), nodes: old.nodes + 1, port, ..old.clone() };
+        reports.push((name, restore::rehearse(&lane.driver, &backup, &operator.file_of(backup.began), layout).await?));
+    }
+    Ok(reports)
 }
 
 /// Loads a cluster that something else is breaking, and which must be whole again when the time is up.
@@ -132,7 +165,8 @@ pub async fn on_given_cluster(
 ) -> Result<Verdict> {
     let driver = Driver::connect(&ClusterFile::read(&cluster)?, Default::default()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
-    load.start(&mut lane, Operator { program, cluster, file: record.with_extension("backup") }).await?;
+    let operator = Operator { program, cluster, file: record.with_extension("backup"), keeps_all: false };
+    load.start(&mut lane, operator).await?;
     sleep(time).await;
     // Any node may have been paused or out of reach at any time.
     let (nodes, now) = (driver.http.nodes(), driver.record.now());

@@ -79,6 +79,18 @@ pub fn check(entries: &[Entry]) -> Report {
 }
 
 impl Report {
+    /// Adds other reports, as the findings of one more checker.
+    pub fn add(&mut self, name: &'static str, reports: Vec<(String, Report)>) {
+        let mut all = Findings::default();
+        for (label, report) in reports {
+            for (checker, Findings { claims, violations }) in report.0 {
+                all.claims += claims;
+                all.violations.extend(violations.iter().map(|violation| format!("{label}, {checker}: {violation}")));
+            }
+        }
+        self.0.push((name, all));
+    }
+
     pub fn broken(&self) -> Vec<&'static str> {
         self.0.iter().filter(|(_, findings)| !findings.violations.is_empty()).map(|(name, _)| *name).collect()
     }
