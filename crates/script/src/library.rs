@@ -6,6 +6,7 @@
 use crate::budget::*;
 use crate::context::Context;
 use crate::luau::{Flow, Kind, Known, Native, Slot, Stack};
+use crate::meter::Stop;
 use crate::{failure, order, state, value, world};
 use lanternfall_model::{Code, Error};
 use std::ffi::CStr;
@@ -84,6 +85,13 @@ fn find(stack: Stack, context: &mut Context) -> Guarded {
 fn split(stack: Stack, _: &mut Context) -> Guarded {
     stack.meter().charge(text_length(stack, 1) * 10);
     search_plainly(stack)
+}
+
+/// The allocator would let a result through whose block is a power of two.
+fn repeat(stack: Stack, _: &mut Context) -> Guarded {
+    // A number is turned into text, of one byte at least.
+    let bytes = stack.text(1).map_or(1, <[u8]>::len) * stack.coerced_integer(2).unwrap_or(0).max(0) as usize;
+    if bytes > STRING_BYTES { Err(stack.meter().stop(Stop::String).into()) } else { Ok(Flow::Builtin) }
 }
 
 /// Replaces a reference that would be shown by its address, which differs from run to run.
@@ -267,6 +275,7 @@ fn guard_strings(stack: Stack) {
     }
     guard(stack, c"find", find);
     guard(stack, c"format", format);
+    guard(stack, c"rep", repeat);
     guard(stack, c"split", split);
 }
 

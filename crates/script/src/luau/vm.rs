@@ -163,8 +163,8 @@ unsafe extern "C-unwind" fn on_allocate(
     }
 }
 
-/// Refuses a script's huge block before it is filled. The VM's string table must be allowed to grow, and its size
-/// is a power of two; a script's table that doubles past the limit is stopped by `on_allocate`.
+/// Refuses a script's huge block before it is filled. The VM's string table and registry must be allowed to grow, and
+/// their sizes are powers of two. A script's own block of such a size stops it in `on_allocate`, and it gets no more.
 unsafe extern "C" fn allocate(shared: *mut c_void, block: *mut c_void, old_size: usize, size: usize) -> *mut c_void {
     let shared = unsafe { &*shared.cast::<Shared>() };
     // Luau keeps each block's size, and asks for none near `isize::MAX`.
@@ -176,7 +176,8 @@ unsafe extern "C" fn allocate(shared: *mut c_void, block: *mut c_void, old_size:
         return ptr::null_mut();
     }
     let in_script = !shared.context.get().is_null();
-    if in_script && size > old_size && !shared.meter.allows_block(size) && !size.is_power_of_two() {
+    let may_be_the_vms = || size.is_power_of_two() && shared.meter.stopped().is_none();
+    if in_script && size > old_size && !shared.meter.allows_block(size) && !may_be_the_vms() {
         shared.meter.stop(Stop::Block);
         return ptr::null_mut();
     }

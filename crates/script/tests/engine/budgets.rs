@@ -168,3 +168,23 @@ fn the_documented_sizes_fit() {
         assert_eq!(Rig::new(body, json!({})).run(), Ok(json!(expected)), "{body}");
     }
 }
+
+/// The allocator lets such a block through, since it may be the VM's own string table.
+#[test]
+fn a_string_whose_block_is_a_power_of_two_is_not_made_either() {
+    for header in 0..128 {
+        let mut rig = Rig::new(&format!("return #string.rep('x', 2 ^ 26 - {header})"), json!({}));
+        assert_eq!(rig.run().unwrap_err().code, Code::Limit);
+        assert!(rig.engine.heap_bytes() < 1 << 20, "{header}: {} bytes", rig.engine.heap_bytes());
+
+        // Straight code may run a few instructions past the one that stopped it.
+        let body = format!(
+            "local s, pad = string.rep('x', 2 ^ 18), string.rep('x', {header})
+            s = s .. s .. s .. s .. s .. s .. s .. string.sub(s, {header} + 1)
+            s = s .. s .. pad; s = s .. s .. pad; s = s .. s .. pad; s = s .. s .. pad; return #s"
+        );
+        let mut rig = Rig::new(&body, json!({}));
+        assert_eq!(rig.run().unwrap_err().code, Code::Limit);
+        assert!(rig.engine.heap_bytes() < 4 << 20, "{header}: {} bytes", rig.engine.heap_bytes());
+    }
+}
