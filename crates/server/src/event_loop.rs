@@ -60,6 +60,7 @@ impl EventLoop {
                     Mail::WantStatus(asker) => {
                         let mut status = self.core.status();
                         status.gauges.longest_turn_us = longest_turn;
+                        status.counters.datagrams_received = self.network.datagrams_received();
                         drop(asker.send(status));
                     }
                     Mail::Retire if matches!(phase, Phase::Retiring { .. } | Phase::Lingering { .. }) => {}

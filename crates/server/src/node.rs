@@ -2,6 +2,7 @@
 
 use crate::credentials::Credentials;
 use crate::disk::{Folder, Lanes};
+use crate::files::note_start;
 use crate::mailbox::{Mail, Mailer};
 use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
 use crate::net::{Identity, Network, Resolver, listen};
@@ -97,7 +98,7 @@ pub fn run(config: Config) -> Result<()> {
     let identity = Identity { node, layout, tokens, tls, datagram_secret: config.credentials.datagram_secret() };
     let mut network = Network::new(listener, poll.registry(), identity, config.via, resolver)?;
     if config.datagrams {
-        let listening = network.listen_for_datagrams(config.listen);
+        let listening = network.listen_for_datagrams(config.listen, note_start(&config.dir, clock::unix_ms()));
         listening.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
     }
     network.set_map(core.map().clone());

@@ -7,7 +7,6 @@
 //! it, or its pings go unanswered as behind a firewall, all of its frames take TCP, which keeps them in order.
 
 use super::{Identity, seal::Seal};
-use crate::clock;
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 use mio::net::UdpSocket;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
@@ -43,6 +42,7 @@ struct Path {
 pub struct Datagrams {
     pub socket: UdpSocket,
     pub is_readable: bool,
+    pub frames_received: u64,
     seal: Seal,
     paths: Map<NodeId, Path>,
     outgoing: Vec<u8>,
@@ -52,7 +52,7 @@ pub struct Datagrams {
 }
 
 impl Datagrams {
-    pub fn bind(address: SocketAddr, identity: &Identity) -> io::Result<Datagrams> {
+    pub fn bind(address: SocketAddr, identity: &Identity, started_ms: u64) -> io::Result<Datagrams> {
         let socket = UdpSocket::bind(address)?;
         sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
         // A frame too large for the path is then refused, not cut into fragments.
@@ -60,9 +60,9 @@ impl Datagrams {
         if address.is_ipv6() {
             sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
         }
-        let seal = Seal::new(identity, clock::unix_ms(), getrandom::u64()?);
+        let seal = Seal::new(identity, started_ms, getrandom::u64()?);
         let (paths, outgoing, arrived, arrived_bytes) = Default::default();
-        Ok(Datagrams { socket, is_readable: false, seal, paths, outgoing, arrived, arrived_bytes })
+        Ok(Datagrams { socket, is_readable: false, frames_received: 0, seal, paths, outgoing, arrived, arrived_bytes })
     }
 
     /// Returns false if the frame must go by TCP.
@@ -114,6 +114,7 @@ impl Datagrams {
             let path = self.paths.entry(from).or_default();
             (path.unanswered_since, path.pinged_since) = (None, None);
             if *kind == FRAME {
+                self.frames_received += 1;
                 self.arrived.push((from, frame.len()));
                 self.arrived_bytes.extend_from_slice(frame);
             }

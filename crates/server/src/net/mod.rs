@@ -114,9 +114,14 @@ impl Network {
     }
 
     /// Without this call, all frames go by TCP, and peers that try datagrams fall back to it.
-    pub fn listen_for_datagrams(&mut self, address: SocketAddr) -> io::Result<()> {
-        let datagrams = self.datagrams.insert(Datagrams::bind(address, &self.identity)?);
+    /// `started_ms` must be later than that of this node's earlier runs.
+    pub fn listen_for_datagrams(&mut self, address: SocketAddr, started_ms: u64) -> io::Result<()> {
+        let datagrams = self.datagrams.insert(Datagrams::bind(address, &self.identity, started_ms)?);
         self.registrar.registry.register(&mut datagrams.socket, DATAGRAMS, Interest::READABLE)
+    }
+
+    pub fn datagrams_received(&self) -> u64 {
+        self.datagrams.as_ref().map_or(0, |datagrams| datagrams.frames_received)
     }
 
     pub fn set_map(&mut self, map: Arc<ShardMap>) {

@@ -81,7 +81,7 @@ impl Seal {
                 let payload = open(&sender.key, sealed)?;
                 return sender.is_first_sight(count).then_some((from, payload));
             }
-            // If the sender's clock has been set back, its pings go unanswered and it uses TCP.
+            // A sender that has lost its disk and had its clock set back gets no answer to its pings, and uses TCP.
             if field(run, 0) <= field(&sender.run, 0) {
                 return None;
             }

@@ -211,9 +211,9 @@ fn backlog(end: &End) -> usize {
 fn light_traffic_needs_no_connection_and_heavy_traffic_takes_one() {
     for heavy in [vec![20_000], vec![12_000; 20]] {
         let (mut one, mut two) = pair(identity(1), identity(2));
-        [&mut one, &mut two].into_iter().for_each(|end| end.network.listen_for_datagrams(end.address).unwrap());
+        [&mut one, &mut two].into_iter().for_each(|end| end.network.listen_for_datagrams(end.address, 1).unwrap());
         stream_frames(&mut one, &mut two, [1_000; 100]);
-        assert_eq!(one.connections(), 0);
+        assert_eq!((one.connections(), two.network.datagrams_received()), (0, 100));
         stream_frames(&mut one, &mut two, heavy);
         assert_eq!(one.connections(), 1);
 
@@ -230,7 +230,7 @@ fn light_traffic_needs_no_connection_and_heavy_traffic_takes_one() {
 #[test]
 fn frames_take_tcp_while_datagrams_go_unanswered() {
     let (mut one, mut two) = pair(identity(1), identity(2));
-    one.network.listen_for_datagrams(one.address).unwrap();
+    one.network.listen_for_datagrams(one.address, 1).unwrap();
     one.run_until(|one| {
         one.now += 50 * MS;
         one.network.send_to_peer(2, vec![1]);
@@ -239,7 +239,7 @@ fn frames_take_tcp_while_datagrams_go_unanswered() {
     });
     stream_frames(&mut one, &mut two, [100; 100]);
 
-    two.network.listen_for_datagrams(two.address).unwrap();
+    two.network.listen_for_datagrams(two.address, 1).unwrap();
     stream_frames(&mut one, &mut two, [100; 50]);
     one.network.send_to_peer(2, vec![0]);
     assert_eq!(backlog(&one), 0);
