@@ -242,6 +242,8 @@ pub struct Prepare {
     pub credit: Items,
     /// Whether the participant asked for this trade. If not, it is a gift.
     pub wanted: bool,
+    /// If a script made the offer, its creator. The id may since have gone to another's object.
+    pub offered_by: Option<Name>,
     /// Lower is older.
     pub priority: u64,
 }

@@ -4,6 +4,7 @@ mod backup;
 mod failover;
 mod fuzz;
 mod growth;
+mod order;
 mod quotas;
 mod remade;
 mod replicas;

@@ -56,7 +56,10 @@ fn an_event_in_the_old_creators_queue_does_not_run_the_new_creators_script() {
     (0..4).for_each(|_| _ = plaza.cluster.begin_event(&hog, "work", json!(1e9)));
     let late = plaza.cluster.begin(&shop, event("work", json!(1e6)));
     plaza.cluster.run_for(20 * MS);
-    plaza.object("alice", "shop", json!({}));
+    let other = plaza.cluster.add_client(Principal::operator(), false);
+    let remake = Op::Create(Box::new(made_by("alice", "rogue", json!({}))));
+    let remake = plaza.cluster.submit(other, Call::new(shop, remake));
+    plaza.cluster.wait(remake).unwrap();
     assert_eq!(code(plaza.cluster.wait(late)), Some(Code::Conflict));
 }
 
@@ -75,4 +78,26 @@ fn a_delete_waits_for_its_own_clients_event_to_start_but_not_for_a_gateways() {
     });
     plaza.cluster.wait(delete).unwrap();
     assert_eq!(code(plaza.cluster.wait(ping)), Some(Code::NotFound));
+}
+
+#[test]
+fn the_old_objects_offer_does_not_cover_the_new_ones_items() {
+    let mut plaza = Plaza::new();
+    let (chest, thief) = (plaza.object("mallory", "chest", json!({})), plaza.object("mallory", "thief", json!({})));
+    plaza.cluster.event(&chest, "offer_and_vanish", json!(thief)).unwrap();
+    let treasure = Create { items: Items::of([("coins", 5)]), ..made_by("alice", "rogue", json!({})) };
+    plaza.cluster.call(&chest, Op::Create(Box::new(treasure))).unwrap();
+    plaza.cluster.run_for(SECOND);
+    assert_eq!((plaza.cluster.count(&chest, "coins"), plaza.cluster.count(&thief, "coins")), (5, 0));
+}
+
+#[test]
+fn the_old_objects_send_to_itself_does_not_raise_the_new_ones_private_handler() {
+    let mut plaza = Plaza::new();
+    let shop = plaza.object("mallory", "shop", json!({}));
+    plaza.object("alice", "other", json!({}));
+    plaza.cluster.begin_event(&shop, "whisper_and_vanish", json!(null));
+    plaza.object("alice", "shop", json!({}));
+    plaza.cluster.run_for(SECOND);
+    assert_eq!(plaza.cluster.field(&shop, "heard"), json!(null));
 }

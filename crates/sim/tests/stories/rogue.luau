@@ -57,6 +57,25 @@ function rogue.vanish(_: any, event: any)
     world.trade({ with = event.args, give = { coins = 5 } })
 end
 
+function rogue.offer_and_vanish(_: any, event: any)
+    pcall(world.call, event.args, "take_later", nil, { offer = { give = { coins = 5 } }, timeout_ms = 50 })
+    world.destroy()
+end
+
+function rogue.take_later(_: any, event: any)
+    world.sleep(500)
+    world.trade({ with = event.from, take = { coins = 5 } })
+end
+
+function rogue.whisper_and_vanish(self: any)
+    world.send(self.id, "_secret")
+    world.destroy()
+end
+
+function rogue._secret(self: any)
+    self.state.heard = true
+end
+
 function rogue.watch_again(self: any)
     for _ = 1, 999 do
         world.watch(self.id, "watch_again")

@@ -122,6 +122,10 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         (Caller::Script { sender, .. }, Op::Write(_)) => {
             allow(sender.creator == creator, "a script can only write objects of its own creator")
         }
+        // The sender may have been an earlier object with this id.
+        (Caller::Script { sender, .. }, Op::Event { name, .. }) if name.starts_with('_') => {
+            allow(sender.creator == creator, "only the object itself can raise a `_` handler")
+        }
         (Caller::Script { .. }, _) | (_, Op::Get { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {

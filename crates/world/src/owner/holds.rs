@@ -57,7 +57,7 @@ impl Owner {
     }
 
     pub fn handle_prepare(&mut self, prepare: Prepare, cx: &mut Context) {
-        let Prepare { trade, coordinator, participant: id, debit, credit, wanted, priority } = prepare;
+        let Prepare { trade, coordinator, participant: id, debit, credit, wanted, offered_by, priority } = prepare;
         let holds = self.ahead.holds_on(&id);
         // Its vote is already being repeated.
         if holds.iter().any(|hold| hold.trade == trade) {
@@ -65,7 +65,15 @@ impl Owner {
         }
         let is_crowded = holds.len() >= if wanted { HOLDS_PER_OBJECT } else { HOLDS_BY_GIFT } || self.is_log_full();
         let to = cx.link.routes.shard_of(&coordinator);
-        let vote = match if is_crowded { Ok(false) } else { self.can_exchange(&id, &debit, &credit, wanted) } {
+        let creator = || self.ahead.objects.get(&id).map(|object| &self.ahead.kind_of(object).creator);
+        let is_ready = match offered_by {
+            Some(by) if creator().is_some_and(|creator| *creator != by) => {
+                Err(Code::Denied.because(format!("the offer was made by an earlier object named {id}")))
+            }
+            _ if is_crowded => Ok(false),
+            _ => self.can_exchange(&id, &debit, &credit, wanted),
+        };
+        let vote = match is_ready {
             Ok(true) => {
                 self.record(
                     Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit },

@@ -17,6 +17,7 @@ mod handlers;
 mod holds;
 mod keys;
 mod listing;
+mod order;
 mod outbox;
 mod queue;
 mod quotas;
@@ -75,6 +76,7 @@ pub struct Owner {
     keys: keys::Keys,
     listing: listing::Listing,
     queues: queue::Queues,
+    order: order::Order,
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
     timers: timers::Timers,
@@ -109,6 +111,7 @@ impl Owner {
             keys: Default::default(),
             listing: Default::default(),
             queues: Default::default(),
+            order: Default::default(),
             scripts: Default::default(),
             handlers: Default::default(),
             timers: Default::default(),
@@ -239,6 +242,7 @@ impl Owner {
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);
+            self.forget_orphans();
             if self.clock_ms >= self.ahead.clock_ms + IDLE_CLOCK_INTERVAL_MS {
                 self.open_entry(cx);
             }

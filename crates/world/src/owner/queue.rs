@@ -88,6 +88,11 @@ impl Queue {
         asker.filter(|asker| **asker != self.creator)
     }
 
+    /// When its oldest work was queued.
+    pub fn oldest(&self) -> Option<Micros> {
+        self.works.front().map(|(queued, _)| *queued)
+    }
+
     pub fn has_room_for_spawn(&self) -> bool {
         self.works.len() < WORKS_BEFORE_SPAWN
     }
@@ -212,14 +217,15 @@ impl Owner {
 
     /// The queue for a request. One that needs no other's object, or that scans, is charged to whoever asks.
     #[inline]
-    pub(super) fn queue_for(&mut self, job: &Job) -> Option<usize> {
+    pub(super) fn queue_for(&mut self, job: &Job, now: Micros) -> Option<usize> {
         match (&job.op, &job.caller) {
             (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
                 Some(self.queues.of_creator(&holder.name))
             }
-            (_, Caller::Client(..)) => {
-                self.queue_of(&job.object).or_else(|| job.caller.creator().map(|own| self.queues.of_creator(own)))
-            }
+            (_, Caller::Client(..)) => self
+                .queue_of(&job.object)
+                .or_else(|| self.queue_of_orphans(job, now))
+                .or_else(|| job.caller.creator().map(|own| self.queues.of_creator(own))),
             (_, Caller::Script { .. }) => self.queue_of(&job.object),
         }
     }
@@ -246,10 +252,10 @@ impl Owner {
         Ok(())
     }
 
-    /// Keeps a request until its object has started. Letters are bounded by their senders' outboxes.
-    pub(super) fn park_request(&mut self, job: Job, cx: &mut Context) {
+    /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.
+    pub(super) fn park_request(&mut self, name: &Name, job: Job, cx: &mut Context) {
         if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
-            let (position, parked) = self.queues.parked_bytes.entry(job.object.clone()).or_insert((serving, 0));
+            let (position, parked) = self.queues.parked_bytes.entry(name.clone()).or_insert((serving, 0));
             let (queue, bytes) = (&mut self.queues.all[*position], size_of::<Work>() + wire::encode(&job.op).len());
             if queue.parked_bytes + bytes > PARKED_BYTES {
                 return self.refuse_for_load(job, "too much is waiting for this creator's objects to start", cx);
@@ -257,11 +263,16 @@ impl Owner {
             (queue.parked_bytes, *parked) = (queue.parked_bytes + bytes, *parked + bytes);
             self.queues.charge(bytes);
         }
-        self.queues.park(&job.object).push(Work::Request(job));
+        self.queues.park(name).push(Work::Request(job));
     }
 
-    /// Puts an object's parked work back at the head of its queue, before anything that came for it later.
     pub(super) fn unpark(&mut self, id: &Name, creator: &Name, now: Micros) {
+        let queue = self.requeue(id, creator, now);
+        self.note_orphans(id, queue, now);
+    }
+
+    /// Puts parked work back at the head of the creator's queue, before anything that came later. Returns the queue.
+    pub(super) fn requeue(&mut self, id: &Name, creator: &Name, now: Micros) -> usize {
         let position = self.queues.of_creator(creator);
         if let Some((charged, bytes)) = self.queues.parked_bytes.remove(id) {
             self.queues.all[charged].parked_bytes -= bytes;
@@ -272,9 +283,10 @@ impl Owner {
                 Work::Request(job) if let Some(guest) = queue.guest(job.caller.creator()).cloned() => {
                     queue.guests.line(guest).push_front(job)
                 }
-                work => queue.works.push_front((queue.works.front().map_or(now, |(oldest, _)| *oldest), work)),
+                work => queue.works.push_front((queue.oldest().unwrap_or(now), work)),
             }
         }
+        position
     }
 
     /// False for work that was queued for an earlier object with the same id, and another creator.

@@ -202,6 +202,7 @@ impl Owner {
         if self.readers.settling_count >= SETTLING {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
+        self.open_line(&job);
         self.readers.add_settling(
             &job.object.clone(),
             self.ahead.revision_of(&job.object),
@@ -239,6 +240,7 @@ impl Owner {
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
+        self.end_line(&job, cx.link.now);
         // The object may have been deleted meanwhile, and even made again by another creator.
         let object = self.ahead.objects.get(&job.object).ok_or_else(|| no_such_object(&job.object));
         let creator = object.map(|object| &self.ahead.kind_of(object).creator);
@@ -276,6 +278,7 @@ impl Owner {
                 if let Settling::Request(job) = waiter
                     && matches!(job.caller, Caller::Client(..))
                 {
+                    self.end_line(&job, now);
                     self.refuse(*job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
                 }
             }

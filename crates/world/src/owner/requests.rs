@@ -60,7 +60,7 @@ impl Owner {
             Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.ahead.revision), cx),
             Some(Err(error)) => return self.refuse(job, error, self.ahead.revision, cx),
         };
-        let queue = self.queue_for(&job);
+        let queue = self.queue_for(&job, cx.link.now);
         if let Err(error) = self.check_room(&job.object, queue, job.caller.creator(), cx.link.now) {
             cx.link.counters.overloaded += 1;
             return self.refuse(job, error, 0, cx);
@@ -99,6 +99,10 @@ impl Owner {
             self.refuse_for_load(job, "this creator's clients have not heard their earlier answers", cx);
             return (None, 0);
         }
+        if let Some(line) = self.line_ahead_of(&job) {
+            self.park_request(&line, job, cx);
+            return (None, 0);
+        }
         if self.queues.is_parked(&job.object) && !matches!(job.op, Op::Event { .. }) {
             // For the search in `is_behind_parked`.
             self.queues.charge(8 * self.queues.parked[&job.object].len());
@@ -107,7 +111,7 @@ impl Owner {
         if self.queues.is_parked(&job.object)
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
         {
-            self.park_request(job, cx);
+            self.park_request(&job.object.clone(), job, cx);
             return (None, 0);
         }
         let needs = object.map_or(self.ahead.revision, |object| object.revision);
@@ -133,15 +137,24 @@ impl Owner {
                 self.answer(job.origin, outcome, Some(self.ahead.revision), cx);
                 return (None, SCAN_COST);
             }
-            // A transfer that its other side has acknowledged may not have been applied here yet.
-            (Ok(()), Op::Get { items: true } | Op::Supply(_) | Op::Delete)
-                if !self.ahead.holds_on(&job.object).is_empty() =>
-            {
-                self.wait_until_settled(job, cx);
-            }
+            (Ok(()), _) if self.needs_verdicts(&job) => self.wait_until_settled(job, cx),
             (Ok(()), _) => self.perform(job, 0, cx),
         }
         (None, 0)
+    }
+
+    /// Whether the outcome rests on an undecided transfer, which its other side may already have acknowledged.
+    #[inline]
+    fn needs_verdicts(&self, Job { object: id, op, .. }: &Job) -> bool {
+        let has_holds = || !self.ahead.holds_on(id).is_empty();
+        match op {
+            Op::Get { items: true } | Op::Delete => has_holds(),
+            Op::Supply(it) => {
+                has_holds()
+                    && self.can_exchange(id, &it.burn.minus(&it.mint), &it.mint.minus(&it.burn), true) != Ok(true)
+            }
+            _ => false,
+        }
     }
 
     /// Whether the same client has an earlier request waiting for the object to start.

@@ -190,6 +190,15 @@ impl Sessions {
         is_full && session.heard > 0 && session.position(seq) == Err(session.outcomes.len())
     }
 
+    /// Whether an earlier request of the session, that may change the object, has no outcome yet.
+    pub fn has_unanswered_before(&self, origin: &Origin, object: &Name) -> bool {
+        let Some(session) = self.by_id.get(&origin.session) else { return false };
+        let taken = |seq: u64| session.position(seq).ok().map(|at| &session.outcomes[at]);
+        let latest = session.latest.get(&xxh3_64(object.as_bytes())).and_then(|seq| taken(*seq));
+        let mut chain = std::iter::successors(latest, |later| taken(later.earlier));
+        chain.any(|it| it.seq < origin.seq && it.outcome.is_none())
+    }
+
     pub fn unheard(&self) -> usize {
         self.by_id.values().map(|session| session.outcomes.len()).sum()
     }

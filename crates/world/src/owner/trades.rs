@@ -168,7 +168,15 @@ impl Owner {
         cx: &mut Context,
     ) -> u64 {
         let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
-        self.open_trade((own, handler.start.life), with, (give, take), wanted, Asker::Handler(handler.id, ticket), cx)
+        let offered_by = handler.start.event.from.as_ref().filter(|_| !take.is_empty()).map(|from| from.1.clone());
+        self.open_trade(
+            (own, handler.start.life),
+            with,
+            (give, take),
+            (wanted, offered_by),
+            Asker::Handler(handler.id, ticket),
+            cx,
+        )
     }
 
     pub(super) fn begin_transfer(&mut self, job: Job, cx: &mut Context) {
@@ -182,7 +190,7 @@ impl Owner {
         let asker = Asker::Transfer { origin: job.origin, deadline: cx.link.now + u64::from(timeout_ms) * MS };
         let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
         let life = self.life_of(&job.object).expect("the request found it");
-        self.open_trade((job.object, life), transfer.to.clone(), sides, wanted, asker, cx);
+        self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None), asker, cx);
     }
 
     fn open_trade(
@@ -190,7 +198,7 @@ impl Owner {
         (own, life): (Name, u32),
         with: Name,
         (give, take): (Items, Items),
-        wanted: bool,
+        (wanted, offered_by): (bool, Option<Name>),
         asker: Asker,
         cx: &mut Context,
     ) -> u64 {
@@ -203,6 +211,7 @@ impl Owner {
             debit: without_zeros(take),
             credit: without_zeros(give),
             wanted,
+            offered_by,
             priority: cx.link.unix_ms << 16 | u64::from(cx.link.random.u16(..)),
         };
         let trade = Trade { prepare, life, stage: Stage::Paused, asker, pause: MS };

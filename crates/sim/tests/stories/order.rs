@@ -1,0 +1,66 @@
+//! One client's requests to an object, where a later one could pass an earlier one that has to wait.
+
+use crate::strangers::{Plaza, code, made_by};
+use crate::world::{World, buy, world};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Op, Supply, Write};
+use lanternfall_model::{Code, Items, MS, Name, Packed, Principal};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::create_op;
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+fn set_n(n: u64) -> Write {
+    Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() }
+}
+
+/// A buyer with 10 coins has been told that it has bought an apple, and its owner has not.
+fn with_a_hold() -> (Cluster, Name) {
+    let mut cluster = world();
+    let (stall, buyer) =
+        (cluster.object_on(1, "stall", &[("apple", 1)]), cluster.object_on(3, "buyer", &[("coins", 10)]));
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    (cluster, buyer)
+}
+
+#[test]
+fn a_mint_does_not_wait_for_a_verdict() {
+    let (mut cluster, buyer) = with_a_hold();
+    let mint = Supply { write: set_n(1), mint: Items::of([("coins", 5)]), ..Supply::default() };
+    let sent = [Op::Supply(Box::new(mint)), Op::Write(set_n(2))].map(|op| cluster.begin(&buyer, op));
+    cluster.run_for(100 * MS);
+    assert!(sent.iter().all(|request| cluster.outcome(*request).is_some_and(Result::is_ok)));
+    cluster.let_go();
+    assert_eq!((cluster.field(&buyer, "n"), cluster.count(&buyer, "coins")), (json!(2), 5));
+}
+
+#[test]
+fn a_burn_or_a_delete_that_waits_for_a_verdict_keeps_its_place() {
+    let (mut cluster, buyer) = with_a_hold();
+    let burn = Supply { write: set_n(1), burn: Items::of([("apple", 1)]), ..Supply::default() };
+    let (remake, write) = (create_op(Some("kit"), json!({ "n": 3 }), &[]), Op::Write(set_n(2)));
+    let sent = [Op::Supply(Box::new(burn)), write, Op::Delete, remake].map(|op| cluster.begin(&buyer, op));
+    let add = cluster.begin_event(&buyer, "add", json!(null));
+    cluster.run_for(100 * MS);
+
+    let other = cluster.add_client(Principal::operator(), false);
+    let bystander = cluster.submit(other, Call::new(buyer.clone(), Op::Write(set_n(9))));
+    cluster.wait(bystander).unwrap();
+    cluster.let_go();
+    assert_eq!(sent.map(|request| code(cluster.wait(request))), [None; 4]);
+    assert_eq!(cluster.wait_for_result(add), Ok(json!(4)));
+}
+
+#[test]
+fn a_request_that_finds_no_object_stays_behind_its_clients_queued_create() {
+    let mut plaza = Plaza::new();
+    let (shop, hog) = (plaza.object("mallory", "shop", json!({})), plaza.object("mallory", "hog", json!({})));
+    plaza.cluster.begin(&shop, Op::Delete);
+    (0..4).for_each(|_| _ = plaza.cluster.begin_event(&hog, "work", json!(1e9)));
+    let remake = plaza.cluster.begin(&shop, Op::Create(Box::new(made_by("mallory", "rogue", json!({})))));
+    plaza.cluster.run_for(20 * MS);
+    assert!(plaza.cluster.outcome(remake).is_none());
+    let later = [Op::Write(set_n(1)), Op::Get { items: true }].map(|op| plaza.cluster.begin(&shop, op));
+    assert_eq!(later.map(|request| code(plaza.cluster.wait(request))), [None::<Code>; 2]);
+}
