@@ -65,6 +65,10 @@ pub enum Body {
         term: u64,
         last_index: u64,
     },
+    /// The owner has stepped down for a rival's later term, and frees its followers from their promises.
+    Resign {
+        term: u64,
+    },
     /// Asks a node, member or not, for its `Standing`.
     Ask,
     Standing(Standing),

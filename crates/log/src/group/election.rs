@@ -85,6 +85,22 @@ impl Group {
         self.await_owner(cx);
     }
 
+    /// A rival may have deposed this owner without winning, because the others heard the owner again in mid-election.
+    /// They would then refuse everyone for another whole promise. The lease ends first, so they need not.
+    pub(super) fn resign(&mut self, cx: &mut Context) {
+        self.step_down(cx);
+        for voter in self.membership.all_voters() {
+            self.send(cx, voter.replica, Body::Resign { term: self.raft.term });
+        }
+        self.election.due_at = cx.now;
+    }
+
+    pub(super) fn on_resign(&mut self, from: Replica, term: u64) {
+        if (self.raft.term, self.raft.leader_id) == (term, from.raft_id()) {
+            self.election.last_owner = None;
+        }
+    }
+
     fn promised_until(&self, cx: &Context) -> Micros {
         self.election.last_owner.map_or(cx.promised_until, |(_, at)| at + PROMISE)
     }

@@ -191,6 +191,7 @@ impl Group {
             Body::Report { term, has_owner } => self.on_report(cx, from, term, has_owner),
             Body::Offer { term } => self.on_offer(cx, from, term),
             Body::Accept { term } => self.on_accept(cx, from, term),
+            Body::Resign { term } => self.on_resign(from, term),
             Body::TakeOver { term, last_index } => self.on_take_over(term, last_index),
             Body::ChunkAck(ack) => self.on_chunk_ack(cx, from, ack),
             Body::Removed(membership) => self.on_removed(cx, *membership),

@@ -176,6 +176,9 @@ impl Group {
         if term == self.raft.term && index.max(hint.index) > self.last_index() {
             return;
         }
+        if term > self.raft.term && self.owner.is_some() {
+            self.resign(cx);
+        }
         let matched = self.matched(from);
         if let Some(peer) = self.heard_peer(cx, from, term, stamp) {
             // After a refusal raft-rs resends from its match index, even if the follower has more.

@@ -73,3 +73,19 @@ fn a_handler_suspended_in_each_kind_of_call_finishes_once_after_its_owner_crashe
         assert_eq!(cluster.count(&waiter, "coins"), 5 - coins, "{kind}");
     }
 }
+
+#[test]
+fn a_cut_that_heals_during_the_election_does_not_start_the_wait_again() {
+    let mut cluster = world();
+    cluster.network.delay = 20 * MS;
+    let counter = cluster.object_on(1, "counter", &[]);
+    cluster.network.cut(&[1], &[2, 3, 4, 5]);
+    // The heir moves to a new term, and the others hear their old owner again before its canvass reaches them.
+    cluster.hold(|message| format!("{message:?}").contains("round: Election"));
+    cluster.await_held();
+    cluster.stop_intercepting();
+    cluster.network.heal();
+    let healed_at = cluster.now();
+    cluster.event(&counter, "add", json!(null)).unwrap();
+    assert!(cluster.now() < healed_at + 400 * MS, "{} ms", (cluster.now() - healed_at) / MS);
+}
