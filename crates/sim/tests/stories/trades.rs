@@ -5,7 +5,7 @@ use lanternfall_model::protocol::{Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, SECOND, limits};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate};
-use lanternfall_world::PeerMessage;
+use lanternfall_world::{PeerMessage, Vote};
 use serde_json::json;
 
 fn market() -> (Cluster, Name, Name) {
@@ -211,4 +211,29 @@ fn a_mint_that_waited_for_a_verdict_does_not_cut_into_a_long_turn() {
         cluster.wait(request).unwrap();
     }
     assert_eq!((cluster.field(&buyer, "n"), cluster.count(&buyer, "coins")), (json!(120), 41));
+}
+
+#[test]
+fn a_trade_gives_way_only_to_an_older_one_that_is_still_live() {
+    let mut cluster = world();
+    let (stall, buyer) =
+        (cluster.object_on(1, "stall", &[("apple", 2)]), cluster.object_on(2, "buyer", &[("coins", 50)]));
+    let far = cluster.object_on(3, "far", &[]);
+    let give = |to: &str| json!({ "to": to, "items": { "coins": 50 } });
+    cluster.call(&buyer, Op::Supply(Box::new(Supply { mint: Items::of([("gems", 1)]), ..Supply::default() }))).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Prepare(_)));
+    cluster.begin_event(&buyer, "give", json!({ "to": far, "items": { "gems": 1 } }));
+    cluster.run_for(5 * MS);
+    cluster.begin(&stall, buy(&buyer, json!(null)));
+    cluster.run_for(5 * MS);
+    cluster.begin_event(&buyer, "give", give(&far));
+    cluster.run_for(5 * MS);
+    let [oldest, middle, _youngest] = cluster.take_held().try_into().unwrap();
+    cluster.deliver(oldest);
+    cluster.run_for(30 * MS);
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    cluster.deliver(middle);
+    cluster.await_held();
+    let vote = cluster.held()[0].peer_message();
+    assert!(matches!(vote, Some(PeerMessage::Vote { vote: Vote::Busy { release: false }, .. })), "{vote:?}");
 }

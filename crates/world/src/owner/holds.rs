@@ -84,7 +84,7 @@ impl Owner {
             }
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
             Ok(false) => {
-                Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.priority <= priority) }
+                Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.has_older_trade(priority)) }
             }
             Err(error) => Vote::No(error),
         };

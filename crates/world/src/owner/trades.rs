@@ -62,9 +62,14 @@ struct Trade {
 pub struct Reserved {
     pub debit: Items,
     pub credit: Items,
-    trades: u32,
-    /// No live trade of the object is older.
-    pub priority: u64,
+    /// Of each of those trades, oldest first.
+    priorities: VecDeque<u64>,
+}
+
+impl Reserved {
+    pub fn has_older_trade(&self, priority: u64) -> bool {
+        self.priorities.front().is_some_and(|oldest| *oldest <= priority)
+    }
 }
 
 /// A message that is repeated until it has done its work.
@@ -105,21 +110,20 @@ impl Trades {
     }
 
     fn reserve(&mut self, prepare: &Prepare) {
-        let reserved = self.reserved.entry(prepare.coordinator.clone());
-        let reserved = reserved.or_insert_with(|| Reserved { priority: u64::MAX, ..Reserved::default() });
-        if reserved.trades == 0 {
+        let reserved = self.reserved.entry(prepare.coordinator.clone()).or_default();
+        if reserved.priorities.is_empty() {
             (reserved.debit, reserved.credit) = (prepare.credit.clone(), prepare.debit.clone());
         } else {
             reserved.debit.add(&prepare.credit);
             reserved.credit.add(&prepare.debit);
         }
-        (reserved.trades, reserved.priority) = (reserved.trades + 1, reserved.priority.min(prepare.priority));
+        reserved.priorities.insert(reserved.priorities.partition_point(|it| *it <= prepare.priority), prepare.priority);
     }
 
     fn release(&mut self, prepare: &Prepare) {
         let reserved = self.reserved.get_mut(&prepare.coordinator).expect("the trade reserved it");
-        reserved.trades -= 1;
-        if reserved.trades == 0 {
+        reserved.priorities.remove(reserved.priorities.partition_point(|it| *it < prepare.priority));
+        if reserved.priorities.is_empty() {
             self.reserved.remove(&prepare.coordinator);
         } else {
             reserved.debit.remove(&prepare.credit);
