@@ -114,8 +114,11 @@ struct Replica {
     settled: Micros,
     /// An earlier copy on this node may have shown more, so nothing vouched for before this is served.
     not_before: Micros,
-    /// When a script here last finished a write, call or trade with the object.
+    /// When a script here last finished a write, call or trade with the object, and the newest revision of those.
     raised: Micros,
+    floor: u64,
+    /// When one last ended with an error, which names no revision but may have changed something.
+    failed: Micros,
     /// The cover that the replica arrived under.
     source: Option<Source>,
     /// What the subscription asks for, and when it last asked.
@@ -135,6 +138,8 @@ impl Replica {
             settled: 0,
             not_before: now,
             raised: 0,
+            floor: 0,
+            failed: 0,
             source: None,
             pace: None,
             subscribed: 0,
@@ -203,10 +208,10 @@ impl Replicas {
         let is_young = vouched >= since && need.max_age_ms.is_none_or(|bound| age_ms <= bound);
         let own_since = match need.reader {
             Some((reader, asked)) if vouched < replica.raised => {
-                let own = self.raises.of(reader, id);
-                let is_shown = !settle && replica.view.as_ref().is_some_and(|view| view.revision >= own.revision);
-                let changed_at = if is_shown { 0 } else { own.changed_at };
-                own.forgotten_at.max(own.failed_at.min(asked)).max(changed_at).min(replica.raised)
+                let is_shown = !settle && replica.view.as_ref().is_some_and(|view| view.revision >= replica.floor);
+                // An error tells the script no version, so only one from before the read can matter to it.
+                let all_since = if is_shown { replica.failed.min(asked) } else { replica.raised };
+                all_since.min(self.raises.latest(reader, id))
             }
             _ => 0,
         };
@@ -253,7 +258,11 @@ impl Replicas {
     pub fn raise(&mut self, reader: &Name, id: &Name, revision: Option<u64>, now: Micros) {
         let Some(replica) = (if self.table.is_empty() { None } else { self.table.get_mut(id) }) else { return };
         replica.raised = now;
-        self.raises.note(reader, id, revision, now);
+        match revision {
+            Some(revision) => replica.floor = replica.floor.max(revision),
+            None => replica.failed = now,
+        }
+        self.raises.note(reader, id, now);
     }
 
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
