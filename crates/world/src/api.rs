@@ -114,6 +114,7 @@ pub struct Gauges {
     pub queued_tasks: u64,
     pub suspended_handlers: u64,
     pub gated_outputs: u64,
+    pub unsaved_bytes: u64,
     pub queued_messages: u64,
     /// Live trades, logged reservations and undelivered verdicts.
     pub open_trades: u64,

@@ -123,6 +123,7 @@ fn is_working(gauges: &Gauges) -> bool {
         + locks
         + gauges.unheard_outcomes
         + gauges.timers
+        + gauges.unsaved_bytes
         > 0
 }
 

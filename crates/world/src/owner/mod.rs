@@ -287,6 +287,7 @@ impl Owner {
         gauges.queued_tasks += count(self.queues.len() + self.readers.waiting());
         gauges.suspended_handlers += count(self.handlers.len());
         gauges.gated_outputs += count(self.gate.len());
+        gauges.unsaved_bytes += count(self.unsaved_bytes + self.entry.len());
         gauges.queued_messages += count(outbox.len());
         gauges.open_trades += count(self.trades.len() + holds.len() + verdicts.len());
         gauges.locks += count(self.handlers.locks());
