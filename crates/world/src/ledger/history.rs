@@ -8,7 +8,8 @@ use lanternfall_model::{Items, Packed, wire};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
-const CHUNK_BYTES: usize = 32 << 10;
+/// With its last row, a chunk then fits the allocator's 32 KiB block. The next size is a quarter larger.
+const CHUNK_BYTES: usize = (32 << 10) - 512;
 const CHUNKS: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,6 +31,10 @@ impl History {
                 self.full.pop_front();
             }
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.full.iter().map(|chunk| chunk.len()).sum::<usize>() + self.newest.len()
     }
 
     /// Newest first.

@@ -125,7 +125,10 @@ fn check_format(bytes: &[u8]) -> io::Result<&[u8]> {
 
 impl lanternfall_log::Machine for Box<Ledger> {
     fn encode(&self) -> Vec<u8> {
-        wire::encode(&(FORMAT, self))
+        // Room that is never written takes no memory, whereas a buffer that doubles takes three times its size.
+        let mut bytes = Vec::with_capacity(self.sizes.values().sum::<usize>() + self.history.bytes());
+        wire::put(&mut bytes, &(FORMAT, self));
+        bytes
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
