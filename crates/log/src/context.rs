@@ -2,7 +2,7 @@
 
 use crate::{
     Config,
-    disk::Wal,
+    disk::{Rest, Wal},
     links::Links,
     message::Health,
     timing::{DISK_SLOW, PROMISE},
@@ -22,6 +22,8 @@ pub struct Context {
     pub is_retiring: bool,
     pub links: Links,
     pub wal: Wal,
+    /// Holds back the snapshots that only shorten the log.
+    pub rest: Rest,
     pub deposed: VecDeque<ShardId>,
     pub notes: VecDeque<String>,
     random: u64,
@@ -39,6 +41,7 @@ impl Context {
             is_retiring: false,
             links: Links::new(boot),
             wal,
+            rest: Rest::default(),
             deposed: VecDeque::new(),
             notes: VecDeque::new(),
             random: boot,

@@ -3,9 +3,11 @@
 mod format;
 mod jobs;
 mod recovery;
+mod rest;
 mod wal;
 
 pub use format::{GroupRecord, HardState, Record, SnapshotMeta, snapshot_name};
 pub use jobs::{DiskDone, DiskJob, Done, Job};
 pub use recovery::{Recovered, RecoveredLog, recover};
+pub use rest::Rest;
 pub use wal::{Pins, Wal};

@@ -102,6 +102,7 @@ impl Group {
             _ if snapshots.is_installing || self.ending.is_some() => return None,
             None => Urgency::FirstOfFork,
             _ if may_send && !snapshots.waiting.is_empty() && snapshots.sending.is_empty() => Urgency::Member,
+            _ if !cx.rest.is_over(cx.now) => return None,
             _ if (has_grown || snapshots.is_overdue) && self.applied() > snapshots.saved_index => Urgency::Compaction,
             _ => return None,
         };

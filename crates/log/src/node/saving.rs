@@ -3,7 +3,7 @@
 use super::Log;
 use crate::{
     Event, Machine,
-    disk::{Done, Job, Record},
+    disk::{Done, Job, Record, Rest},
 };
 use lanternfall_model::{MS, Micros, ShardId};
 
@@ -47,6 +47,7 @@ impl<M: Machine> Log<M> {
     pub(super) fn finish_job(&mut self, done: Done<M>) {
         match done {
             Done::Written { bytes } => {
+                self.may_need_snapshot |= self.cx.rest.shorten(bytes);
                 let unneeded = self.cx.wal.written(self.cx.now, bytes);
                 if !unneeded.is_empty() {
                     self.jobs.push_back(Job::Remove(unneeded));
@@ -64,6 +65,7 @@ impl<M: Machine> Log<M> {
             Done::Removed => {}
             Done::Snapshot { meta, seat, bytes, kept, file } => {
                 (self.is_snapshotting, self.may_need_snapshot) = (false, true);
+                self.cx.rest = Rest::after_snapshot(self.cx.now, bytes);
                 let Some(group) = self.groups.touch(meta.shard).filter(|group| group.replica().seat == seat) else {
                     return;
                 };

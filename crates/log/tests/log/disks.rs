@@ -155,3 +155,21 @@ fn an_idle_folder_stays_small() {
     }
     assert!(sim.node(0).disk.bytes() < 8 << 10 && sim.node(0).disk.names().len() < 12);
 }
+
+#[test]
+fn snapshots_that_fall_due_together_are_spread_out_and_keep_up() {
+    // A node logs about 100 KB a second, so each snapshot earns a rest of about 100 ms.
+    let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 4, snapshot_bytes: 20 << 10, ..Setup::default() });
+    let saved = |sim: &mut Sim| {
+        Vec::from_iter(files(sim, 0, ".snapshot").iter().map(|name| sim.node(0).disk.read(name).unwrap()))
+    };
+    let (mut before, mut times) = (saved(&mut sim), Vec::new());
+    for _ in 0..2_000 {
+        sim.run_for(5 * MS);
+        let now = saved(&mut sim);
+        times.extend(now.iter().zip(&before).filter(|(now, before)| now != before).map(|_| sim.now));
+        before = now;
+        assert!(sim.node(0).disk.bytes() < 4 * (4 * (20 << 10)));
+    }
+    assert!(times.len() >= 16 && times.windows(2).all(|pair| pair[1] - pair[0] > 50 * MS), "{times:?}");
+}
