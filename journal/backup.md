@@ -34,9 +34,30 @@ delays in turn, and each time the first backup of the first seed had the wrong t
 | Purchases during them | No error. The slowest in each second took 70 to 306 ms, against 34 to 90 ms before and after |
 | Restore into eight nodes | 12 s. A backup of the result had the same objects, apart from versions |
 
-**What is left out.** The file holds objects and scripts' source, not ledgers, so it fits any cluster size and any later disk
-format. Suspended handlers and their letters name shards, sessions and log positions, and would not survive that. A backup
-counts them and says so.
+## Work that is under way
+
+The first version saved only objects, scripts, timers and watches, and counted what it left out. That broke three things
+that a creator or an operator relies on. A send on its way was lost, and one made just after its sender's capture could be in
+the receiver's capture and then be made again. A handler between two trades never made the second, and a timer that sets itself
+again after a wait stopped for good. And a keyed mint that was sent again after a restore minted twice.
+
+The file must fit any cluster size, but letters and handlers name shards, sessions and log positions.
+
+| Question | Rejected, by reasoning | Chosen |
+|---|---|---|
+| Which sends are undelivered? | Waiting for every outbox to empty, which a busy world never does | The freeze also puts off `Letters`, `Receipts` and `Retired`. A send in an outbox is undelivered unless a capture has its outcome. |
+| What of a write or call on its way? | Posting it again and joining it to its callee's handler, which needs old and new letter numbers matched across shards | It raises `timeout`, which already means "at most once". A retry under a key finds the outcome, because keys are kept. |
+| How does nothing run until the world is whole? | A flag on the shard, which a failover or a split would lose unless the ledger's format changed | The object gets an `_init` timer that never comes due. That already keeps events waiting, through a failover too. |
+| Which ledger is captured? | The one that runs ahead, as before. It keeps no handlers or sessions. | The saved one, so a restored shard starts as a new owner would |
+
+Stories in `crates/sim/tests/stories/restore.rs` restore five nodes into seven, with an owner's crash at a random point of the
+restore. With `Letters` or `Receipts` not put off, the story of numbered sends fails on its first seed. `Retired` is put off by
+reasoning alone. The figures above are from before this change.
+
+**Found on the way.** All of an object's timers went in one request, so an object with over 512 KiB of timers' arguments
+made its backup impossible to restore. And a restored handler that went on to call `world.watch` stopped its node, because
+the shard had the handler's code but not yet the script's; the simulator's seeds found that.
 
 **Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a few
-nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it.
+nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. A handler of over
+440 KiB does not fit in a request, and is left out and counted.

@@ -27,3 +27,8 @@ therefore still readable, at the price of a round trip.
 that the gate hides the difference. The simulator's first seeds showed two failures: a later fresh read from another
 shard could get an older version than the script had seen, and a stall could miss its own finished trade with a
 neighbour. Neighbours now read saved state (commit c287d59).
+
+**An offer outlived its object.** An offer names its maker by id. A script could make an offer to an accomplice that sleeps,
+destroy itself, and have the accomplice take the items of whichever creator's object got that id next; a story in `remade.rs`
+moved five coins that way. `Prepare` now carries the offer's creator, and the participant checks it. The object's life would
+be stricter, but a suspended handler's saved event does not hold it, and a creator gains nothing by spending its own items.
