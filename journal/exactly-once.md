@@ -30,4 +30,4 @@ Reading for places where a request leaves that queue found two, and stories in `
 | A mint, burn or delete waited for a trade's verdict, and the client's later write or create went first | Parking the whole object, which lets one dead coordinator stop everyone's writes to it | A mint, or a burn of free items, no longer waits. Otherwise only that client's later requests wait behind it. |
 | After a delete, a request found no object, had no queue, and got `not_found` ahead of the client's queued create | Sending every request for the id through the old queue, where a new creator's events would get `conflict` | It joins the old queue only if its own session has an unanswered request for that object |
 
-The random workload had missed both, because its order checker leaves out mints and requests that fail.
+The random workload had missed both, because its order checker leaves out mints, creates and deletes.

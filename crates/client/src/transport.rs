@@ -109,7 +109,7 @@ impl Dialer {
     pub fn new(ca_pem: Option<&str>) -> Result<Dialer, Error> {
         let Some(ca_pem) = ca_pem else { return Ok(Dialer(None)) };
         let config = rustls::ClientConfig::builder_with_provider(crypto())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports the default versions")
             .with_root_certificates(trust_roots(ca_pem)?)
             .with_no_client_auth();

@@ -113,13 +113,15 @@ impl Credentials {
             let key = PrivateKeyDer::from_pem_slice(read_text(&self.dir, KEY_FILE)?.as_bytes())?;
             let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto());
             let verifier = verifier.allow_unauthenticated().build()?;
-            let server = ServerConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions()?;
+            let server =
+                ServerConfig::builder_with_provider(crypto()).with_protocol_versions(&[&rustls::version::TLS13])?;
             let mut accept =
                 server.clone().with_client_cert_verifier(verifier).with_single_cert(chain.clone(), key.clone_key())?;
             // A ticket is good only at the node that issued it, and connections last.
             accept.send_tls13_tickets = 0;
             let http = server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
-            let dial = ClientConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions()?;
+            let dial =
+                ClientConfig::builder_with_provider(crypto()).with_protocol_versions(&[&rustls::version::TLS13])?;
             let dial = dial.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
             Ok(Tls { accept: accept.into(), dial: dial.into(), http: http.into() })
         };
@@ -131,4 +133,28 @@ fn read_text(dir: &Path, file: &str) -> Result<String> {
     let path = dir.join(file);
     let complaint = || format!("cannot read {} (`lanternfall credentials DIR` makes it)", path.display());
     Ok(fs::read_to_string(&path).with_context(complaint)?.trim_start_matches('\u{feff}').to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_client::transport::server_name;
+    use rustls::version::{TLS12, TLS13};
+
+    /// Another dependency turns on rustls's TLS 1.2, and its defaults would then accept that.
+    #[test]
+    fn both_ports_take_only_tls_1_3() {
+        let dir = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(dir.path(), &[]).unwrap();
+        let Tls { accept, http, .. } = credentials.tls().unwrap();
+        for (config, version) in [&accept, &http].into_iter().flat_map(|config| [(config, &TLS12), (config, &TLS13)]) {
+            let client = ClientConfig::builder_with_provider(crypto()).with_protocol_versions(&[version]).unwrap();
+            let client = client.with_root_certificates(trust_roots(&credentials.authority().unwrap()).unwrap());
+            let mut client = rustls::ClientConnection::new(client.with_no_client_auth().into(), server_name()).unwrap();
+            let (mut server, mut hello) = (rustls::ServerConnection::new(config.clone()).unwrap(), Vec::new());
+            client.write_tls(&mut hello).unwrap();
+            server.read_tls(&mut &hello[..]).unwrap();
+            assert_eq!(server.process_new_packets().is_ok(), version == &TLS13);
+        }
+    }
 }
