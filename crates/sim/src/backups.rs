@@ -11,7 +11,7 @@ use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Micros, Name, Principal, SECOND};
 
 /// A complete backup, with its holds and sends settled.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Taken {
     pub began: Micros,
     pub ended: Micros,
@@ -20,6 +20,15 @@ pub struct Taken {
 }
 
 impl Taken {
+    /// How many handlers and sends it caught under way.
+    pub fn unfinished(&self) -> usize {
+        self.pages.iter().map(|page| page.handlers.len() + page.sends.len()).sum()
+    }
+
+    pub fn total(&self, item: &str) -> u64 {
+        self.rows().map(|row| row.object.items.count(item.as_bytes())).sum()
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.pages.iter().flat_map(|page| &page.rows)
     }

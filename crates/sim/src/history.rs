@@ -76,6 +76,8 @@ pub struct Entry {
 pub struct Ending {
     pub healed_at: Micros,
     pub backups: Vec<Taken>,
+    /// Whether this world began as the one backup, and so holds no request that the history knows of.
+    pub is_restored: bool,
     /// Every actor was then followed and written to. This is the version that the write gave it.
     pub poked: BTreeMap<Name, u64>,
     /// Every object that exists at the very end.

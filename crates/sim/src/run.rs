@@ -1,7 +1,8 @@
 //! One seed from start to end: found a cluster, fill it, work it under faults, heal it, and judge what happened.
 
+use crate::backups::Taken;
 use crate::check::{CHECKERS, Verdict, progress, saved};
-use crate::cluster::{Cluster, Crash, RequestId, event_op};
+use crate::cluster::{Cluster, Crash, RequestId, Setup, event_op};
 use crate::faults::Faults;
 use crate::history::{Ending, History};
 use crate::load;
@@ -69,6 +70,10 @@ fn by(checker: &'static str, verdict: Verdict) -> Result<(), Violation> {
     verdict.map_err(|message| Violation { checker, message })
 }
 
+fn judge(history: &History) -> Vec<Violation> {
+    CHECKERS.iter().filter_map(|(checker, check)| by(checker, check(history)).err()).collect()
+}
+
 /// On a healthy cluster, nothing may fail.
 fn served(what: &str, outcome: Outcome) -> Result<Reply, Violation> {
     outcome.map_err(|error| Violation { checker: "progress", message: format!("{what} failed with {error}") })
@@ -81,12 +86,42 @@ impl Run<'_> {
         self.storm(&mut faults)?;
         let ending = self.settle(&mut faults)?;
         let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);
-        let violations = CHECKERS.iter().filter_map(|(checker, check)| by(checker, check(&history)).err()).collect();
-        let tally = Tally::of(&history);
+        let (tally, mut violations) = (Tally::of(&history), judge(&history));
+        if let Some(backup) = history.ending.backups.iter().max_by_key(|backup| backup.unfinished()).cloned() {
+            let began = backup.began / MS;
+            for Violation { checker, message } in self.restore(backup).unwrap_or_else(|violation| vec![violation]) {
+                let message = format!("after a restore of the backup from {began} ms, {message}");
+                violations.push(Violation { checker, message });
+            }
+        }
         if self.rng.u8(..50) == 0 {
             self.let_go()?;
         }
         Ok((tally, violations))
+    }
+
+    /// Lets a backup run to its end in a new cluster, with every keyed request sent again, and judges that world.
+    fn restore(&mut self, backup: Taken) -> Result<Vec<Violation>, Violation> {
+        let Setup { snapshot_after_bytes, trace, .. } = self.cluster.setup;
+        let mut rng = self.rng.fork();
+        let (seed, begins_at) = (rng.u64(..), self.cluster.now());
+        let mut cluster =
+            Cluster::ready(Setup { seed, begins_at, snapshot_after_bytes, trace, ..Setup::new(rng.u32(4..7), 1) });
+        for holder in &self.plan.holders[1..] {
+            cluster.add_client(holder.clone(), false);
+        }
+        by("backups", cluster.restore(&backup.pages, &mut rng).map_err(|error| error.to_string()))?;
+        // Whether a creation minted its gems now or before the backup, no one could tell.
+        let is_resent =
+            |tag: Tag| self.plan.steps[tag].keyed && !matches!(self.plan.action(tag), Action::Create { .. });
+        for sending in self.plan.sendings.iter().filter(|sending| is_resent(sending.tag)) {
+            cluster.submit(sending.client, self.plan.call(sending.tag));
+        }
+        Faults::heal(&mut cluster);
+        let (scenario, plan, sent) = (self.scenario, self.plan, BTreeMap::new());
+        let ending = Ending { backups: vec![backup], is_restored: true, ..Ending::default() };
+        let ending = Run { scenario, plan, cluster: &mut cluster, rng, sent }.read_back(ending)?;
+        Ok(judge(&History::gather(scenario, plan, &cluster, &BTreeMap::new(), None, ending)))
     }
 
     fn lasting_objects(&self) -> impl Iterator<Item = &Name> + use<'_> {
@@ -182,6 +217,11 @@ impl Run<'_> {
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_operator(self.cluster, faults))?;
         ending.backups = std::mem::take(&mut faults.backups);
+        self.read_back(ending)
+    }
+
+    /// Waits for the healed world to come to rest, changes each actor once more, and reads every object.
+    fn read_back(&mut self, mut ending: Ending) -> Result<Ending, Violation> {
         by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
         if self.cluster.map().version > 1 {
             by("progress", progress::await_preferred_owners(self.cluster))?;

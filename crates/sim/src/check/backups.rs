@@ -13,7 +13,7 @@ use lanternfall_model::{MS, OPERATOR, Set};
 use std::collections::BTreeSet;
 
 pub fn check(history: &History) -> Verdict {
-    history.ending.backups.iter().try_for_each(|backup| {
+    history.ending.backups.iter().filter(|_| !history.ending.is_restored).try_for_each(|backup| {
         check_contents(history, backup)
             .and_then(|()| check_items(history, backup))
             .and_then(|()| backup.rows().try_for_each(|row| check_plans(history, backup, row)))
@@ -66,7 +66,7 @@ fn check_items(history: &History, backup: &Taken) -> Verdict {
             doubtful += gems;
         }
     }
-    let found: u64 = backup.rows().map(|row| row.object.items.count(GEMS.as_bytes())).sum();
+    let found = backup.total(GEMS);
     require!((least..=least + doubtful).contains(&found), "there are {found} gems, of {least} and {doubtful} in doubt");
     Ok(())
 }

@@ -42,6 +42,9 @@ pub fn check_coins(history: &History, sight: &Sight) -> Verdict {
 fn check_gems(history: &History) -> Verdict {
     let gems = |items: &Items| items.count(GEMS.as_bytes());
     let (mut least, mut doubtful) = (history.plan.actors.iter().map(|actor| gems(&actor.items)).sum::<u64>(), 0);
+    if history.ending.is_restored {
+        least = history.ending.backups[0].total(GEMS);
+    }
     for tag in history.plan.tags() {
         match history.plan.action(tag) {
             Action::Create { gems } if history.success(tag).is_some() => least += gems,

@@ -9,6 +9,7 @@ mod disk;
 mod host;
 mod network;
 mod requests;
+mod restore;
 
 pub use client::{Followed, Request, RequestId};
 pub use clock::{Clock, true_time_of};
@@ -32,6 +33,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 #[derive(Clone)]
 pub struct Setup {
     pub seed: u64,
+    /// The true time at the start.
+    pub begins_at: Micros,
     pub map: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
     /// The usual time of a disk job.
@@ -59,6 +62,7 @@ impl Setup {
     pub fn with_map(map: ShardMap) -> Setup {
         Setup {
             seed: 0,
+            begins_at: 0,
             map: Arc::new(map),
             snapshot_after_bytes: 64 << 10,
             disk_delay: 300,
@@ -158,7 +162,7 @@ impl Cluster {
             logs: Vec::new(),
             refused_frames: Vec::new(),
             story: Vec::new(),
-            now: 0,
+            now: setup.begins_at,
             rng: Rng::with_seed(setup.seed),
             agenda: BTreeMap::new(),
             events_made: 0,
@@ -180,7 +184,7 @@ impl Cluster {
         cluster
     }
 
-    /// True time, from 0 at the start.
+    /// True time.
     pub fn now(&self) -> Micros {
         self.now
     }

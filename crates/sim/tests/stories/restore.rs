@@ -4,10 +4,10 @@ use crate::backup::ask;
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, FREEZE_MS, Page, Plans, Settlement, address_of, rounds_of, shard_addresses};
+use lanternfall_model::backup::{Backup, FREEZE_MS, Page, Settlement, shard_addresses};
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Transfer};
-use lanternfall_model::{Items, MS, Name, SECOND, Set};
-use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use lanternfall_model::{Items, MS, SECOND};
+use lanternfall_sim::cluster::{Cluster, RequestId, Setup, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -44,45 +44,9 @@ fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
     shards.iter().map(read).collect()
 }
 
-/// The command's stages, each in any order, with an owner's crash somewhere among them.
 fn restore(pages: &[Page], random: &mut Rng) -> Cluster {
     let mut cluster = Cluster::ready(Setup { seed: random.u64(..), ..Setup::new(7, 1) });
-    let (map, shards) = (cluster.map().clone(), shard_addresses(cluster.map()));
-    let sends: Vec<_> = pages.iter().flat_map(|page| &page.sends).map(|(_, send)| send.clone()).collect();
-    let mut held: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
-    held.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
-    let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
-    for page in pages.iter().cloned() {
-        page.scripts.iter().for_each(|script| drop(cluster.deploy(&script.name, &script.source).unwrap()));
-        for row in page.rows {
-            let is_held = row.plans.is_some() || held.contains(&row.id);
-            let Plans { awaits_init, timers, watches } = row.plans.unwrap_or_default();
-            objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_held }));
-            handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
-            starts.extend(is_held.then_some((row.id, Backup::Start { awaits_init, watches })));
-        }
-        for key in page.keys {
-            objects.push((address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key)));
-        }
-        for handler in page.handlers {
-            let code = page.sources.iter().find(|source| source.hash == handler.code).unwrap().clone();
-            handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code }));
-        }
-    }
-    let stages = [objects, handlers].into_iter().chain(rounds_of(sends)).chain([starts]);
-    let requests = stages.flat_map(|mut stage| {
-        random.shuffle(&mut stage);
-        stage
-    });
-    let requests: Vec<_> = requests.collect();
-    let crash_at = random.usize(..requests.len());
-    for (at, (id, request)) in requests.into_iter().enumerate() {
-        ask(&mut cluster, &id, request).unwrap();
-        if at == crash_at {
-            cluster.crash(cluster.owner_of(&id).unwrap(), Crash::PowerLoss);
-            cluster.run_for(SECOND);
-        }
-    }
+    cluster.restore(pages, random).unwrap();
     cluster
 }
 

@@ -1,0 +1,63 @@
+//! Fills a new cluster from a backup, in the stages of `lanternfall restore`.
+
+use super::{Cluster, Crash};
+use fastrand::Rng;
+use lanternfall_client::Call;
+use lanternfall_model::backup::{Backup, Page, Plans, Script, address_of, rounds_of, shard_addresses};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Error, Name, OPERATOR, Principal, Role, SECOND, Set, script_object_id};
+
+impl Cluster {
+    /// Each stage goes in any order. Somewhere among them an owner loses power, and stays down.
+    pub fn restore(&mut self, pages: &[Page], rng: &mut Rng) -> Result<(), Error> {
+        pages.iter().flat_map(|page| &page.scripts).try_for_each(|script| self.restore_script(script))?;
+        let mut requests = Vec::new();
+        for mut stage in self.stages(pages) {
+            rng.shuffle(&mut stage);
+            requests.append(&mut stage);
+        }
+        let crash_at = rng.usize(..requests.len());
+        for (at, (id, request)) in requests.into_iter().enumerate() {
+            self.call(&id, Op::Backup(Box::new(request)))?;
+            if let Some(owner) = self.owner_of(&id).filter(|_| at == crash_at) {
+                self.crash(owner, Crash::PowerLoss);
+                self.run_for(SECOND);
+            }
+        }
+        Ok(())
+    }
+
+    fn restore_script(&mut self, Script { creator, name, source, .. }: &Script) -> Result<(), Error> {
+        let role = if creator == OPERATOR { Role::Operator } else { Role::Creator };
+        let client = self.add_client(Principal { role, name: creator.clone() }, false);
+        let deploy = Call::new(script_object_id(creator, name), Op::Deploy { source: source.clone() });
+        let request = self.submit(client, deploy);
+        self.wait(request).map(drop)
+    }
+
+    fn stages(&self, pages: &[Page]) -> Vec<Vec<(Name, Backup)>> {
+        let shards = shard_addresses(&self.map);
+        let sends: Vec<_> = pages.iter().flat_map(|page| &page.sends).map(|(_, send)| send.clone()).collect();
+        let mut held: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
+        held.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
+        let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
+        for page in pages.iter().cloned() {
+            for row in page.rows {
+                let is_held = row.plans.is_some() || held.contains(&row.id);
+                let Plans { awaits_init, timers, watches } = row.plans.unwrap_or_default();
+                objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_held }));
+                handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
+                starts.extend(is_held.then_some((row.id, Backup::Start { awaits_init, watches })));
+            }
+            for key in page.keys {
+                objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));
+            }
+            for handler in page.handlers {
+                let code = page.sources.iter().find(|source| source.hash == handler.code);
+                let code = code.expect("a page holds its handlers' code").clone();
+                handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code }));
+            }
+        }
+        [objects, handlers].into_iter().chain(rounds_of(sends)).chain([starts]).collect()
+    }
+}
