@@ -54,4 +54,14 @@ function busy.call_until_heard(self: any, event: any)
     until is_heard
 end
 
+function busy.watch_later(self: any, event: any)
+    self.state.n = 1
+    world.sleep(1000)
+    world.watch(event.args, "_seen")
+end
+
+function busy._seen(self: any)
+    self.state.n = 2
+end
+
 return busy

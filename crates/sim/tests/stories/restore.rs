@@ -146,3 +146,19 @@ fn a_keyed_transfer_that_is_in_a_backup_does_not_apply_again() {
         assert!(new.get(&to).unwrap().version >= to_version);
     }
 }
+
+#[test]
+fn a_restored_handler_can_set_the_first_watch_in_its_shard() {
+    let (mut old, mut random) = (world(1, &["light", "performer"]), Rng::with_seed(1));
+    old.run_for(3 * SECOND);
+    old.begin_event("light", "watch_later", json!("performer"));
+    old.run_for(20 * MS);
+    let pages = back_up(&mut old, &mut random);
+    assert_eq!(pages.iter().map(|page| page.handlers.len()).sum::<usize>(), 1);
+    // A takeover would find the script, and one falls somewhere in each restore.
+    for _ in 0..5 {
+        let mut new = restore(&pages, &mut random);
+        new.run_for(2 * SECOND);
+        assert_eq!(new.field("light", "n"), 2);
+    }
+}

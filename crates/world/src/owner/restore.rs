@@ -106,8 +106,11 @@ impl Owner {
             Backup::RestoreSends(sends) => Ok(self.restore_sends(id, sends, cx)),
             Backup::RestoreTimer(timer) => self.restore_timer(id, timer.clone(), cx),
             Backup::Start { awaits_init, watches } => match self.held_kind(id) {
-                // A watcher must have its code.
-                Ok(kind) if !watches.is_empty() && self.scripts.kinds[kind as usize].script.is_none() => {
+                // A watcher must have its code, and a handler may become one.
+                Ok(kind)
+                    if (!watches.is_empty() || self.backups.held.contains_key(id))
+                        && self.scripts.kinds[kind as usize].script.is_none() =>
+                {
                     return self.need_script(&id.clone(), kind, Work::Request(job), cx);
                 }
                 kind => kind.map(|kind| self.end_hold(id, kind, *awaits_init, watches, cx)),
