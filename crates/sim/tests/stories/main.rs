@@ -5,6 +5,7 @@ mod failover;
 mod fuzz;
 mod growth;
 mod order;
+mod overload;
 mod quotas;
 mod remade;
 mod replicas;

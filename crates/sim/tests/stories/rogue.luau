@@ -94,6 +94,12 @@ function rogue.pester(_: any, event: any)
     end
 end
 
+function rogue.canvass(_: any, event: any)
+    for number = 0, 999 do
+        world.send(event.args.ids[number % #event.args.ids + 1], "work", event.args.steps)
+    end
+end
+
 function rogue.call(_: any, event: any)
     local ok, failure = pcall(world.call, event.args.id, event.args.name, event.args.args)
     return if ok then nil else failure

@@ -19,12 +19,14 @@ mod keys;
 mod listing;
 mod order;
 mod outbox;
+mod pressure;
 mod queue;
 mod quotas;
 mod readers;
 mod reads;
 mod requests;
 mod restore;
+mod rounds;
 mod scripts;
 mod sessions;
 mod timers;
@@ -121,6 +123,7 @@ impl Owner {
             readers: Default::default(),
             backups: Default::default(),
         };
+        owner.set_time(cx.link.now);
         owner.restore_scripts(cx);
         owner.restore_outbox(cx);
         owner.restore_trades(cx);
@@ -140,6 +143,7 @@ impl Owner {
 
     pub fn set_time(&mut self, now: Micros) {
         self.clock_ms = self.clock_ms_since + (now - self.since) / MS;
+        self.queues.rounds.now = now;
     }
 
     pub fn clock_ms(&self) -> u64 {

@@ -1,17 +1,19 @@
-//! Whose turn it is. Each creator has a queue in each shard, and the queues take equal turns at the core.
+//! Whose turn it is. Each creator has a queue in each shard, and the queues take turns at the core, in `rounds`.
 //!
 //! All work on an object goes through its creator's queue, in order. So a preempted turn only has to stay at the head
 //! of that queue to keep its object to itself, and a creator's slow scripts delay no one else. Other creators'
 //! requests wait as `guests`, who together get half of the queue's time while it has work of its own.
 
 use super::Owner;
-use super::guests::Guests;
+use super::guests::{Guests, Visits};
 use super::handlers::Preempted;
+use super::pressure::Pressure;
+use super::rounds::Rounds;
 use crate::Sender;
 use crate::context::Context;
-use crate::ledger::Origin;
+use crate::ledger::{Object, Origin, Plans};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, SECOND, wire};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, wire};
 use lanternfall_script::{Engine, Ticket};
 use std::collections::VecDeque;
 
@@ -21,12 +23,13 @@ const QUANTUM: u64 = 500_000;
 const QUANTUM_TIME: Micros = 700;
 /// What a piece of work costs besides its script.
 const OVERHEAD: u64 = 700;
-/// A long queue refuses new requests once its oldest has waited this long, and any queue does after a second.
-const PATIENCE: Micros = 100 * MS;
-/// From then until it has calmed down, it holds only as much as it has lately served in this time.
-const SHORT_WAIT: Micros = 40 * MS;
+/// A queue is long if it has this many works, or if its usual works would take this long, beside its rivals'.
 const LONG_QUEUE: usize = 256;
+const LONG_WORK: u64 = 250_000_000;
 const QUEUE_LENGTH: usize = 200_000;
+/// What was loaded into the processor's cache for a request has left it again by then.
+const COLD_AFTER: Micros = 5 * MS;
+const WARMED_WORKS: usize = 32;
 const PARKED_PER_OBJECT: usize = 10_000;
 const PARKED_BYTES: usize = 32 << 20;
 /// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
@@ -75,11 +78,13 @@ pub struct Queue {
     pub kinds: usize,
     pub suspended: usize,
     is_listed: bool,
-    /// Works served since `counted_from`, and in the spell before.
-    served: usize,
-    served_before: usize,
-    counted_from: Micros,
-    strained_until: Micros,
+    /// Whether its last work was done in one turn, and whether its present work has needed more.
+    is_light: bool,
+    is_cut_short: bool,
+    pressure: Pressure,
+    /// What its latest works have cost in all, and how many those were.
+    spent: u64,
+    served: u64,
 }
 
 impl Queue {
@@ -102,26 +107,33 @@ impl Queue {
     }
 
     #[inline]
-    fn next_guest(&mut self) -> Option<Job> {
+    fn is_guest_next(&mut self) -> bool {
         let has_own = !self.works.is_empty() || !self.watches.is_empty();
         self.is_guest_running = !self.guests.is_empty() && (self.guests_lead < 0 || !has_own);
-        if self.is_guest_running { self.guests.pop() } else { None }
+        self.is_guest_running
     }
 
+    /// `rivals` is how many queues share the core with it, itself included.
     #[inline]
-    fn has_room(&mut self, now: Micros) -> bool {
+    fn has_room(&mut self, rivals: usize, now: Micros) -> bool {
         let Some((oldest, _)) = self.works.front() else { return true };
-        let (waited, length) = (now - oldest, self.works.len());
-        if length < LONG_QUEUE {
-            return waited < SECOND;
+        let length = self.works.len();
+        let is_long = length >= LONG_QUEUE || (length * rivals) as u64 * self.spent > LONG_WORK * self.served.max(1);
+        length < QUEUE_LENGTH && self.pressure.has_room(*oldest, length, is_long, now)
+    }
+
+    fn end_turn(&mut self, spent: u64, has_more: bool) {
+        self.spent += spent;
+        if self.spent > LONG_WORK {
+            (self.spent, self.served) = (self.spent / 2, self.served / 2);
         }
-        let is_full = waited >= PATIENCE
-            || length >= QUEUE_LENGTH
-            || (now < self.strained_until && length >= self.served.max(self.served_before));
-        if is_full {
-            self.strained_until = now + PATIENCE;
+        self.is_light = !std::mem::replace(&mut self.is_cut_short, has_more) && !has_more;
+        self.is_listed = has_more;
+        if !has_more {
+            // This also returns the ring to its start, which is still in the processor's cache.
+            self.works.clear();
+            self.works.shrink_to(4 * LONG_QUEUE);
         }
-        !is_full
     }
 }
 
@@ -129,8 +141,11 @@ impl Queue {
 pub struct Queues {
     pub all: Vec<Queue>,
     positions: Map<Name, usize>,
-    /// The queues that have work, in the order of their turns.
-    listed: VecDeque<usize>,
+    /// The queues that have work.
+    pub rounds: Rounds,
+    visits: Visits,
+    /// Until then the shard counts as overloaded.
+    refusing_until: Micros,
     /// Work for objects that wait for their script or their `_init`.
     pub parked: Map<Name, Vec<Work>>,
     /// The queue that each object's parked requests count against, and their size.
@@ -162,7 +177,7 @@ impl Queues {
     fn list(&mut self, position: usize) -> &mut Queue {
         let queue = &mut self.all[position];
         if !std::mem::replace(&mut queue.is_listed, true) {
-            self.listed.push_back(position);
+            self.rounds.push(position, queue.is_light);
         }
         queue
     }
@@ -174,11 +189,47 @@ impl Queues {
 
     #[inline]
     pub fn push_request(&mut self, position: usize, job: Job, now: Micros) {
-        let queue = self.list(position);
-        match queue.guest(job.caller.creator()) {
-            Some(guest) => queue.guests.line(guest.clone()).push_back(job),
-            None => queue.works.push_back((now, Work::Request(job))),
+        match self.all[position].guest(job.caller.creator()) {
+            Some(guest) => self.line(position, guest.clone()).push_back(job),
+            None => self.push(position, Work::Request(job), now),
         }
+    }
+
+    /// A guest's line at a host's queue, for adding to.
+    fn line(&mut self, host: usize, guest: Name) -> &mut VecDeque<Job> {
+        if !self.all[host].guests.has_line(&guest) && self.visits.begin(&guest, host) {
+            self.list(host).guests.give_turn(guest.clone());
+        }
+        self.all[host].guests.line(guest)
+    }
+
+    fn pop_guest(&mut self, host: usize) -> Job {
+        let (guest, job, has_more) = self.all[host].guests.pop();
+        if let Some(next) = self.visits.move_on(&guest, has_more.then_some(host)) {
+            self.list(next).guests.give_turn(guest);
+        }
+        job
+    }
+
+    /// `asker` is the creator who asks, if any.
+    #[inline]
+    fn check_room(&mut self, position: usize, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
+        let (queue, rivals) = (&mut self.all[position], self.rounds.len(false).max(1));
+        let has_room = queue.guest(asker).map(|guest| queue.guests.has_room(guest));
+        let why = if !has_room.unwrap_or_else(|| queue.has_room(rivals, now)) {
+            const { Name::new_static("creator queue is full") }
+        } else if !self.rounds.has_room(queue.is_light) {
+            const { Name::new_static("the shard is too busy") }
+        } else {
+            return Ok(());
+        };
+        self.refusing_until = now + super::pressure::PATIENCE;
+        Err(Code::Overloaded.because(why))
+    }
+
+    #[inline]
+    pub fn is_refusing(&self) -> bool {
+        self.rounds.now < self.refusing_until
     }
 
     #[inline]
@@ -245,11 +296,7 @@ impl Owner {
         if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
-        let Some(queue) = position.map(|position| &mut self.queues.all[position]) else { return Ok(()) };
-        if !queue.guest(asker).map(|guest| queue.guests.has_room(guest)).unwrap_or_else(|| queue.has_room(now)) {
-            return Err(Code::Overloaded.because(const { Name::new_static("creator queue is full") }));
-        }
-        Ok(())
+        position.map_or(Ok(()), |position| self.queues.check_room(position, asker, now))
     }
 
     /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.
@@ -281,12 +328,23 @@ impl Owner {
             let queue = self.queues.list(position);
             match work {
                 Work::Request(job) if let Some(guest) = queue.guest(job.caller.creator()).cloned() => {
-                    queue.guests.line(guest).push_front(job)
+                    self.queues.line(position, guest).push_front(job)
                 }
                 work => queue.works.push_front((queue.oldest().unwrap_or(now), work)),
             }
         }
         position
+    }
+
+    /// Starts loading what these requests will need into the processor's cache.
+    #[inline]
+    pub(super) fn warm_for<'a>(&self, requests: impl Iterator<Item = (&'a Name, &'a Op)> + Clone, cx: &Context) {
+        self.ahead.objects.warm(requests.clone().map(|(id, _)| id), Object::touch);
+        self.ahead.plans.warm(requests.clone().map(|(id, _)| id), Plans::touch);
+        cx.replicas.warm(requests.filter_map(|(_, op)| match op {
+            Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
+            _ => None,
+        }));
     }
 
     /// False for work that was queued for an earlier object with the same id, and another creator.
@@ -296,18 +354,31 @@ impl Owner {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.queues.listed.is_empty() && !self.is_log_full()
+        !self.queues.rounds.is_empty() && !self.is_log_full()
     }
 
-    /// Gives the next queue its turn, and returns what that cost.
+    /// Gives the shard its turn, which many queues may share if they need little, and returns what that cost.
     pub fn run_queue(&mut self, engine: &mut Engine, cx: &mut Context) -> u64 {
-        let Some(position) = self.queues.listed.pop_front() else { return 0 };
-        (self.queues.serving, self.queues.charged) = (Some(position), 0);
-        let queue = &mut self.queues.all[position];
-        if cx.link.now >= queue.counted_from + SHORT_WAIT {
-            let lately = queue.served as u64 * SHORT_WAIT / (cx.link.now - queue.counted_from);
-            (queue.served, queue.served_before, queue.counted_from) = (0, lately as usize, cx.link.now);
+        let (mut spent, is_late) = (0, cx.time_limit(QUANTUM_TIME));
+        while let Some(position) = self.queues.rounds.pop() {
+            (self.queues.serving, self.queues.charged) = (Some(position), 0);
+            let (cost, has_more) = self.serve(position, engine, cx);
+            self.queues.serving = None;
+            self.queues.rounds.charge(cost);
+            self.queues.all[position].end_turn(cost, has_more);
+            if has_more {
+                self.queues.rounds.push(position, false);
+            }
+            spent += cost;
+            if has_more || spent >= QUANTUM || !self.has_work() || is_late() {
+                break;
+            }
         }
+        spent
+    }
+
+    /// One queue's turn. Returns its cost, and whether it ended before the work did.
+    fn serve(&mut self, position: usize, engine: &mut Engine, cx: &mut Context) -> (u64, bool) {
         let (mut spent, mut pieces, is_late) = (0, 0_u32, cx.time_limit(QUANTUM_TIME));
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
@@ -322,21 +393,25 @@ impl Owner {
                     super::waits::START_AGAIN => self.start_again(handler, engine, cx),
                     _ => self.resume(handler, ticket, engine, cx),
                 }
-            } else if let Some(job) = queue.next_guest() {
+            } else if queue.is_guest_next() {
+                let job = self.queues.pop_guest(position);
                 self.run(Work::Request(job), engine, cx)
             } else if let Some((object, target)) =
                 queue.watches.pop_front_if(|_| !is_watch_next || queue.works.is_empty())
             {
                 self.run(Work::Watch { object, target }, engine, cx)
-            } else if let Some((_, work)) = queue.works.pop_front() {
+            } else if let Some((since, work)) = queue.works.pop_front() {
                 queue.served += 1;
+                queue.pressure.count_served(cx.link.now);
+                if queue.served.is_multiple_of(WARMED_WORKS as u64) && cx.link.now > since + COLD_AFTER {
+                    let next = self.queues.all[position].works.iter().take(WARMED_WORKS);
+                    let jobs =
+                        next.filter_map(|(_, work)| if let Work::Request(job) = work { Some(job) } else { None });
+                    self.warm_for(jobs.map(|job| (&job.object, &job.op)), cx);
+                }
                 self.run(work, engine, cx)
             } else {
-                // This also returns the ring to its start, which is still in the processor's cache.
-                queue.works.clear();
-                queue.works.shrink_to(4 * LONG_QUEUE);
-                (queue.is_listed, self.queues.serving) = (false, None);
-                return spent;
+                return (spent, false);
             };
             // Every byte logged is copied, checked and applied on four nodes.
             spent += 4 * self.entry.len().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
@@ -346,9 +421,7 @@ impl Owner {
             self.end_turns();
             self.close_entry(super::ENTRY_BYTES);
         }
-        self.queues.serving = None;
-        self.queues.listed.push_back(position);
-        spent
+        (spent, true)
     }
 
     fn run(&mut self, work: Work, engine: &mut Engine, cx: &mut Context) -> u64 {

@@ -10,9 +10,9 @@ use super::accounts::{Account, Accounts};
 use super::gate::{Gated, STEP_BYTES};
 use super::queue::{Caller, Job};
 use crate::context::{Context, FRAME_BYTES};
-use crate::ledger::{Effect, Ledger, Object, Origin, Plans, outcome_bytes};
+use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
-use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
+use lanternfall_model::protocol::{Batch, Key, Outcome, Reply, Request, ToClient};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -41,9 +41,16 @@ struct Taken {
     is_unlogged: bool,
     /// A later request to its object was logged first, so its outcome must be too.
     is_overtaken: bool,
-    /// A hash of its object's id, and the session's request to that object before it, or 0.
+    /// A hash of its object's id, and the session's request to that object before it.
     object: u64,
-    earlier: u64,
+    earlier: Mark,
+}
+
+/// A request's number, or 0 for none, and where it is likely to be among all that its session has taken.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    seq: u64,
+    place: usize,
 }
 
 #[derive(Default)]
@@ -60,7 +67,7 @@ struct Session {
     /// In order of number.
     outcomes: VecDeque<Taken>,
     /// The last of those for each object.
-    latest: Map<u64, u64>,
+    latest: Map<u64, Mark>,
     /// How many have left the front of `outcomes`.
     freed: usize,
     outcome_bytes: usize,
@@ -90,6 +97,16 @@ impl Session {
     }
 
     #[inline]
+    fn find(&self, Mark { seq, place }: Mark) -> Option<usize> {
+        let likely = place.wrapping_sub(self.freed);
+        match self.outcomes.get(likely) {
+            Some(taken) if taken.seq == seq => Some(likely),
+            _ if seq < self.heard => None,
+            _ => self.position(seq).ok(),
+        }
+    }
+
+    #[inline]
     fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome, answering: &mut VecDeque<u64>) {
         if self.answers.is_empty() {
             answering.push_back(id);
@@ -110,7 +127,7 @@ impl Session {
         self.heard = self.heard.max(heard);
         while let Some(Taken { seq, outcome, object, .. }) = self.outcomes.pop_front_if(|it| it.seq < self.heard) {
             if let Entry::Occupied(latest) = self.latest.entry(object)
-                && *latest.get() == seq
+                && latest.get().seq == seq
             {
                 latest.remove();
             }
@@ -122,13 +139,13 @@ impl Session {
     /// The unlogged outcomes of the earlier requests to the same object as the one at `at`, which is being logged.
     fn take_overtaken(&mut self, mut at: usize) -> Vec<(u64, Outcome)> {
         let mut overtaken = Vec::new();
-        while let earlier @ 1.. = std::mem::take(&mut self.outcomes[at].earlier)
-            && let Ok(place) = self.position(earlier)
+        while let earlier @ Mark { seq: 1.., .. } = std::mem::take(&mut self.outcomes[at].earlier)
+            && let Some(place) = self.find(earlier)
         {
             at = place;
             self.outcomes[at].is_overtaken = true;
             if std::mem::take(&mut self.outcomes[at].is_unlogged) {
-                overtaken.extend(self.outcomes[at].outcome.clone().map(|outcome| (earlier, outcome)));
+                overtaken.extend(self.outcomes[at].outcome.clone().map(|outcome| (earlier.seq, outcome)));
             }
         }
         overtaken
@@ -193,8 +210,8 @@ impl Sessions {
     /// Whether an earlier request of the session, that may change the object, has no outcome yet.
     pub fn has_unanswered_before(&self, origin: &Origin, object: &Name) -> bool {
         let Some(session) = self.by_id.get(&origin.session) else { return false };
-        let taken = |seq: u64| session.position(seq).ok().map(|at| &session.outcomes[at]);
-        let latest = session.latest.get(&xxh3_64(object.as_bytes())).and_then(|seq| taken(*seq));
+        let taken = |mark: Mark| session.find(mark).filter(|_| mark.seq > 0).map(|at| &session.outcomes[at]);
+        let latest = session.latest.get(&xxh3_64(object.as_bytes())).and_then(|mark| taken(*mark));
         let mut chain = std::iter::successors(latest, |later| taken(later.earlier));
         chain.any(|it| it.seq < origin.seq && it.outcome.is_none())
     }
@@ -241,12 +258,12 @@ impl Owner {
         if batch.requests.is_empty() {
             self.free_heard(id, cx);
         }
-        self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), Object::touch);
-        self.ahead.plans.warm(batch.requests.iter().map(|request| &request.object), Plans::touch);
-        cx.replicas.warm(batch.requests.iter().filter_map(|request| match &request.op {
-            Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
-            _ => None,
-        }));
+        if self.queues.is_refusing() {
+            // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
+            self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
+        } else {
+            self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
+        }
         for Request { seq, born_ms, object, op, extra } in batch.requests {
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
@@ -339,9 +356,11 @@ impl Owner {
             }
             Err(at) => {
                 let object = object.map(|object| xxh3_64(object.as_bytes()));
-                let earlier = object.and_then(|object| session.latest.insert(object, seq)).unwrap_or(0);
+                let place = session.freed + at;
+                let earlier =
+                    object.and_then(|object| session.latest.insert(object, Mark { seq, place })).unwrap_or_default();
                 session.outcomes.insert(at, Taken { seq, object: object.unwrap_or(0), earlier, ..Taken::default() });
-                return Some(Origin { session: id, seq, key: None, place: session.freed + at });
+                return Some(Origin { session: id, seq, key: None, place });
             }
         }
         None
@@ -350,7 +369,7 @@ impl Owner {
     /// The log is about to name this request as still running, so a later owner must know its session.
     pub(super) fn log_session(&mut self, origin: &Origin, cx: &Context) {
         if let Some(session) = self.sessions.by_id.get(&origin.session) {
-            self.prepare_to_log(origin.session, session.position(origin.seq).ok(), cx);
+            self.prepare_to_log(origin.session, session.find(Mark { seq: origin.seq, place: origin.place }), cx);
         }
     }
 
@@ -400,9 +419,7 @@ impl Owner {
             }
         }
         let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
-        let likely = place.wrapping_sub(session.freed);
-        let is_there = session.outcomes.get(likely).is_some_and(|taken| taken.seq == seq);
-        let Ok(at) = (if is_there { Ok(likely) } else { session.position(seq) }) else {
+        let Some(at) = session.find(Mark { seq, place }) else {
             // Its sender gave up while it ran. A letter names no reign, so only a logged `heard` stops a late copy.
             if let Some(update) = (session.expires_ms == NEVER).then(|| session.update(id)).flatten() {
                 self.record(update, cx);

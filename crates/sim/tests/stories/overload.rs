@@ -1,0 +1,151 @@
+//! More is asked of a shard than it can do. The excess is refused at once, and the rest is answered in time.
+
+use crate::strangers::{Plaza, code, event};
+use crate::world::World;
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Code, MS, Micros, Name, Packed, SECOND};
+use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
+use serde_json::json;
+
+const TICK: Micros = 10 * MS;
+
+/// One object for each of so many creators.
+fn shops(plaza: &mut Plaza, creators: usize) -> Vec<Name> {
+    (0..creators).map(|n| plaza.object(&format!("maker{n}"), &format!("shop{n}"), json!({}))).collect()
+}
+
+/// Events for each of the objects in turn, with the usual deadline.
+struct Load<'a> {
+    ids: &'a [Name],
+    /// Of each event's loop.
+    steps: u32,
+    requests: Vec<RequestId>,
+}
+
+impl Load<'_> {
+    fn new(ids: &[Name], steps: u32) -> Load<'_> {
+        Load { ids, steps, requests: Vec::new() }
+    }
+
+    fn send_one(&mut self, plaza: &mut Plaza) {
+        let call = Call::new(&*self.ids[self.requests.len() % self.ids.len()], event("work", json!(self.steps)));
+        self.requests.push(plaza.cluster.submit(0, call));
+    }
+
+    fn offer(&mut self, plaza: &mut Plaza, per_second: u64, span: Micros) {
+        for tick in 0..span / TICK {
+            let due = |tick| per_second * tick * TICK / SECOND;
+            (due(tick)..due(tick + 1)).for_each(|_| self.send_one(plaza));
+            plaza.cluster.run_for(TICK);
+        }
+    }
+
+    /// How many a second the shard answers when it is given `count` at once.
+    fn peak(&mut self, plaza: &mut Plaza, count: u64) -> u64 {
+        let began = plaza.cluster.now();
+        (0..count).for_each(|_| self.send_one(plaza));
+        self.requests.drain(..).for_each(|request| _ = plaza.cluster.wait(request).unwrap());
+        count * SECOND / (plaza.cluster.now() - began)
+    }
+
+    /// How long each request took that ended in this way. There must be only answers and refusals.
+    fn times(&self, plaza: &mut Plaza, wanted: Option<Code>) -> Vec<Micros> {
+        let times = self.requests.iter().filter_map(|request| {
+            let got = code(plaza.cluster.wait(*request));
+            assert!(matches!(got, None | Some(Code::Overloaded)), "{got:?}");
+            let request = &plaza.cluster.requests[*request];
+            (got == wanted).then_some(request.answered_at - request.sent_at)
+        });
+        times.collect()
+    }
+}
+
+fn three_times_the_peak(creators: usize, steps: u32, burst: u64) {
+    let mut plaza = Plaza::new();
+    let ids = shops(&mut plaza, creators);
+    let mut load = Load::new(&ids, steps);
+    let peak = load.peak(&mut plaza, burst);
+    load.offer(&mut plaza, 3 * peak, 4 * SECOND);
+    let (answers, refusals) = (load.times(&mut plaza, None), load.times(&mut plaza, Some(Code::Overloaded)));
+    assert!(answers.len() as u64 > 4 * peak * 8 / 10, "{} answers at a peak of {peak}", answers.len());
+    assert!(refusals.len() > answers.len() && refusals.iter().all(|time| *time < 20 * MS));
+
+    load.requests.clear();
+    load.offer(&mut plaza, peak * 7 / 10, SECOND);
+    assert_eq!(load.times(&mut plaza, None).len(), load.requests.len());
+}
+
+#[test]
+fn overload_of_one_object_is_refused() {
+    three_times_the_peak(1, 2_000, 1_000);
+}
+
+#[test]
+fn overload_that_is_spread_over_many_creators_is_refused() {
+    three_times_the_peak(500, 5_000, 1_000);
+}
+
+#[test]
+fn overload_by_a_few_slow_events_is_refused() {
+    three_times_the_peak(1, 500_000, 10);
+}
+
+#[test]
+fn overload_by_slow_events_of_several_creators_is_refused() {
+    three_times_the_peak(20, 100_000, 40);
+}
+
+/// Pings a door every 100 ms while `flood` goes on.
+fn assert_door_is_prompt(plaza: &mut Plaza, door: &str, mut flood: impl FnMut(&mut Plaza)) {
+    for _ in 0..10 {
+        let ping = plaza.cluster.begin_event(door, "ping", json!(null));
+        flood(plaza);
+        assert_eq!(plaza.cluster.wait_for_result(ping), Ok(json!("pong")));
+        let request = &plaza.cluster.requests[ping];
+        assert!(request.answered_at - request.sent_at < 30 * MS, "{request:?}");
+    }
+}
+
+#[test]
+fn a_crowd_of_greedy_creators_gets_no_modest_one_refused() {
+    let mut plaza = Plaza::new();
+    let (door, ids) = (plaza.object("alice", "door", json!({})), shops(&mut plaza, 200));
+    let mut load = Load::new(&ids, 100_000);
+    load.peak(&mut plaza, 200);
+    assert_door_is_prompt(&mut plaza, &door, |plaza| load.offer(plaza, 2_000, 100 * MS));
+    let refused = load.requests.iter().filter(|request| code(plaza.cluster.wait(**request)) == Some(Code::Overloaded));
+    assert!(refused.count() > 500);
+}
+
+#[test]
+fn one_creators_sends_to_hundreds_of_others_get_none_of_them_refused() {
+    let mut plaza = Plaza::new();
+    let (pest, ids) = (plaza.object("mallory", "pest", json!({})), shops(&mut plaza, 500));
+    assert_door_is_prompt(&mut plaza, &ids[0], |plaza| {
+        plaza.as_mallory(&pest, event("canvass", json!({ "ids": ids, "steps": 50_000 })));
+        plaza.cluster.run_for(100 * MS);
+    });
+    assert!(plaza.gauges().queued_messages > 1_000);
+}
+
+#[test]
+fn a_refusal_that_the_client_missed_stands_once_a_later_write_is_saved() {
+    let mut plaza = Plaza::new();
+    let id = plaza.object("alice", "shop", json!({}));
+    let set = |n| Op::Write(Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() });
+    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(20_000)));
+    plaza.cluster.run_for(120 * MS);
+    let is_lost = |packet: &lanternfall_sim::cluster::Packet| matches!(packet.to, Address::Client(_));
+    plaza.cluster.intercept(move |packet| if is_lost(packet) { Fate::Hold } else { Fate::Pass });
+    let early = plaza.cluster.begin(&id, set(1));
+    assert!(plaza.cluster.poll_until(5 * SECOND, |cluster| cluster.host(1).status().unwrap().gauges.queued_tasks == 0));
+    let late = plaza.cluster.begin(&id, set(2));
+    plaza.cluster.run_for(50 * MS);
+    plaza.cluster.crash(1, Crash::Kill);
+    plaza.cluster.stop_intercepting();
+
+    assert_eq!(code(plaza.cluster.wait(early)), Some(Code::Overloaded));
+    plaza.cluster.wait(late).unwrap();
+    assert_eq!(plaza.cluster.field(&id, "n"), 2);
+}
