@@ -52,7 +52,9 @@ The file must fit any cluster size, but letters and handlers name shards, sessio
 
 Stories in `crates/sim/tests/stories/restore.rs` restore five nodes into seven, with an owner's crash at a random point of the
 restore. With `Letters` or `Receipts` not put off, the story of numbered sends fails on its first seed. `Retired` is put off by
-reasoning alone. The figures above are from before this change.
+reasoning alone. The figures above are from before this change. After it, 30,000 objects, each with a key, a timer and a handler asleep
+under a lock, went from five nodes to seven on one busy machine in a debug build: 0.2 s to back up 20 MB and 2.8 s to restore. Each
+handler then sent once, and the keyed load, sent again, got its first outcomes.
 
 **Found on the way.** All of an object's timers went in one request, so an object with over 512 KiB of timers' arguments
 made its backup impossible to restore. And a restored handler that went on to call `world.watch` stopped its node, because

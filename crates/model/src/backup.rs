@@ -9,7 +9,7 @@
 //! `Letters`, outcome (receiver), `Receipts`, out of the outbox, and only then is the outcome dropped. A send in an
 //! outbox is therefore undelivered exactly if no capture has its outcome.
 //!
-//! A restore makes the objects first. One with anything to run is *held*, and takes no event until its keys, handlers,
+//! A restore makes the objects first. One with anything to run is *dormant*, and takes no event until its handlers,
 //! sends, timers and watches are all back. So nothing runs in a world that lacks a part.
 
 use crate::protocol::Outcome;
@@ -35,16 +35,16 @@ pub enum Backup {
     /// Thaws the shard and frees the capture.
     Abandon { take: u64 },
     /// Makes the request's object, with a later version, and runs no `_init`.
-    RestoreObject { object: Object, is_held: bool },
+    RestoreObject { object: Object, is_dormant: bool },
     /// The request's object is any in the key's shard.
     RestoreKey(Key),
-    /// Gives a held object one of its suspended handlers.
+    /// Gives a dormant object one of its suspended handlers.
     RestoreHandler { frame: Vec<u8>, code: Source },
-    /// Gives a held object one of its timers.
+    /// Gives a dormant object one of its timers.
     RestoreTimer(Timer),
     /// Posts these in order, from the request's object, which may be gone. This comes after every handler and key.
     RestoreSends(Vec<Send>),
-    /// Ends the object's hold, and starts its watches. This comes last.
+    /// Wakes a dormant object, and starts its watches. This comes last.
     Start { awaits_init: bool, watches: Vec<Watch> },
 }
 

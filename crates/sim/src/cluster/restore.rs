@@ -38,16 +38,16 @@ impl Cluster {
     fn stages(&self, pages: &[Page]) -> Vec<Vec<(Name, Backup)>> {
         let shards = shard_addresses(&self.map);
         let sends: Vec<_> = pages.iter().flat_map(|page| &page.sends).map(|(_, send)| send.clone()).collect();
-        let mut held: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
-        held.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
+        let mut dormant: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
+        dormant.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
         let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for page in pages.iter().cloned() {
             for row in page.rows {
-                let is_held = row.plans.is_some() || held.contains(&row.id);
+                let is_dormant = row.plans.is_some() || dormant.contains(&row.id);
                 let Plans { awaits_init, timers, watches } = row.plans.unwrap_or_default();
-                objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_held }));
+                objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_dormant }));
                 handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
-                starts.extend(is_held.then_some((row.id, Backup::Start { awaits_init, watches })));
+                starts.extend(is_dormant.then_some((row.id, Backup::Start { awaits_init, watches })));
             }
             for key in page.keys {
                 objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));

@@ -35,8 +35,8 @@ pub struct Backups {
     deferred: Vec<Deferred>,
     /// Each with when it was last read.
     captures: Map<u64, (Ledger, Micros)>,
-    /// The handlers of the objects that a restore holds.
-    pub held: Map<Name, Vec<u64>>,
+    /// The handlers of the objects that a restore has not started yet.
+    pub dormant: Map<Name, Vec<u64>>,
 }
 
 impl Backups {

@@ -101,7 +101,7 @@ impl Owner {
         saved.sort_by_key(|(id, _)| *id);
         saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
         // Only now, when every lock has its holder.
-        saved.iter().for_each(|(id, _)| self.restore_waits_unless_held(*id, cx));
+        saved.iter().for_each(|(id, _)| self.restore_waits_unless_dormant(*id, cx));
     }
 
     /// Gives a logged handler its locks and its request back.

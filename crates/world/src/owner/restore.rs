@@ -1,7 +1,7 @@
 //! An owner's part in a restore. `lanternfall_model::backup` gives the order of the requests.
 //!
-//! An object is held by an `_init` that never comes due. That keeps its events waiting, through a failover too. Its
-//! handlers have their locks and keys back at once, but their waits count only from the end of the hold.
+//! A dormant object has an `_init` that never comes due. That keeps its events waiting, through a failover too. Its
+//! handlers have their locks and keys back at once, but their waits count only from when it starts.
 
 use super::Owner;
 use super::queue::{Job, Work};
@@ -19,7 +19,7 @@ use lanternfall_script::{Invocation, Script};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-const HELD_UNTIL_MS: u64 = limits::COUNT_END;
+const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
 
 /// A suspended handler with nothing in it that names a shard, a session or a place in a log.
 #[derive(Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct HandlerFrame {
     is_init: bool,
     key: Option<Box<KeyClaim>>,
     notes: Bytes,
-    /// Its waits are due this long after the hold.
+    /// Its waits are due this long after its object starts.
     progress: Progress,
 }
 
@@ -97,7 +97,7 @@ impl Owner {
     pub(super) fn perform_restore(&mut self, job: Job, cx: &mut Context) {
         let (Op::Backup(request), id) = (&job.op, &job.object) else { unreachable!("the caller matched it") };
         let outcome = match &**request {
-            Backup::RestoreObject { object, is_held } => self.restore_object(id, object, *is_held, cx),
+            Backup::RestoreObject { object, is_dormant } => self.restore_object(id, object, *is_dormant, cx),
             Backup::RestoreKey(key) => self.restore_key(key.clone(), cx),
             Backup::RestoreHandler { frame, code } => match self.ahead.scripts.get(&code.hash).cloned() {
                 Some(script) => self.restore_suspended(id, frame, script, cx),
@@ -105,22 +105,22 @@ impl Owner {
             },
             Backup::RestoreSends(sends) => Ok(self.restore_sends(id, sends, cx)),
             Backup::RestoreTimer(timer) => self.restore_timer(id, timer.clone(), cx),
-            Backup::Start { awaits_init, watches } => match self.held_kind(id) {
+            Backup::Start { awaits_init, watches } => match self.dormant_kind(id) {
                 // A watcher must have its code, and a handler may become one.
                 Ok(kind)
-                    if (!watches.is_empty() || self.backups.held.contains_key(id))
+                    if (!watches.is_empty() || self.backups.dormant.contains_key(id))
                         && self.scripts.kinds[kind as usize].script.is_none() =>
                 {
                     return self.need_script(&id.clone(), kind, Work::Request(job), cx);
                 }
-                kind => kind.map(|kind| self.end_hold(id, kind, *awaits_init, watches, cx)),
+                kind => kind.map(|kind| self.wake_restored(id, kind, *awaits_init, watches, cx)),
             },
             _ => unreachable!("the caller does these"),
         };
         self.answer_logged(job.origin, outcome, cx);
     }
 
-    fn restore_object(&mut self, id: &Name, object: &backup::Object, is_held: bool, cx: &mut Context) -> Outcome {
+    fn restore_object(&mut self, id: &Name, object: &backup::Object, is_dormant: bool, cx: &mut Context) -> Outcome {
         if self.ahead.objects.get(id).is_some() {
             return Err(Code::Exists.because(format!("{id} already exists")));
         }
@@ -130,25 +130,25 @@ impl Owner {
         let kind = self.kind(&object.creator, &object.script, cx);
         let (state, items) = (Packed::EMPTY_MAP.patched(&object.state), Items::NONE.plus(&object.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
-        if is_held {
-            let (due_ms, args) = (HELD_UNTIL_MS, Packed::NIL);
+        if is_dormant {
+            let (due_ms, args) = (DORMANT_UNTIL_MS, Packed::NIL);
             self.set_timer(id, Timer { name: INIT_TIMER, due_ms, every_ms: None, args, alarm_lead_ms: 0 }, cx);
             self.queues.park(id);
         }
         Ok(Reply::Version(self.ahead.revision))
     }
 
-    fn is_held(&self, id: &Name) -> bool {
-        self.timer(id, &INIT_TIMER).is_some_and(|timer| timer.due_ms == HELD_UNTIL_MS)
+    fn is_dormant(&self, id: &Name) -> bool {
+        self.timer(id, &INIT_TIMER).is_some_and(|timer| timer.due_ms == DORMANT_UNTIL_MS)
     }
 
-    fn held_kind(&self, id: &Name) -> Result<u32, Error> {
+    fn dormant_kind(&self, id: &Name) -> Result<u32, Error> {
         let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
-        require(self.is_held(id), "the object is not being restored").map(|()| object.kind)
+        require(self.is_dormant(id), "the object is not being restored").map(|()| object.kind)
     }
 
     fn restore_timer(&mut self, id: &Name, timer: backup::Timer, cx: &Context) -> Outcome {
-        self.held_kind(id)?;
+        self.dormant_kind(id)?;
         let count = self.ahead.plans.get(id).map_or(0, |plans| plans.timers.len());
         require(count <= limits::TIMERS_PER_OBJECT, "there are too many timers")?;
         let backup::Timer { name, in_ms, every_ms, args } = timer;
@@ -174,7 +174,7 @@ impl Owner {
         cx: &mut Context,
     ) -> Outcome {
         let HandlerFrame { event, depth, is_init, key, notes, progress } = HandlerFrame::decode(frame)?;
-        let (kind, life) = (self.held_kind(id)?, self.life_of(id).expect("it is held"));
+        let (kind, life) = (self.dormant_kind(id)?, self.life_of(id).expect("it is dormant"));
         let has_script = self.ahead.kinds[kind as usize].script.is_some();
         require(has_script && event.object == *id, "this object cannot take the handler")?;
         // Its caller's session is gone, so only a resend with its key can hear the outcome.
@@ -185,14 +185,14 @@ impl Owner {
         let saved = SavedHandler { start: start.clone(), notes: vec![notes.clone()], progress: progress.clone() };
         self.record(Effect::Suspend(Box::new(TurnRecord { handler, start: Some(start), notes, progress })), cx);
         self.adopt_handler(handler, &Arc::new(saved));
-        self.restore_waits_unless_held(handler, cx);
+        self.restore_waits_unless_dormant(handler, cx);
         Ok(Reply::Version(0))
     }
 
-    pub(super) fn restore_waits_unless_held(&mut self, handler: u64, cx: &mut Context) {
+    pub(super) fn restore_waits_unless_dormant(&mut self, handler: u64, cx: &mut Context) {
         let object = &self.handlers.by_id[&handler].start.event.object;
-        if self.is_held(object) {
-            self.backups.held.entry(object.clone()).or_default().push(handler);
+        if self.is_dormant(object) {
+            self.backups.dormant.entry(object.clone()).or_default().push(handler);
         } else {
             self.restore_waits(handler, cx);
         }
@@ -207,7 +207,7 @@ impl Owner {
         Reply::Version(0)
     }
 
-    fn end_hold(
+    fn wake_restored(
         &mut self,
         id: &Name,
         kind: u32,
@@ -217,11 +217,11 @@ impl Owner {
     ) -> Reply {
         self.cancel_timer(id, &INIT_TIMER, cx);
         let mut is_in_init = false;
-        for handler in self.backups.held.remove(id).unwrap_or_default() {
-            let held = self.handlers.by_id.get_mut(&handler).expect("nothing ends a held handler");
-            is_in_init |= held.start.is_init;
-            held.progress.waits.iter_mut().for_each(|wait| wait.due_ms = wait.due_ms.saturating_add(self.clock_ms));
-            let turn = TurnRecord { handler, start: None, notes: Bytes::new(), progress: held.progress.clone() };
+        for handler in self.backups.dormant.remove(id).unwrap_or_default() {
+            let dormant = self.handlers.by_id.get_mut(&handler).expect("nothing ends a dormant handler");
+            is_in_init |= dormant.start.is_init;
+            dormant.progress.waits.iter_mut().for_each(|wait| wait.due_ms = wait.due_ms.saturating_add(self.clock_ms));
+            let turn = TurnRecord { handler, start: None, notes: Bytes::new(), progress: dormant.progress.clone() };
             self.record(Effect::Suspend(Box::new(turn)), cx);
             self.restore_waits(handler, cx);
         }

@@ -40,7 +40,7 @@ struct Outline {
     sends: Vec<Send>,
     timers: usize,
     /// The objects that have anything to run.
-    held: Set<Name>,
+    dormant: Set<Name>,
     summary: Summary,
 }
 
@@ -53,17 +53,17 @@ impl Outline {
                 Line::Script(script) => outline.scripts.push(script),
                 Line::Object { id, plans: Some(plans), .. } => {
                     outline.timers += plans.timers.len();
-                    outline.held.insert(id);
+                    outline.dormant.insert(id);
                 }
                 Line::Object { .. } | Line::Key(_) => {}
                 Line::Send(send) => {
-                    outline.held.insert(send.from.clone());
+                    outline.dormant.insert(send.from.clone());
                     outline.sends.push(send);
                 }
                 Line::Source(source) => drop(outline.sources.insert(source.hash, source)),
                 Line::Handler { object, code, .. } => {
                     anyhow::ensure!(outline.sources.contains_key(&code), "a handler of {object} has no source");
-                    outline.held.insert(object);
+                    outline.dormant.insert(object);
                 }
                 Line::End { summary, .. } => outline.summary = summary,
             }
@@ -84,7 +84,7 @@ fn calls_of(
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let Outline { revocations, scripts, sources, sends, timers, held, summary } = Outline::read(&args.file)?;
+    let Outline { revocations, scripts, sources, sends, timers, dormant, summary } = Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
@@ -94,14 +94,14 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let revoked = revocations.iter().map(|token| Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(*token)))));
     let (first, rounds): (Vec<Call>, _) = (revoked.chain(previous).collect(), rounds_of(sends));
-    let others = first.len() + held.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
+    let others = first.len() + dormant.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
     let progress =
         progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
     let map = client.map();
     let shards = shard_addresses(&map);
     let objects_and_keys = |line| match line {
         Line::Object { id, contents: object, .. } => {
-            vec![(id.clone(), Backup::RestoreObject { object, is_held: held.contains(&id) })]
+            vec![(id.clone(), Backup::RestoreObject { object, is_dormant: dormant.contains(&id) })]
         }
         Line::Key(key) => vec![(address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key))],
         _ => Vec::new(),
@@ -116,7 +116,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         _ => Vec::new(),
     };
     let starts = |line| match line {
-        Line::Object { id, plans, .. } if held.contains(&id) => {
+        Line::Object { id, plans, .. } if dormant.contains(&id) => {
             let Plans { awaits_init, watches, .. } = plans.unwrap_or_default();
             vec![(id, Backup::Start { awaits_init, watches })]
         }
