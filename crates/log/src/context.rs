@@ -5,7 +5,7 @@ use crate::{
     disk::{Rest, Wal},
     links::Links,
     message::Health,
-    timing::{DISK_SLOW, PROMISE},
+    timing::{DISK_SLOW, PAUSE, PROMISE},
 };
 use lanternfall_model::{Micros, NodeId, ShardId};
 use std::collections::VecDeque;
@@ -46,6 +46,14 @@ impl Context {
             notes: VecDeque::new(),
             random: boot,
         }
+    }
+
+    pub fn set_time(&mut self, now: Micros) {
+        let gap = now.saturating_sub(self.now);
+        if gap >= PAUSE {
+            self.wal.excuse(gap);
+        }
+        self.now += gap;
     }
 
     pub fn since(&self, then: Micros) -> Micros {

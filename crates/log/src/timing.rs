@@ -39,4 +39,6 @@ pub const DISK_STALLED: Micros = 450 * MS;
 pub const DISK_STUCK: Micros = 2 * SECOND;
 /// How long a disk must go without a slow write to count as steady.
 pub const DISK_CALM: Micros = 3 * SECOND;
+/// A node that runs steps on every tick. One that has not for this long was paused, and that says nothing of its disk.
+pub const PAUSE: Micros = 4 * TICK;
 pub const DISK_RETRY: Micros = 100 * MS;

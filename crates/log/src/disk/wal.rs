@@ -104,6 +104,11 @@ impl Wal {
         self.writing_since.map_or(0, |since| now.saturating_sub(since))
     }
 
+    /// Does not count this span against the write in flight.
+    pub fn excuse(&mut self, span: Micros) {
+        self.writing_since = self.writing_since.map(|since| since + span);
+    }
+
     pub fn is_steady(&self, now: Micros) -> bool {
         now >= self.steady_from
     }

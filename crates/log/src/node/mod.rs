@@ -118,7 +118,7 @@ impl<M: Machine> Log<M> {
 
     /// Messages may be lost, repeated or reordered.
     pub fn receive(&mut self, now: Micros, from: NodeId, message: Message) {
-        self.cx.now = self.cx.now.max(now);
+        self.cx.set_time(now);
         if from == self.cx.node {
             return;
         }
@@ -180,7 +180,7 @@ impl<M: Machine> Log<M> {
     }
 
     pub fn disk_done(&mut self, now: Micros, done: DiskDone<M>) {
-        self.cx.now = self.cx.now.max(now);
+        self.cx.set_time(now);
         self.finish_job(done.0);
     }
 
@@ -193,7 +193,7 @@ impl<M: Machine> Log<M> {
 
     /// Runs timers, and turns all input since the last step into events, messages and disk jobs.
     pub fn step(&mut self, now: Micros) {
-        self.cx.now = self.cx.now.max(now);
+        self.cx.set_time(now);
         if self.cx.now >= self.next_timer {
             self.run_timers();
         }

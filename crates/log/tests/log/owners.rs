@@ -53,6 +53,17 @@ fn the_shard_returns_to_its_preferred_owner_with_a_short_gap() {
 }
 
 #[test]
+fn a_pause_in_the_middle_of_a_write_does_not_keep_the_shard_away() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.node(0).disk_stuck_until = sim.now + 100 * MS;
+    sim.run_for(50 * MS);
+    sim.node(0).paused_until = sim.now + 3 * SECOND;
+    sim.run_for(3 * SECOND);
+    assert_eq!(sim.owner(0), Some(1));
+    sim.wait(2500 * MS, MS, |sim| sim.owner(0) == Some(0));
+}
+
+#[test]
 fn the_shard_does_not_return_to_a_node_with_bad_links_or_a_bad_disk() {
     let faults: [fn(&mut Sim); 4] = [
         |sim| sim.cuts.extend([(0, 2), (0, 3)]),
