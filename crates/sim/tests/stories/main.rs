@@ -13,5 +13,6 @@ mod resends;
 mod restore;
 mod shares;
 mod strangers;
+mod takeover;
 mod trades;
 mod world;

@@ -237,7 +237,7 @@ impl Node {
         let began = self.cx.real_time();
         let mut allowance = self.time_shares.for_scripts(began, self.log.has_undelivered());
         while allowance.is_left(self.cx.real_time() - began) {
-            let Some(owner) = self.shards.next_with_work() else { break };
+            let Some(owner) = self.shards.next_with_work(self.cx.link.now) else { break };
             allowance.spend(owner.run_queue(&mut self.engine, &mut self.cx));
         }
         // A lost shard may leave many behind, so they are freed a few at a time.

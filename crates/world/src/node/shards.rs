@@ -21,10 +21,12 @@ pub struct Shards {
     backups: Map<ShardId, Backup>,
     /// The term of each group that this node leads. It leads one without serving it while the shard splits.
     pub terms: Map<ShardId, u64>,
-    turn: usize,
+    turns: u64,
     changed: Vec<Name>,
 }
 
+/// How many turns other shards may take ahead of one that has just been taken over.
+const TURNS_YIELDED: u64 = 8;
 const KEPT: &str = "the log restores a shard before it reports anything else of it";
 
 impl Shards {
@@ -42,10 +44,13 @@ impl Shards {
         self.owners.iter_mut().find(|owner| owner.saved.has_slot(slot))
     }
 
-    pub fn next_with_work(&mut self) -> Option<&mut Owner> {
-        let count = self.owners.len();
-        self.turn = (1..=count).map(|step| (self.turn + step) % count).find(|at| self.owners[*at].has_work())?;
-        Some(&mut self.owners[self.turn])
+    /// Shards take turns. A new owner's backlog is late already, and gives way so as not to make others' work late too.
+    pub fn next_with_work(&mut self, now: Micros) -> Option<&mut Owner> {
+        let place = |owner: &&mut Owner| owner.last_turn + if owner.is_catching_up(now) { TURNS_YIELDED } else { 0 };
+        let owner = self.owners.iter_mut().filter(|owner| owner.has_work()).min_by_key(place)?;
+        self.turns += 1;
+        owner.last_turn = self.turns;
+        Some(owner)
     }
 
     pub fn saved(&self, shard: ShardId) -> &Ledger {

@@ -54,6 +54,8 @@ const CLOCK_INTERVAL_MS: u64 = 1_000;
 /// And otherwise. A restart sets the clock back by this much at most, so the stamps that clients hold stay usable.
 const IDLE_CLOCK_INTERVAL_MS: u64 = 60_000;
 const HOUSEKEEPING_INTERVAL: Micros = 2 * SECOND;
+/// How long a new owner may take over what piled up while the shard had none.
+const CATCHING_UP: Micros = 400 * MS;
 
 pub struct Owner {
     pub shard: ShardId,
@@ -70,6 +72,8 @@ pub struct Owner {
     unsaved_bytes: usize,
     next_housekeeping: Micros,
     pub requests: u64,
+    /// Which of the node's turns at running scripts it last had.
+    pub last_turn: u64,
     director: crate::directory::Director,
     newest_map: Option<Arc<ShardMap>>,
 
@@ -107,6 +111,7 @@ impl Owner {
             unsaved_bytes: 0,
             next_housekeeping: cx.link.now + HOUSEKEEPING_INTERVAL,
             requests: 0,
+            last_turn: 0,
             director: Default::default(),
             newest_map: None,
             gate: Default::default(),
@@ -148,6 +153,10 @@ impl Owner {
 
     pub fn clock_ms(&self) -> u64 {
         self.clock_ms
+    }
+
+    pub fn is_catching_up(&self, now: Micros) -> bool {
+        now < self.since + CATCHING_UP
     }
 
     /// When the shard's clock will read `clock_ms`.
