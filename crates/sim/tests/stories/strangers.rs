@@ -10,7 +10,7 @@ use lanternfall_world::Gauges;
 use serde_json::{Value as Json, json};
 use std::{cell::RefCell, rc::Rc};
 
-/// Node 1 owns the region. A step takes as long as its budget, so a busy core shows in virtual time.
+/// Node 1 owns the region. A step takes as long as its largest budget, so a busy core shows in virtual time.
 pub struct Plaza {
     pub cluster: Cluster,
     region: Name,
@@ -39,6 +39,8 @@ impl Plaza {
     pub fn with_steps(step_gap: u64, snapshot_after_bytes: u64) -> Plaza {
         let mut cluster = world_of(Setup { step_gap, snapshot_after_bytes, ..Setup::new(5, 1) });
         cluster.deploy("rogue", include_str!("rogue.luau")).unwrap();
+        // A new owner is more patient with a long queue.
+        cluster.run_for(500 * MS);
         let mallory = cluster.add_client(Principal { role: Role::Creator, name: "mallory".into() }, false);
         Plaza { region: cluster.id_on(1, "plaza"), cluster, mallory }
     }

@@ -30,6 +30,8 @@ const QUEUE_LENGTH: usize = 200_000;
 /// What was loaded into the processor's cache for a request has left it again by then.
 const COLD_AFTER: Micros = 5 * MS;
 const WARMED_WORKS: usize = 32;
+/// What a queue takes, however long that makes it wait, while its shard catches up after a takeover.
+const BACKLOG_LENGTH: usize = 25_000;
 const PARKED_PER_OBJECT: usize = 10_000;
 const PARKED_BYTES: usize = 32 << 20;
 /// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
@@ -296,7 +298,12 @@ impl Owner {
         if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
-        position.map_or(Ok(()), |position| self.queues.check_room(position, asker, now))
+        let Some(position) = position else { return Ok(()) };
+        let queue = &self.queues.all[position];
+        if self.is_catching_up(now) && queue.guest(asker).is_none() && queue.works.len() < BACKLOG_LENGTH {
+            return Ok(());
+        }
+        self.queues.check_room(position, asker, now)
     }
 
     /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.
