@@ -82,7 +82,7 @@ impl Context<'_> {
         // A `pcall` may catch a failure to push the answer, so it is noted first.
         let Held::Call(_, answer) = self.run.notes.hold(Held::Call(fingerprint, answer)) else { unreachable!() };
         match answer {
-            Some(answer) => results(stack, answer),
+            Some(answer) => results(stack, answer).inspect(|_| meter.allow_next_step()),
             None => Ok(self.run.wait_for(ticket)),
         }
     }

@@ -1,6 +1,6 @@
 //! The engine's entry points.
 
-use crate::budget::{FREE_HELD_BYTES, SLICE_COST};
+use crate::budget::FREE_HELD_BYTES;
 use crate::context::Context;
 use crate::heap::THREAD_BYTES;
 use crate::meter::{Mode, Stop, Usage};
@@ -13,8 +13,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const SPARE_HANDLERS: usize = 1_024;
 /// Dead strings hurry the collector as if each were this large, so that they do not pile up in a VM's string table.
 const DEAD_STRING_WEIGHT: usize = 128;
-/// `replay` does this much at once, and leaves the rest until the handler is resumed.
-const EAGER_REPLAY_COST: u64 = 4 * SLICE_COST;
 
 pub struct Engine {
     /// Tells this engine's handlers from another's, whose coroutines it must not touch.
@@ -49,6 +47,12 @@ fn failed(error: Error) -> Turn {
     Turn { end: TurnEnd::Failed { error, place: None, is_from_world: false }, cost: 0 }
 }
 
+impl Handler {
+    pub fn is_replaying(&self) -> bool {
+        self.0.run.notes.replaying()
+    }
+}
+
 impl Engine {
     /// `watchdog` reads a monotonic clock in microseconds, to stop work that the cost count misses. The simulator
     /// has none.
@@ -70,6 +74,7 @@ impl Engine {
 
     /// Answers one waiting call, and runs the next turn or one slice of it.
     pub fn resume(&mut self, mut handler: Handler, ticket: Ticket, answer: Answer, host: &mut dyn Host) -> Turn {
+        assert!(!handler.is_replaying(), "an answer would grow old during the replay");
         handler.0.run.arrived = Some((ticket, answer));
         self.run_slice(handler, None, Some(host))
     }
@@ -85,26 +90,31 @@ impl Engine {
         handler.0.run.notes.take()
     }
 
-    /// Rebuilds a suspended handler from all its notes, joined in order. It waits on the same tickets as before.
-    ///
-    /// A long replay is finished in slices when the handler is next resumed, and a mismatch found then fails it.
-    pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> Result<Handler, Error> {
-        let mut handler = self.new_handler(script, event)?;
-        handler.0.run.notes.begin_replay(notes)?;
-        let (mut event, mut cost) = (Some(event), 0);
-        loop {
-            let turn = self.run_slice(handler, event.take(), None);
-            cost += turn.cost;
-            handler = match turn.end {
-                TurnEnd::Preempted { handler } if cost < EAGER_REPLAY_COST => handler,
-                TurnEnd::Preempted { mut handler } | TurnEnd::Suspended { mut handler, .. } => {
-                    handler.0.unreported_cost = cost;
-                    return Ok(handler);
-                }
-                TurnEnd::Failed { error, .. } => return Err(error),
-                TurnEnd::Finished { .. } | TurnEnd::Restart => return Err(Stop::Diverged.into()),
-            };
+    /// Begins to rebuild a suspended handler from all its notes, joined in order, and says what that cost. While it
+    /// `is_replaying`, give it to `replay_more`. It then waits on the same tickets as before.
+    pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> (Result<Handler, Error>, u64) {
+        let begun = self.new_handler(script, event).and_then(|mut handler| {
+            handler.0.run.notes.begin_replay(notes)?;
+            Ok(handler)
+        });
+        match begun {
+            Ok(handler) => self.replay_slice(handler, Some(event)),
+            Err(error) => (Err(error), 0),
         }
+    }
+
+    pub fn replay_more(&mut self, handler: Handler) -> (Result<Handler, Error>, u64) {
+        self.replay_slice(handler, None)
+    }
+
+    fn replay_slice(&mut self, handler: Handler, event: Option<&Invocation>) -> (Result<Handler, Error>, u64) {
+        let Turn { end, cost } = self.run_slice(handler, event, None);
+        let handler = match end {
+            TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => Ok(handler),
+            TurnEnd::Failed { error, .. } => Err(error),
+            TurnEnd::Finished { .. } | TurnEnd::Restart => Err(Stop::Diverged.into()),
+        };
+        (handler, cost)
     }
 
     pub fn discard(&mut self, handler: Handler) {

@@ -91,6 +91,7 @@ pub struct Meter {
     constant_bytes: Cell<usize>,
     /// Nothing needs checking until `spent` reaches this.
     checkpoint: Cell<u64>,
+    slice_end: Cell<u64>,
     next_reading: Cell<u64>,
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
@@ -107,6 +108,7 @@ impl Meter {
         self.before.set(before);
         self.mode.set(mode);
         self.spent.set(0);
+        self.slice_end.set(SLICE_COST);
         self.bytes.set(before.bytes);
         self.strings.set(before.strings);
         self.longest_string.set(before.longest_string);
@@ -140,7 +142,15 @@ impl Meter {
     }
 
     pub fn slice_is_over(&self) -> bool {
-        self.spent.get() >= SLICE_COST
+        self.spent.get() >= self.slice_end.get()
+    }
+
+    /// Lets the script pass one more safepoint, so that it can act on a view before that has aged. Once in a slice.
+    #[inline]
+    pub fn allow_next_step(&self) {
+        if self.slice_end.get() == SLICE_COST {
+            self.slice_end.set(SLICE_COST.max(self.spent.get() + STEP_COST + 1));
+        }
     }
 
     #[inline]

@@ -230,13 +230,11 @@ impl Context<'_> {
             if let Some(end) = self.run_branches(heap)? {
                 return Ok(end);
             }
-            let was_replaying = self.run.notes.replaying();
             let patch = self.end_turn(heap)?;
-            if !was_replaying || !(self.run.notes.replaying() || self.run.arrived.is_some()) {
+            if !self.run.notes.replaying() {
                 return Ok(SliceEnd::Suspended { patch });
             }
-            // The first live turn gets a slice of its own, with budgets enforced.
-            if !self.run.notes.replaying() || heap.vm.meter().slice_is_over() {
+            if heap.vm.meter().slice_is_over() {
                 return Ok(SliceEnd::Preempted);
             }
         }

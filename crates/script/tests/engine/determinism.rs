@@ -105,7 +105,7 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
                 if chaos.bool() {
                     rig.engine = Engine::new(None);
                 }
-                handler = rig.engine.replay(&rig.script, &rig.event, &notes).unwrap();
+                handler = rig.replay(&rig.script.clone(), &notes).unwrap();
                 assert!(rig.engine.take_notes(&mut handler).is_empty());
                 replays += 1;
             }
@@ -154,7 +154,7 @@ fn a_replay_that_takes_another_path_fails() {
         "pcall(world.now); self.state.n += 1; world.sleep(1); world.call('a', 'f', 1)",
     ] {
         let script = compile("s", &handler(other)).unwrap();
-        assert_error(rig.engine.replay(&script, &rig.event, &notes).map(drop), Code::ScriptError, "replayed");
+        assert_error(rig.replay(&script, &notes).map(drop), Code::ScriptError, "replayed");
     }
 }
 
@@ -167,7 +167,7 @@ fn damaged_notes_never_panic() {
         let mut damaged = notes.clone();
         damaged[random.usize(..notes.len())] = random.u8(..);
         damaged.truncate(random.usize(..2 * notes.len()));
-        match rig.engine.replay(&rig.script, &rig.event, &damaged) {
+        match rig.replay(&rig.script.clone(), &damaged) {
             Ok(handler) => rig.engine.discard(handler),
             Err(_) => refused += 1,
         }
@@ -176,18 +176,17 @@ fn damaged_notes_never_panic() {
 }
 
 #[test]
-fn a_long_replay_is_finished_in_slices_when_the_handler_resumes() {
+fn a_long_replay_runs_in_slices() {
     let body = "local n = 0; for _ = 1, 3 do for _ = 1, 3e6 do n += 1 end; print(n); world.sleep(1) end; return n";
     let (mut rig, notes) = notes_at_second_wait(body);
-    let handler = rig.engine.replay(&rig.script, &rig.event, &notes).unwrap();
     rig.slice_costs.clear();
+    let handler = rig.replay(&rig.script.clone(), &notes).unwrap();
+    assert!(rig.slice_costs.len() > 100);
     let step = rig.resume(handler, 0);
     assert!(rig.slice_costs.len() > 150);
     assert_eq!(rig.finish(step).unwrap(), 9_000_000);
     assert_eq!(rig.host.printed, ["3000000", "6000000", "9000000"]);
 
     let endless = compile("s", &crate::rig::handler("while true do end")).unwrap();
-    let handler = rig.engine.replay(&endless, &rig.event, &notes).unwrap();
-    rig.host.waiting.push((1, lanternfall_script::Call::Destroy));
-    assert_error(rig.resume(handler, 0).outcome(), Code::Limit, "CPU");
+    assert_error(rig.replay(&endless, &notes).map(drop), Code::Limit, "CPU");
 }

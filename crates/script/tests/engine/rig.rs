@@ -174,6 +174,17 @@ impl Rig {
     }
 
     /// Answers the waiting call at this position.
+    pub fn replay(&mut self, script: &Script, notes: &[u8]) -> Result<Handler, Error> {
+        let mut slice = self.engine.replay(script, &self.event, notes);
+        loop {
+            self.slice_costs.push(slice.1);
+            match slice.0? {
+                handler if handler.is_replaying() => slice = self.engine.replay_more(handler),
+                handler => return Ok(handler),
+            }
+        }
+    }
+
     pub fn resume(&mut self, handler: Handler, position: usize) -> Step {
         let (ticket, call) = self.host.waiting.remove(position);
         let turn = self.engine.resume(handler, ticket, answer(&call), &mut self.host);

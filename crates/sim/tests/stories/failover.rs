@@ -1,7 +1,8 @@
 //! Handlers that are suspended when their owner dies.
 
-use crate::world::{World, world};
-use lanternfall_model::{Code, MS};
+use crate::world::{World, world, world_of};
+use lanternfall_model::{Code, MS, SECOND};
+use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::Crash;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -88,4 +89,24 @@ fn a_cut_that_heals_during_the_election_does_not_start_the_wait_again() {
     let healed_at = cluster.now();
     cluster.event(&counter, "add", json!(null)).unwrap();
     assert!(cluster.now() < healed_at + 400 * MS, "{} ms", (cluster.now() - healed_at) / MS);
+}
+
+#[test]
+fn a_view_does_not_grow_old_while_its_handler_is_replayed() {
+    let mut cluster = world_of(Setup { step_gap: 10 * MS, ..Setup::new(5, 1) });
+    let (reader, target) = (cluster.object_on(1, "reader", &[]), cluster.object_on(5, "target", &[]));
+    cluster.hold(|message| matches!(message, PeerMessage::Fetched { .. }));
+    let read = cluster.begin_event(&reader, "toil_and_read", json!(target));
+    assert!(cluster.run_until(10 * SECOND, |cluster| !cluster.held().is_empty()));
+    cluster.run_for(100 * MS);
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.stop_intercepting();
+    let mut written = Vec::new();
+    while cluster.outcome(read).is_none() {
+        cluster.event(&target, "add", json!(null)).unwrap();
+        written.push(cluster.unix_ms());
+    }
+    let seen = cluster.wait_for_result(read).unwrap();
+    let due = written.iter().filter(|at| **at + 1 < seen["as_of"].as_u64().unwrap()).count();
+    assert!(due > 0 && seen["n"].as_u64().unwrap() >= due as u64, "{seen} lacks some of {due}");
 }

@@ -38,6 +38,17 @@ function kit.add_laboriously(self: any)
     self.state.n += 1
 end
 
+function kit.toil_and_read(self: any, event: any)
+    self.state.n += 1
+    for _ = 1, 3 do
+        for _ = 1, 3000000 do
+        end
+        world.sleep(1)
+    end
+    local view = world.read(event.args, { timeout_ms = 10000 })
+    return { as_of = world.now() - view.age_ms, n = view.state.n }
+end
+
 function kit.call(_: any, event: any)
     return world.call(event.args.id, event.args.name)
 end

@@ -59,6 +59,14 @@ pub struct Handlers {
 }
 
 impl Handler {
+    fn needs_replay(&self) -> bool {
+        match &self.frame {
+            Frame::ToReplay(_) => true,
+            Frame::Suspended(frame) => frame.is_replaying(),
+            Frame::Running => false,
+        }
+    }
+
     #[inline]
     pub fn new(start: Start, script: Arc<Script>, is_detached: bool) -> Handler {
         Handler {
@@ -180,24 +188,17 @@ impl Owner {
 
     /// Gives a suspended handler the answer to one call, if that has come, and returns the cost.
     pub(super) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
+        if self.handlers.by_id.get(&id).is_some_and(|handler| handler.needs_replay()) {
+            return self.replay(id, ticket, engine, cx);
+        }
         let Some((answer, has_recorded)) = self.take_answer(id, ticket, cx) else { return 0 };
         let mut handler = self.take(id);
-        let frame = match std::mem::replace(&mut handler.frame, Frame::Running) {
-            Frame::Suspended(frame) => Ok(frame),
-            Frame::ToReplay(saved) => engine.replay(&handler.script, &handler.start.event, &saved.notes.concat()),
-            Frame::Running => unreachable!("a creator runs one turn at a time"),
+        let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Running) else {
+            unreachable!("a creator runs one turn at a time")
         };
-        let (frame, mut actions) = match (frame, self.open_turn(&mut handler, cx)) {
-            (Ok(frame), Some(actions)) => (frame, actions),
-            (Ok(frame), None) => {
-                engine.discard(frame);
-                return 0;
-            }
-            (Err(error), Some(_)) => {
-                self.fail(&mut handler, error, None, cx);
-                return 0;
-            }
-            (Err(_), None) => return 0,
+        let Some(mut actions) = self.open_turn(&mut handler, cx) else {
+            engine.discard(frame);
+            return 0;
         };
         let (waits, locks) = (handler.progress.waits.len(), handler.progress.locks.len());
         let unlogged_answer = has_recorded.then(|| answer.clone());
@@ -219,6 +220,27 @@ impl Owner {
         let (is_alive, cost) = self.close_turn(&mut handler, turn, actions, engine, cx);
         if is_alive {
             self.keep(handler);
+        }
+        cost
+    }
+
+    /// Replays one slice. The answer is taken only after the last, or a view would grow old meanwhile.
+    #[cold]
+    fn replay(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
+        let mut handler = self.take(id);
+        let (frame, cost) = match std::mem::replace(&mut handler.frame, Frame::Running) {
+            Frame::ToReplay(saved) => engine.replay(&handler.script, &handler.start.event, &saved.notes.concat()),
+            Frame::Suspended(frame) => engine.replay_more(frame),
+            Frame::Running => unreachable!("it needs no replay"),
+        };
+        cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].cpu_ns += cost;
+        match frame {
+            Ok(frame) => {
+                handler.frame = Frame::Suspended(frame);
+                self.queues.push_resume_first(self.queue_of_handler(&handler), id, ticket);
+                self.keep(handler);
+            }
+            Err(error) => self.fail(&mut handler, error, None, cx),
         }
         cost
     }

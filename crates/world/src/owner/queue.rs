@@ -239,6 +239,10 @@ impl Queues {
         self.list(position).watches.push_back((object, target));
     }
 
+    pub fn push_resume_first(&mut self, position: usize, handler: u64, ticket: Ticket) {
+        self.list(position).resumes.push_front((handler, ticket));
+    }
+
     pub fn push_resume(&mut self, position: usize, handler: u64, ticket: Ticket) {
         self.list(position).resumes.push_back((handler, ticket));
     }
