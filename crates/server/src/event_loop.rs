@@ -5,20 +5,22 @@ use crate::net::{Network, Receiver};
 use crate::{clock, compiler::Compiler, disk::Lanes, distance::Distance, pace::Pace};
 use lanternfall_gateway::LogRing;
 use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND, ShardMap};
-use lanternfall_world::{ClientId, Node, Output};
+use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
 use std::sync::{Arc, mpsc};
 use std::{io, io::Write, thread, time::Duration};
 
 /// How often to ask the core whether it has started, or has handed everything over.
 const PHASE_CHECK: Micros = 20 * MS;
+/// How often a node that is not yet ready says what it waits for.
+const UNREADY_REPORT: Micros = 10 * SECOND;
 const HANDOVER_TIME_MAX: Micros = 3 * SECOND;
 /// After the handover, for clients to hear of the new owners and for HTTP answers to leave.
 const LINGER: Micros = 250 * MS;
 
 #[derive(Clone, Copy)]
 enum Phase {
-    Starting,
+    Starting { report_at: Micros },
     Serving,
     Retiring { until: Micros },
     Lingering { until: Micros },
@@ -42,8 +44,8 @@ impl EventLoop {
     /// Returns after a clean stop.
     pub fn run(&mut self) -> io::Result<()> {
         let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
-        let (mut phase, mut phase_check_at, mut next_turn) = (Phase::Starting, 0, 0);
-        let mut longest_turn = 0;
+        let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
+        let (mut phase_check_at, mut next_turn, mut longest_turn) = (0, 0, 0);
         loop {
             self.wait(&mut events, next_turn, phase_check_at)?;
             events.iter().for_each(|event| self.network.note(event));
@@ -134,14 +136,31 @@ impl EventLoop {
         self.network.set_map(map);
     }
 
+    fn report_unready(&self) {
+        let Status { map, groups, .. } = self.core.status();
+        for shard in map.shards.iter().filter(|shard| shard.members.contains(&self.node)) {
+            let waits_for = match groups.iter().find(|group| group.shard == shard.id) {
+                Some(group) if group.leader.is_some() && group.caught_up => continue,
+                Some(group) if group.leader.is_some() => "its copy to catch up",
+                Some(group) if group.term > 0 => "an owner",
+                _ => "a copy, or for all four founders",
+            };
+            tracing::warn!(shard = shard.id, members = ?shard.members, waits_for, "not ready");
+        }
+    }
+
     /// The next phase, or none when it is time to stop.
     fn advance(&self, phase: Phase, now: Micros) -> Option<Phase> {
         match phase {
-            Phase::Starting if self.core.status().ready => {
+            Phase::Starting { .. } if self.core.status().ready => {
                 tracing::info!("ready");
                 // Whoever started the node may have stopped listening.
                 let _ = writeln!(io::stdout(), "{}", crate::READY_LINE);
                 Some(Phase::Serving)
+            }
+            Phase::Starting { report_at } if now >= report_at => {
+                self.report_unready();
+                Some(Phase::Starting { report_at: now + UNREADY_REPORT })
             }
             Phase::Retiring { until } => {
                 // A shard that this node has let go of may still need its vote to elect the next owner.
