@@ -58,7 +58,8 @@ handler then sent once, and the keyed load, sent again, got its first outcomes.
 
 **Found on the way.** All of an object's timers went in one request, so an object with over 512 KiB of timers' arguments
 made its backup impossible to restore. And a restored handler that went on to call `world.watch` stopped its node, because
-the shard had the handler's code but not yet the script's; the simulator's seeds found that.
+the shard had the handler's code but not yet the script's; the simulator's seeds found that. A dormant object with 10,000 sends
+waiting refused, as overload, the very request that would have started it.
 
 **Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a few
 nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. A handler of over

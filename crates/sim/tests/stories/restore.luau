@@ -28,6 +28,16 @@ function busy.hear(self: any, event: any)
     self.state.trail ..= `{event.args} `
 end
 
+function busy.flood(_: any, event: any)
+    for _ = 1, 1000 do
+        world.send(event.args, "add")
+    end
+end
+
+function busy.add(self: any)
+    self.state.n += 1
+end
+
 -- Every coin comes back, if every handler finishes and every send arrives once.
 function busy.lend(_: any, event: any)
     world.trade({ with = event.args, give = { coins = 1 } })

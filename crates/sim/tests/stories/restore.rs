@@ -34,14 +34,17 @@ fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
             }
         }
     }
-    let settlement = Settlement::of(captures);
-    let read = |shard| {
-        let Ok(Reply::Page(mut page)) = ask(cluster, shard, Backup::Page { take: 1, at: 0 }) else { panic!() };
-        assert_eq!(page.next, None);
-        settlement.settle(&mut page);
-        *page
-    };
-    shards.iter().map(read).collect()
+    let (settlement, mut pages) = (Settlement::of(captures), Vec::new());
+    for shard in &shards {
+        let mut next = Some(0);
+        while let Some(at) = next {
+            let Ok(Reply::Page(mut page)) = ask(cluster, shard, Backup::Page { take: 1, at }) else { panic!() };
+            settlement.settle(&mut page);
+            next = page.next;
+            pages.push(*page);
+        }
+    }
+    pages
 }
 
 fn restore(pages: &[Page], random: &mut Rng) -> Cluster {
@@ -161,4 +164,17 @@ fn a_restored_handler_can_set_the_first_watch_in_its_shard() {
         new.run_for(2 * SECOND);
         assert_eq!(new.field("light", "n"), 2);
     }
+}
+
+#[test]
+fn a_crowd_of_sends_does_not_keep_its_dormant_receiver_from_starting() {
+    let (mut old, mut random) = (world(1, &[]), Rng::with_seed(1));
+    let senders: Vec<_> = (0..20).map(|number| format!("sender{number}")).collect();
+    senders.iter().for_each(|id| drop(old.create(id, Some("busy"), json!({}), &[]).unwrap()));
+    old.create("slow", Some("busy"), json!({ "slow_init": true, "trail": "", "n": 0 }), &[]).unwrap();
+    senders.iter().for_each(|id| drop(old.event(id, "flood", json!("slow")).unwrap()));
+
+    let mut new = restore(&back_up(&mut old, &mut random), &mut random);
+    new.run_for(10 * SECOND);
+    assert_eq!(new.field("slow", "n"), 20_000);
 }

@@ -299,7 +299,8 @@ impl Owner {
         if self.is_log_full() || self.gate.len() > QUEUE_LENGTH {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
-        if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT {
+        // Only a request can start a dormant object.
+        if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT && !self.is_dormant(id) {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
         let Some(position) = position else { return Ok(()) };

@@ -138,7 +138,7 @@ impl Owner {
         Ok(Reply::Version(self.ahead.revision))
     }
 
-    fn is_dormant(&self, id: &Name) -> bool {
+    pub(super) fn is_dormant(&self, id: &Name) -> bool {
         self.timer(id, &INIT_TIMER).is_some_and(|timer| timer.due_ms == DORMANT_UNTIL_MS)
     }
 
