@@ -215,6 +215,10 @@ impl Owner {
                 .collect::<Result<Vec<View>, Error>>()
                 .map(|views| (views.len() == ids.len()).then_some(Answered::Views(views))),
         };
+        // Fetched in turns, objects that the reader keeps changing would each fall behind while the other came.
+        if let (Query::States(ids), true) = (query, awaits_change) {
+            ids.iter().for_each(|id| cx.replicas.refresh_if_raised(id, asked, cx.link.now));
+        }
         self.queues.charge(bytes);
         // A fresh read has no bound to miss, so only its deadline ends it. Nor is a run of changes a missed bound.
         attempt.rounds = if max_age_ms.is_some() && !awaits_change { attempt.rounds + 1 } else { 1 };

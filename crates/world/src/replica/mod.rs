@@ -254,6 +254,13 @@ impl Replicas {
         }
     }
 
+    /// Fetches an object again if a script here has changed it since `asked`.
+    pub fn refresh_if_raised(&mut self, id: &Name, asked: Micros, now: Micros) {
+        if self.table.get(id).is_some_and(|replica| replica.raised >= asked) {
+            self.fetch(id, Miss::since(now), None, now);
+        }
+    }
+
     /// `reader` has finished a write, call or trade, and must see it.
     pub fn raise(&mut self, reader: &Name, id: &Name, revision: Option<u64>, now: Micros) {
         let Some(replica) = (if self.table.is_empty() { None } else { self.table.get_mut(id) }) else { return };
