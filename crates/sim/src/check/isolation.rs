@@ -6,7 +6,7 @@
 use super::Verdict;
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
-use crate::workload::{Action, Bound, Part};
+use crate::workload::{Action, Bound, Part, Step};
 use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -33,7 +33,7 @@ pub fn check(history: &History) -> Verdict {
             continue;
         }
         require!(
-            !never_queues(&step.action) || took <= unhindered,
+            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,
@@ -43,9 +43,41 @@ pub fn check(history: &History) -> Verdict {
             step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
         let unavailable =
             matches!(attempt.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded));
-        require!(demanding || !unavailable, "{} needs no failed node, and got {:?}", name(), attempt.error);
+        let is_excused = demanding || !unavailable || lost_to_rivals(history, attempt, unhindered);
+        require!(is_excused, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
     Ok(())
+}
+
+/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts.
+fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
+    let host = &history.plan.steps[attempt.tag].host;
+    let is_ahead = |earlier: &&Attempt| {
+        let step = &history.plan.steps[earlier.tag];
+        matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
+            && matches!(earlier.by, Party::Client(_))
+            && (&earlier.by, &step.host) == (&attempt.by, host)
+            && earlier.began <= attempt.began
+    };
+    history.all_attempts().filter(is_ahead).map(|earlier| earlier.ended).fold(attempt.began, Micros::max)
+}
+
+/// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as
+/// trades of its two objects went on succeeding throughout its wait.
+fn lost_to_rivals(history: &History, attempt: &Attempt, unhindered: Micros) -> bool {
+    let sides = |attempt: &Attempt| match &history.plan.steps[attempt.tag] {
+        Step { host, action: Action::Trade { with, .. }, .. } => Some([host, with]),
+        _ => None,
+    };
+    let out_of_time = if matches!(attempt.by, Party::Client(_)) { Code::Refused } else { Code::Timeout };
+    let Some(own) = sides(attempt).filter(|_| attempt.code() == Some(out_of_time)) else { return false };
+    let is_rival =
+        |it: &&Attempt| it.error.is_none() && sides(it).is_some_and(|ids| ids.iter().any(|id| own.contains(id)));
+    let successes = history.all_attempts().filter(is_rival).map(|rival| rival.ended);
+    let mut times: Vec<_> = successes.filter(|at| (attempt.began..attempt.ended).contains(at)).collect();
+    times.extend([attempt.began, attempt.ended]);
+    times.sort();
+    times.windows(2).all(|pair| pair[1] - pair[0] <= 2 * unhindered)
 }
 
 fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {
