@@ -8,7 +8,7 @@ use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Page, Row, Settlement, cover_the_world, shard_addresses};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Micros, Name, Principal, SECOND};
+use lanternfall_model::{Code, Map, Micros, Name, Principal, SECOND};
 
 /// A complete backup, with its holds and sends settled.
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ pub struct Taken {
     pub ended: Micros,
     pub captures: Vec<Captured>,
     pub pages: Vec<Page>,
+    /// Each object's version as captured. Settling a hold may give its row one that the live object never has.
+    pub versions: Map<Name, u64>,
 }
 
 impl Taken {
@@ -119,6 +121,7 @@ impl Taker {
     fn finish(mut self, faults: &mut Faults, cluster: &mut Cluster) {
         let holds: usize = self.taken.rows().map(|row| row.holds.len()).sum();
         cluster.tell(format!("a backup is complete, with {holds} holds"));
+        self.taken.versions = self.taken.rows().map(|row| (row.id.clone(), row.object.version)).collect();
         let settlement = Settlement::of(self.taken.captures.clone());
         self.taken.pages.iter_mut().for_each(|page| settlement.settle(page));
         faults.backups.push(Taken { ended: cluster.now(), ..self.taken });

@@ -265,7 +265,8 @@ impl<'a> History<'a> {
 
     /// A backup counts as a fresh read by the operator.
     pub fn backup_sight(&self, backup: &Taken, row: &Row, items: bool) -> Sight {
-        self.client_sight(0, 0, &view_of(row), items, (backup.began, backup.ended), Some(Bound::Fresh))
+        let view = ObjectView { version: backup.versions[&row.id], ..view_of(row) };
+        self.client_sight(0, 0, &view, items, (backup.began, backup.ended), Some(Bound::Fresh))
     }
 
     fn next_order(&mut self) -> usize {

@@ -2,7 +2,7 @@
 //! began and none that was lost. Its timers and watches are those that its own states say were set.
 //!
 //! Its states are also among the history's views, where `once`, `survival`, `order` and `age` judge them. Its items
-//! are judged only here, since settling a hold changes them and not the version.
+//! are judged only here, since settling a hold makes a view that the live object never had.
 
 use super::{Verdict, timers, transfers};
 use crate::backups::Taken;
