@@ -24,9 +24,13 @@ Each call and each turn's writes add a 4-byte fingerprint. A replay that asks or
 A seeded test runs 1,000 random scripts among other writers, moves each to a new engine at random waits, and requires
 the same results, patches and calls as a run with no move.
 
-A handler may have used 250 ms, and replaying that at once would hold the node. So `replay` does 2 ms, and the rest runs
-in slices when the handler is resumed. The first version of that printed the replayed turns' lines again, because those
-slices have a host. Replay keeps budgets eight times larger as a backstop, so that wrong notes cannot make it run for ever.
+A handler may have used 250 ms, and replaying that at once would hold the node. So it runs in slices when the handler is
+next woken. Replay keeps budgets eight times larger as a backstop, so that wrong notes cannot make it run for ever.
+
+The first version took the handler's answer and then finished the replay, as part of the resumed turn. That printed the replayed
+turns' lines again, and it broke promise 3: a view's age was fixed before slices that could span many steps. It took seeds
+whose nodes step only every 6 ms, as under overload, to show it. In the story that now holds it, a view lacked 23 writes that
+its age claimed. The answer is now taken after the last slice (`9ada5c5`).
 
 ## Lost updates
 

@@ -82,3 +82,13 @@ always goes before its parent's next, and a child that is lost anyway is sent ag
 
 With no bug planted, no seed has shown overlapping leases, a lost entry or diverging copies. The real bugs that seeds found were
 all stalls, and are in [replacing-members.md](replacing-members.md).
+
+## A cut that heals in mid-election
+
+One dense seed in 60,000 waited 1,011 ms for a failover after a cut of 329 ms. The heir had moved to a new term, the others
+heard their old owner again and renewed their promises, and the heir's term then deposed that owner. No one could vote
+for another 280 ms.
+
+We first had the deposed owner name a successor, as it does when it retires. That failed: the old owner has the longest log and the
+heir has voted for itself, so no one else can get three votes. The owner now gives up its lease, frees its followers from their
+promises (`Resign`), and campaigns at once. In the story for this, the first answer after the heal took 462 ms, and now comes within 400.

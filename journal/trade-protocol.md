@@ -18,6 +18,11 @@ The alternatives below were rejected by reasoning about histories, not built. Th
 | What breaks a cycle of swaps? | Timeouts | The younger trade releases its side and takes a new id. Only a coordinator's reservation can be part of a cycle, since a hold never waits. |
 | When is a client's transfer answered? | At the verdict, with a version for the receiver that was guessed in advance | Once the receiver has applied it, so that `to_version` is the version a read shows. That costs an HTTP transfer one more commit. |
 
+**Waiting is not fair.** In 2 of 75,000 dense simulator seeds, a trade timed out while others kept taking the same scarce
+coins: in one, 119 holds were granted in the run. Letting the oldest waiter claim its items would end that, but a claim behind a
+failed node's hold would stop trades that could go on, against promise 5. We did not build it. The same seeds showed that an
+object remembered the oldest priority that it had ever reserved under, so even the oldest live trade gave way. That is fixed.
+
 **Held items and replicas.** The starting design streams each reservation and freezes that item's age. We stream only
 *which* items are held. A read of a held item goes to the owner, which answers when the holds that it had on arrival
 are decided. Later holds cannot matter, because they were made after the read began. A buyer who is always buying is
