@@ -52,6 +52,9 @@ enum Command {
         layout: Layout,
         #[command(flatten)]
         background: Background,
+        /// Go on from that peak to all that the cluster can answer, however late, and offer three times that
+        #[arg(long)]
+        saturate: bool,
     },
     /// Under load, add nodes and then restart each in turn. Counts the errors, and checks the record
     Grow {
@@ -74,7 +77,7 @@ async fn main() -> Result<()> {
             run::on_given_cluster(program, cluster, load, Duration::from_secs(seconds), &record).await?
         }
         Command::Outage { layout, background, faults } => return outage::run(layout, background, faults).await,
-        Command::Overload { layout, background } => return overload::run(layout, background).await,
+        Command::Overload { layout, background, saturate } => return overload::run(layout, background, saturate).await,
         Command::Grow { layout, background, growth } => growth::run(layout, background, growth).await?,
         Command::Check { record } => Verdict::of(&record::load(&record)?),
     };

@@ -10,10 +10,27 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const SECONDS: u64 = 30;
+const REFUSAL_P99_MS: f64 = 250.0;
 
-pub async fn run(layout: Layout, background: Background) -> Result<()> {
+/// Raises the rate by a seventh at a time until a twentieth of it is refused, and returns the most that was answered.
+async fn saturation(cluster: &Local, background: &Background, mut rate: f64) -> Result<f64> {
+    let mut most = 0.0_f64;
+    loop {
+        let report = background.run(cluster, rate, 5).await?;
+        println!("looking for saturation: {}", brief(&report));
+        let answered = report["answered_per_s"].as_f64().unwrap_or(0.0);
+        most = most.max(answered);
+        if answered < 0.95 * rate {
+            return Ok(most);
+        }
+        rate *= 8.0 / 7.0;
+    }
+}
+
+pub async fn run(layout: Layout, background: Background, saturate: bool) -> Result<()> {
     let cluster = Local::start(layout, false, 0).await?;
-    let peak = background.peak(&cluster).await?;
+    let within_limits = background.peak(&cluster).await?;
+    let peak = if saturate { saturation(&cluster, &background, within_limits).await? } else { within_limits };
     let total = async |metric| anyhow::Ok(cluster.http.metric(metric).await?.iter().sum::<f64>());
     let memory_mb = async || anyhow::Ok((total("process_resident_memory_bytes").await? / 1e6).round());
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
@@ -30,7 +47,7 @@ pub async fn run(layout: Layout, background: Background) -> Result<()> {
     let flood = report_of(bench).await?;
     driver.finish().await;
     let depositions = total("lanternfall_depositions_total").await? - depositions;
-    let after = background.run(&cluster, 0.7 * peak, 5).await?;
+    let after = background.run(&cluster, 0.7 * within_limits, 5).await?;
 
     let entries = driver.record.entries();
     let calls = entries.iter().filter_map(|entry| if let Entry::Call(call) = entry { Some(call) } else { None });
@@ -59,6 +76,7 @@ pub async fn run(layout: Layout, background: Background) -> Result<()> {
         "a wrong answer"
     );
     let recovered = after["p99_ms"].as_f64().is_some_and(|p99_ms| p99_ms < 50.0);
-    ensure!(useful > 0.8 && depositions == 0.0 && recovered, "some goals were missed");
+    let is_quick = flood["overloaded_p99_ms"].as_f64().is_none_or(|p99_ms| p99_ms < REFUSAL_P99_MS);
+    ensure!(useful > 0.8 && is_quick && depositions == 0.0 && recovered, "some goals were missed");
     Ok(())
 }
