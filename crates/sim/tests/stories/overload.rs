@@ -83,7 +83,7 @@ fn overload_of_one_object_is_refused() {
 
 #[test]
 fn overload_that_is_spread_over_many_creators_is_refused() {
-    three_times_the_peak(500, 5_000, 1_000);
+    three_times_the_peak(4_000, 5_000, 4_000);
 }
 
 #[test]
@@ -138,14 +138,15 @@ fn a_refusal_that_the_client_missed_stands_once_a_later_write_is_saved() {
     plaza.cluster.run_for(120 * MS);
     let is_lost = |packet: &lanternfall_sim::cluster::Packet| matches!(packet.to, Address::Client(_));
     plaza.cluster.intercept(move |packet| if is_lost(packet) { Fate::Hold } else { Fate::Pass });
-    let early = plaza.cluster.begin(&id, set(1));
+    // The first refusal has a record of its own, and the rest are shed.
+    let early = [0, 1, 1].map(|n| plaza.cluster.begin(&id, set(n)));
     assert!(plaza.cluster.poll_until(5 * SECOND, |cluster| cluster.host(1).status().unwrap().gauges.queued_tasks == 0));
     let late = plaza.cluster.begin(&id, set(2));
     plaza.cluster.run_for(50 * MS);
     plaza.cluster.crash(1, Crash::Kill);
     plaza.cluster.stop_intercepting();
 
-    assert_eq!(code(plaza.cluster.wait(early)), Some(Code::Overloaded));
+    assert_eq!(early.map(|request| code(plaza.cluster.wait(request))), [Some(Code::Overloaded); 3]);
     plaza.cluster.wait(late).unwrap();
     assert_eq!(plaza.cluster.field(&id, "n"), 2);
 }

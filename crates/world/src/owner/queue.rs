@@ -218,13 +218,23 @@ impl Queues {
     fn check_room(&mut self, position: usize, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
         let (queue, rivals) = (&mut self.all[position], self.rounds.len(false).max(1));
         let has_room = queue.guest(asker).map(|guest| queue.guests.has_room(guest));
-        let why = if !has_room.unwrap_or_else(|| queue.has_room(rivals, now)) {
-            const { Name::new_static("creator queue is full") }
-        } else if !self.rounds.has_room(queue.is_light) {
-            const { Name::new_static("the shard is too busy") }
-        } else {
+        if !has_room.unwrap_or_else(|| queue.has_room(rivals, now)) {
+            return self.refuse(const { Name::new_static("creator queue is full") }, now);
+        }
+        let is_light = queue.is_light;
+        self.check_round(is_light, now)
+    }
+
+    #[inline]
+    fn check_round(&mut self, is_light: bool, now: Micros) -> Result<(), Error> {
+        if self.rounds.has_room(is_light) {
             return Ok(());
-        };
+        }
+        self.refuse(const { Name::new_static("the shard is too busy") }, now)
+    }
+
+    #[inline]
+    fn refuse(&mut self, why: Name, now: Micros) -> Result<(), Error> {
         self.refusing_until = now + super::pressure::PATIENCE;
         Err(Code::Overloaded.because(why))
     }
@@ -309,6 +319,16 @@ impl Owner {
             return Ok(());
         }
         self.queues.check_room(position, asker, now)
+    }
+
+    /// The same for the queue of the object's creator.
+    #[inline]
+    pub(super) fn check_room_for(&mut self, id: &Name, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
+        // Among thousands of creators, finding the queue is most of what a refusal would cost.
+        if !self.is_catching_up(now) {
+            self.queues.check_round(true, now)?;
+        }
+        self.check_room(id, self.queue_of(id), asker, now)
     }
 
     /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.

@@ -5,7 +5,7 @@
 //!
 //! Many greedy creators can, so they have a round of their own. A queue is *light* if its last work took less than one
 //! turn, and otherwise *heavy*. The two rounds alternate, and the heavy one stops when it has had as much time as the
-//! light one took. Each refuses only its own creators.
+//! light one took. A full heavy round refuses only heavy creators, and a full light one refuses all.
 
 use super::pressure::Pressure;
 use lanternfall_model::Micros;
@@ -68,7 +68,8 @@ impl Rounds {
 
     #[inline]
     pub fn has_room(&mut self, is_light: bool) -> bool {
-        let Round { listed, pressure } = &mut self.rounds[usize::from(is_light)];
-        listed.len() < LONG_ROUND || pressure.has_room(listed[0].0, listed.len(), true, self.now)
+        self.rounds[usize::from(is_light)..].iter_mut().all(|Round { listed, pressure }| {
+            listed.len() < LONG_ROUND || pressure.has_room(listed[0].0, listed.len(), true, self.now)
+        })
     }
 }

@@ -4,6 +4,10 @@
 //! outcome is kept in memory, and since a client's batch names the reign, no other owner will take a late copy of it.
 //! But a client that missed the answer resends the request to the next owner. So the outcome is logged after all if
 //! the session goes on to change the same object: otherwise the request would run again, after that later one.
+//!
+//! An overloaded shard cannot afford that for each refusal. It *sheds* plain events and writes, and remembers only the
+//! last one's number, which is logged before the session's next change. Up to that number, such a request that has no
+//! record has had no effect, and any owner refuses it.
 
 use super::Owner;
 use super::accounts::{Account, Accounts};
@@ -12,7 +16,7 @@ use super::queue::{Caller, Job};
 use crate::context::{Context, FRAME_BYTES};
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, Letters, PeerMessage};
-use lanternfall_model::protocol::{Batch, Key, Outcome, Reply, Request, ToClient};
+use lanternfall_model::protocol::{Batch, Key, Op, Outcome, Reply, Request, ToClient};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, Principal, Role, ShardId, Slot, limits};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -64,6 +68,9 @@ struct Session {
     has_logged_outcomes_up_to: u64,
     /// The last request that this reign has taken in order.
     admitted: u64,
+    /// The last request that was shed, and whether the log has yet to hear of that.
+    shed_up_to: u64,
+    is_shed_unlogged: bool,
     /// In order of number.
     outcomes: VecDeque<Taken>,
     /// The last of those for each object.
@@ -172,7 +179,9 @@ impl Sessions {
                 .map(|(seq, outcome)| Taken { seq: *seq, outcome: Some(outcome.clone()), ..Taken::default() })
                 .collect();
             outcomes.sort_by_key(|taken| taken.seq);
+            let is_refusal = |taken: &&Taken| matches!(&taken.outcome, Some(Err(it)) if it.code == Code::Overloaded);
             let session = Session {
+                shed_up_to: outcomes.iter().rfind(is_refusal).map_or(0, |taken| taken.seq),
                 heard: saved.heard,
                 expires_ms: saved.expires_ms,
                 sender: saved.sender,
@@ -231,6 +240,10 @@ fn too_old() -> Error {
     Code::Expired.because("this resend is too old to check; it was not applied again")
 }
 
+fn was_shed() -> Error {
+    Code::Overloaded.because("the shard was too busy")
+}
+
 impl Owner {
     /// Takes a batch for this reign, whose objects are all in this shard. On an error, close the connection.
     pub fn handle_batch(
@@ -267,6 +280,11 @@ impl Owner {
         for Request { seq, born_ms, object, op, extra } in batch.requests {
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
+            } else if extra.is_none()
+                && matches!(op, Op::Event { .. } | Op::Write(_))
+                && self.shed(id, seq, &object, holder, cx)
+            {
+                cx.link.counters.overloaded += 1;
             } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
                 let is_ordered = extra.acting_for.is_none();
@@ -295,7 +313,7 @@ impl Owner {
             // No one could be told that a send was refused, so it stays in its outbox until there is room.
             let asker = Some(&letter.sender.creator);
             if self.sessions.is_clogged(id, seq)
-                || (is_send && self.check_room(&letter.to, self.queue_of(&letter.to), asker, cx.link.now).is_err())
+                || (is_send && self.check_room_for(&letter.to, asker, cx.link.now).is_err())
             {
                 break;
             }
@@ -331,6 +349,32 @@ impl Owner {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         session.admitted = session.admitted.max(seq);
         self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
+    }
+
+    /// Refuses a plain request without keeping a record of it, if there is no room for it or it may have been shed before.
+    #[inline]
+    fn shed(&mut self, id: u64, seq: u64, object: &Name, holder: &Principal, cx: &mut Context) -> bool {
+        let session = &self.sessions.by_id[&id];
+        let is_new = seq > session.shed_up_to;
+        if (is_new && (!self.queues.is_refusing() || seq <= session.admitted))
+            || seq < session.heard
+            || session.position(seq).is_ok()
+        {
+            return false;
+        }
+        // With no room for the answer, the only safe one is none.
+        if session.answers.len() >= limits::UNHEARD_REQUESTS {
+            return true;
+        }
+        let asker = (holder.role == Role::Creator).then_some(&holder.name);
+        let room = if is_new { self.check_room_for(object, asker, cx.link.now) } else { Err(was_shed()) };
+        let Err(error) = room else { return false };
+        (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        (session.admitted, session.shed_up_to) = (session.admitted.max(seq), session.shed_up_to.max(seq));
+        session.is_shed_unlogged |= is_new;
+        session.add_answer(id, seq, Err(error), &mut self.sessions.answering);
+        true
     }
 
     /// Takes the request if it is new. A resent one gets its outcome again, if it has one yet. `object` is given if
@@ -377,8 +421,11 @@ impl Owner {
     #[inline]
     fn prepare_to_log(&mut self, id: u64, at: Option<usize>, cx: &Context) {
         let session = self.sessions.by_id.get_mut(&id).expect("the caller found it");
-        let overtaken = at.map(|at| session.take_overtaken(at)).unwrap_or_default();
-        if let Some((newest, _)) = overtaken.first() {
+        let mut overtaken = at.map(|at| session.take_overtaken(at)).unwrap_or_default();
+        if std::mem::take(&mut session.is_shed_unlogged) {
+            overtaken.insert(0, (session.shed_up_to, Err(was_shed())));
+        }
+        if let Some(newest) = overtaken.iter().map(|(seq, _)| seq).max() {
             session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(*newest);
         }
         // On a large cluster nearly every batch has a new `heard`, and logging each would double a write's effects.
