@@ -1,6 +1,6 @@
 local auction = {}
 
-function auction._init(self)
+function auction._init(self: Self)
     self.state.open = true
     self.state.price = 0
     self.state.owed = {}
@@ -8,12 +8,12 @@ function auction._init(self)
 end
 
 -- Debts are kept in the state and paid by a timer, so a bidder who is out of reach holds up no one.
-local function owe(self, avatar, items)
+local function owe(self: Self, avatar: string, items: Items)
     table.insert(self.state.owed, { avatar = avatar, items = items })
     world.after(0, "_pay")
 end
 
-function auction.bid(self, event)
+function auction.bid(self: Self, event: AvatarEvent): string
     -- The trade below suspends this handler. The lock keeps other bids, and the close, waiting until it ends.
     world.lock("bids")
     local coins = event.args.coins
@@ -31,7 +31,7 @@ function auction.bid(self, event)
     return "leading"
 end
 
-function auction._close(self)
+function auction._close(self: Self)
     world.lock("bids")
     self.state.open = false
     if self.state.leader then
@@ -39,7 +39,7 @@ function auction._close(self)
     end
 end
 
-function auction._pay(self)
+function auction._pay(self: Self)
     world.lock("debts")
     local debt = self.state.owed[1]
     if not debt then

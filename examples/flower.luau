@@ -2,11 +2,11 @@ local flower = {}
 
 local FULL_HEIGHT = 10
 
-function flower._init(self)
+function flower._init(self: Self)
     world.every(1000, "_grow")
 end
 
-function flower._grow(self)
+function flower._grow(self: Self)
     self.state.height += 1
     if self.state.height >= FULL_HEIGHT then
         world.cancel("_grow")
@@ -14,7 +14,7 @@ function flower._grow(self)
     end
 end
 
-function flower.pick(self, event)
+function flower.pick(self: Self, event: Event): number
     if event.from ~= self.state.garden then
         error({ code = "denied", message = "only its garden may pick a flower" })
     end

@@ -1,17 +1,17 @@
 local garden = {}
 
-function garden.plant(self, event)
+function garden.plant(self: Self, event: Event): string
     local flower = world.spawn({ name = event.args, script = "flower", state = { garden = self.id, height = 0 } })
     table.insert(self.state.flowers, flower)
     return flower
 end
 
-function garden.prune(self, event)
+function garden.prune(self: Self, event: Event)
     local view = world.read(event.args, { fresh = true })
     world.write(view.id, { set = { height = view.state.height // 2 }, if_version = view.version })
 end
 
-function garden.harvest(self)
+function garden.harvest(self: Self): { number }
     local picks = {}
     for index, flower in self.state.flowers do
         picks[index] = function()
@@ -22,7 +22,7 @@ function garden.harvest(self)
     return world.all(picks)
 end
 
-function garden.bloomed(self, event)
+function garden.bloomed(self: Self, event: Event)
     world.emit("bloom", event.from)
 end
 

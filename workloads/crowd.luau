@@ -46,7 +46,8 @@ local function draw_region(): number
 end
 
 -- Deals the nodes out to the lanes, and gives this lane the regions of its own.
-local function host_regions(ctx: common.Context): { boolean }
+-- `setup` does not call this, so the variant "near" draws the same traffic as the standard mix.
+local function _host_regions(ctx: common.Context): { boolean }
     local hosted, nodes, count = {}, {}, 0
     for region, home in region_homes do
         hosted[region] = home % ctx.lanes == ctx.lane - 1

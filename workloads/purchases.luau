@@ -73,7 +73,7 @@ function purchases.workload(prefix: string, objects: number, stalls_of: (n: numb
                     }
                 end,
                 -- A sale's number is above that of every sale acknowledged before it was asked for.
-                check = common.checking(function(request, reply)
+                check = common.checking(function(request: common.Request, reply: common.Reply): boolean
                     sold[request.stall] = math.max(sold[request.stall], reply.result)
                     return reply.result > request.sold
                 end),

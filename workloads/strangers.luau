@@ -74,7 +74,7 @@ function strangers.workload(
                 name = name,
                 share = 1,
                 request = request,
-                check = common.checking(function(asked, reply)
+                check = common.checking(function(asked: common.Request, reply: common.Reply): boolean
                     return reply.result == asked.sum
                 end),
             },

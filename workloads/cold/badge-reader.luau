@@ -1,6 +1,6 @@
 local reader = {}
 
-function reader.touch(_self: any, event: any): number
+function reader.touch(_self: Self, event: AvatarEvent): number
     return world.read(event.avatar).state.badge
 end
 

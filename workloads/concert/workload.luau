@@ -27,7 +27,7 @@ local streams: { { [string]: any } } = {
             local position = { math.sin(sent / 1000) * 10, 0, math.cos(sent / 1000) * 10 }
             return { to = PERFORMER, write = { set = { beat = sent, position = position } }, seen = version }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             if reply.version > version then
                 saved, saved_s, version = request.write.set.beat, os.clock(), reply.version
             end
@@ -41,7 +41,7 @@ local streams: { { [string]: any } } = {
             local to = light_id(ctx.random(ctx.n - 1))
             return { to = to, event = "look", beat = saved, since_ms = (os.clock() - saved_s) * 1000 }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             local beat, age_ms = reply.result[1], reply.result[2]
             return age_ms <= MAX_AGE_MS and (request.since_ms <= age_ms or (beat >= request.beat and beat <= sent))
         end),

@@ -28,7 +28,7 @@ function menace.tick()
 end
 
 for timer = 1, TIMERS do
-    menace["_tick" .. timer] = function(self: any, event: any)
+    menace["_tick" .. timer] = function(self: Self, event: Event)
         self.state.ticks += 1
         if world.now() > event.args then
             world.cancel(event.name)
@@ -37,7 +37,7 @@ for timer = 1, TIMERS do
 end
 
 -- Each message makes two more.
-function menace.flood(self: any, event: any)
+function menace.flood(self: Self, event: Event)
     local until_ms = event.args or world.now() + STORM_MS
     if world.now() < until_ms then
         world.send(self.id, "flood", until_ms)

@@ -47,7 +47,7 @@ local streams: { { [string]: any } } = {
             local keys = avatars.badge(avatar) % 3 + 1
             return { to = door_id(door), event = "touch", avatar = avatars.id(avatar), keys = keys }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             return reply.result == request.keys
         end),
     },

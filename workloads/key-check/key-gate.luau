@@ -1,6 +1,6 @@
 local gate = {}
 
-function gate.touch(_self: any, event: any): boolean
+function gate.touch(_self: Self, event: AvatarEvent): boolean
     return world.count(event.avatar, "brass-key") > 0
 end
 

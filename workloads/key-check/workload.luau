@@ -41,7 +41,7 @@ return {
                 local holds = avatars.badge(at) % 2 == 0
                 return { to = gate_id(gate_of[at]), event = "touch", avatar = avatars.id(at), holds = holds }
             end,
-            check = common.checking(function(request, reply)
+            check = common.checking(function(request: common.Request, reply: common.Reply): boolean
                 return reply.result == request.holds
             end),
         },

@@ -108,7 +108,7 @@ return {
                 local to = kiln_id(workshop, ctx.random(KILNS_EACH))
                 return { to = to, event = "look", avatar = avatars.id(avatar), glaze = glaze }
             end,
-            check = common.checking(function(request, reply)
+            check = common.checking(function(request: common.Request, reply: common.Reply): boolean
                 return reply.result.glaze == request.glaze and (reply.result.firing == 0 or reply.result.firing == 1)
             end),
         },

@@ -1,6 +1,6 @@
 local roll = {}
 
-function roll.call(_self: any, event: any): number
+function roll.call(_self: Self, event: Event): number
     local sum = 0
     for _, id in event.args.ids do
         sum += world.read(id).state.badge

@@ -1,10 +1,10 @@
 local bell = {}
 
-function bell.reward(_self: any, event: any): number
+function bell.reward(_self: Self, event: AvatarEvent): number
     return world.write(event.avatar, { add = { rings = 1 } })
 end
 
-function bell.greet(_self: any, event: any): number
+function bell.greet(_self: Self, event: AvatarEvent): number
     return world.call(event.avatar, "ring")
 end
 

@@ -1,6 +1,6 @@
 local board = {}
 
-function board.rank(_self: any, event: any): { number }
+function board.rank(_self: Self, event: Event): { number }
     local weighted, oldest_ms = 0, 0
     for place, view in world.read_all(event.args) do
         weighted += place * view.state.badge

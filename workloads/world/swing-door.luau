@@ -1,6 +1,6 @@
 local door = {}
 
-function door.touch(self: any, event: any): number
+function door.touch(self: Self, event: AvatarEvent): number
     local keys = world.count(event.avatar, "brass-key")
     if keys > 0 then
         self.state.open = true
@@ -10,7 +10,7 @@ function door.touch(self: any, event: any): number
     return keys
 end
 
-function door._close(self: any)
+function door._close(self: Self)
     self.state.open = false
 end
 

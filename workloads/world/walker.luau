@@ -1,6 +1,6 @@
 local walker = {}
 
-function walker.ring(self: any): number
+function walker.ring(self: Self): number
     self.state.rings += 1
     return self.state.badge
 end

@@ -127,7 +127,7 @@ local streams: { { [string]: any } } = {
         name = "read",
         share = 0.45,
         request = read("scan"),
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             local age_ms = reply.result[3]
             return age_ms <= common.MAX_AGE_MS and shows_moves(request, reply.result, age_ms)
         end),
@@ -139,7 +139,7 @@ local streams: { { [string]: any } } = {
         request = function(ctx: common.Context): common.Request
             return visit(DOOR, "touch", door_seen, ctx)
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             return rose(door_seen, request, reply.version) and reply.result == keys_of(avatars.badge(request.who))
         end),
     },
@@ -155,7 +155,7 @@ local streams: { { [string]: any } } = {
             end
             return { to = to, event = "rank", avatar = avatars.id(avatar), args = ids, first = first }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             local weighted = 0
             for place = 1, 10 do
                 weighted += place * avatars.badge(request.first + place - 1)
@@ -174,7 +174,7 @@ local streams: { { [string]: any } } = {
             local write = { set = { position = position, step = step } }
             return { to = avatars.id(avatar), write = write, who = avatar, step = step, seen = seen }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             local avatar = request.who
             if request.step > get(avatar, SAVED) then
                 set(avatar, SAVED, request.step)
@@ -191,7 +191,7 @@ local streams: { { [string]: any } } = {
         request = function(ctx: common.Context): common.Request
             return visit(LAMP, "switch", lamp_seen, ctx)
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             return rose(lamp_seen, request, reply.result)
         end),
     },
@@ -204,7 +204,7 @@ local streams: { { [string]: any } } = {
             local event = if ctx.random(2) == 1 then "reward" else "greet"
             return { to = to, event = event, avatar = avatars.id(avatar), who = avatar, seen = get(avatar, VERSION) }
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             if request.event == "reward" then
                 return reply.result > request.seen
             end
@@ -215,7 +215,7 @@ local streams: { { [string]: any } } = {
         name = "fresh-read",
         share = 0.01,
         request = read("verify"),
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             return shows_moves(request, reply.result, 0)
         end),
     },
@@ -228,7 +228,7 @@ local streams: { { [string]: any } } = {
             request.offer = purchases.OFFER
             return request
         end,
-        check = common.checking(function(request, reply)
+        check = common.checking(function(request: common.Request, reply: common.Reply): boolean
             return rose(stall_seen, request, reply.result)
         end),
     },

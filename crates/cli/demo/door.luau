@@ -1,7 +1,7 @@
 -- Opens for whoever holds the brass key. The avatar lives on another server, so the count comes from a replica.
 local door = {}
 
-function door.touch(self, event)
+function door.touch(self: Self, event: AvatarEvent): string
     local keys, version, age_ms = world.count(event.avatar, "brass-key")
     world.emit("checked", { avatar = event.avatar, keys = keys, version = version, age_ms = age_ms })
     if keys == 0 then
@@ -13,7 +13,7 @@ function door.touch(self, event)
     return "welcome"
 end
 
-function door._close(self)
+function door._close(self: Self)
     self.state.open = false
 end
 

@@ -1,15 +1,15 @@
 -- One timer that is set again after each ring, and one that repeats for ever.
 local alarm = {}
 
-function alarm._init(self: any)
+function alarm._init(self: Self)
     world.every(self.state.period_ms, "_tick")
 end
 
-function alarm._tick(self: any)
+function alarm._tick(self: Self)
     self.state.ticks += 1
 end
 
-function alarm.set(self: any, event: any): any
+function alarm.set(self: Self, event: Event): any
     if self.state.armed then
         return "armed"
     end
@@ -19,7 +19,7 @@ function alarm.set(self: any, event: any): any
     return self.state.sets
 end
 
-function alarm._ring(self: any, event: any)
+function alarm._ring(self: Self, event: Event)
     if self.state.armed ~= event.args.token then
         self.state.stray = event.args.token
     end

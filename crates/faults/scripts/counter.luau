@@ -1,7 +1,7 @@
 -- The careless increment: read, suspend, write. The runtime must restart it or raise `conflict`.
 local counter = {}
 
-function counter.add(self: any, event: any)
+function counter.add(self: Self, event: Event): number
     if self.state.locks then
         world.lock("count")
     end

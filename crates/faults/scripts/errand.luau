@@ -4,11 +4,11 @@ local errand = {}
 -- The harness deploys new editions during a run. A handler must end on the one it began with.
 local EDITION = 0
 
-local function add(token: number)
+local function add(token: number): Change
     return { add = { ["marked" .. token] = 1 } }
 end
 
-local function wait_in(self: any, kind: string, token: number, args: any)
+local function wait_in(self: Self, kind: string, token: number, args: any)
     local peer = self.state.peer
     local patient, fresh = { timeout_ms = args.timeout_ms }, { timeout_ms = args.timeout_ms, fresh = true }
     if kind == "read" then
@@ -58,24 +58,24 @@ local function wait_in(self: any, kind: string, token: number, args: any)
     end
 end
 
-local function push(self: any, field: string, entry: any)
+local function push(self: Self, field: string, entry: any)
     local entries = self.state[field] or {}
     table.insert(entries, entry)
     self.state[field] = entries
 end
 
-function errand.run(self: any, event: any)
+function errand.run(self: Self, event: Event): string
     local token = event.args.token
     -- Replay must give the same draw and the same time.
     local stamp = `{EDITION}/{math.random(1000000)}/{world.now()}`
     push(self, "began" .. token, stamp)
-    local ok, failure = pcall(wait_in, self, event.args.kind, token, event.args)
+    local ok, failure = pcall(wait_in :: (...any) -> any, self, event.args.kind, token, event.args)
     local how = if ok then "ok" else failure.code or tostring(failure)
     push(self, "ended" .. token, { stamp = stamp, how = how })
     return how
 end
 
-function errand.mark(self: any, event: any)
+function errand.mark(self: Self, event: Event): boolean
     local field = "marked" .. event.args.token
     self.state[field] = (self.state[field] or 0) + 1
     return true

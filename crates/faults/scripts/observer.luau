@@ -2,11 +2,11 @@
 -- so the runtime cannot lean on this object's log to keep versions rising.
 local observer = {}
 
-local function options(args: any)
+local function options(args: any): ReadOptions
     return { max_age_ms = args.bound, fresh = args.bound == nil or nil, timeout_ms = args.timeout_ms }
 end
 
-local function sighting(view: any, bound: number?)
+local function sighting(view: View, bound: number?): any
     return { id = view.id, version = view.version, age_ms = view.age_ms, value = view.state.value, bound = bound }
 end
 
@@ -24,7 +24,7 @@ local function look(args: any): any
     return { sighting(world.read(args.peer, options(args)), args.bound) }
 end
 
-local function then_look(report: any, args: any)
+local function then_look(report: any, args: any): any
     local ok, saw = pcall(look, args)
     if ok then
         report.saw = saw
@@ -34,24 +34,24 @@ local function then_look(report: any, args: any)
     return report
 end
 
-function observer.look(_self: any, event: any)
+function observer.look(_self: Self, event: Event): any
     return then_look({}, event.args)
 end
 
-function observer.write(_self: any, event: any): any
+function observer.write(_self: Self, event: Event): any
     local args = event.args
-    local ok, wrote = pcall(world.write, args.peer, { set = { value = args.token } })
+    local ok, wrote: any = pcall(world.write, args.peer, { set = { value = args.token } })
     return if ok then then_look({ wrote = wrote }, args) else { failed = wrote.code }
 end
 
-function observer.call(_self: any, event: any): any
+function observer.call(_self: Self, event: Event): any
     local args = event.args
     local ok, was = pcall(world.call, args.peer, "swap", { token = args.token })
     return if ok then then_look({ was = was }, args) else { failed = was.code }
 end
 
 -- A door: a bounded read of a visitor, then a saved write.
-function observer.admit(self: any, event: any)
+function observer.admit(self: Self, event: Event)
     world.read(event.args.peer, options(event.args))
     self.state.value = event.args.token
 end

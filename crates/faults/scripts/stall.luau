@@ -2,16 +2,16 @@
 -- while an event's own `timeout` has none.
 local stall = {}
 
-local function attempt(trade: any)
-    local ok, failure = pcall(world.trade, trade)
+local function attempt(trade: any): ErrorCode?
+    local ok, failure = pcall(world.trade :: (any) -> any, trade)
     return if ok then nil else failure.code
 end
 
-local function sale(self: any, event: any)
+local function sale(self: Self, event: { avatar: string }): any
     return { with = event.avatar, take = { coins = self.state.price }, give = { apple = 1 } }
 end
 
-function stall.buy(self: any, event: any): any
+function stall.buy(self: Self, event: AvatarEvent): any
     local failed = attempt(sale(self, event))
     if failed then
         return { failed = failed }
@@ -28,12 +28,12 @@ function stall.buy(self: any, event: any): any
 end
 
 -- Each of these goes beyond the offer.
-function stall.cheat(self: any, event: any)
+function stall.cheat(self: Self, event: AvatarEvent): any
     local trade = sale(self, event)
     if event.args.cheat == "overcharge" then
         trade.take.coins += 1
     elseif event.args.cheat == "withhold" then
-        trade.give = nil :: any
+        trade.give = nil
     elseif event.args.cheat == "pass_on" then
         local ok, report = pcall(world.call, event.args.peer, "collect", { from = event.avatar })
         return if ok then report else {}
@@ -41,7 +41,7 @@ function stall.cheat(self: any, event: any)
     return { cheat = attempt(trade) or "worked" }
 end
 
-function stall.collect(self: any, event: any)
+function stall.collect(self: Self, event: Event): any
     return { cheat = attempt(sale(self, { avatar = event.args.from })) or "worked" }
 end
 

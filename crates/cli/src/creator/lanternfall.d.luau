@@ -30,6 +30,12 @@ export type Event = {
     view: View?,
 }
 
+--- The event of a handler that only an avatar's actions are meant to reach.
+export type AvatarEvent = Event & { avatar: string }
+
+--- The event of a handler that `world.watch` names.
+export type WatchEvent = Event & { view: View }
+
 export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boolean? }
 export type Change = { set: State?, add: { [string]: number }?, if_version: number? }
 

@@ -1,14 +1,15 @@
 -- The globals of a test file. `step` does one thing in the simulated world, and returns `value, error`.
-local step = ...
+--# selene: allow(global_usage)
+local step: (call: { [string]: any }) -> (any, any) = ...
 
-local tests = {}
+local tests: { { name: string, body: () -> ...any } } = {}
 
 local WorldError = {}
-function WorldError.__tostring(failure)
+function WorldError.__tostring(failure: WorldError): string
     return `{failure.code}: {failure.message}`
 end
 
-local function ask(kind, fields)
+local function ask(kind: string, fields: { [string]: any }): any
     local value, failure = step({ [kind] = fields })
     if failure then
         error(setmetatable(failure, WorldError))
@@ -16,7 +17,7 @@ local function ask(kind, fields)
     return value
 end
 
-local function show(value, depth)
+local function show(value: any, depth: number?): string
     if type(value) == "string" then
         return `"{value}"`
     elseif type(value) ~= "table" then
@@ -37,7 +38,7 @@ local function show(value, depth)
     return if #parts == 0 then "{}" else `\{ {table.concat(parts, ", ")} }`
 end
 
-local function same(a, b)
+local function same(a: any, b: any): boolean
     if type(a) ~= "table" or type(b) ~= "table" then
         return a == b
     end
@@ -54,18 +55,18 @@ local function same(a, b)
     return true
 end
 
-function test(name, body)
+function _G.test(name: string, body: () -> ())
     assert(type(name) == "string" and type(body) == "function", "test takes a name and a function")
     table.insert(tests, { name = name, body = body })
 end
 
-function expect(actual, expected)
+function _G.expect(actual: any, expected: any)
     if not same(actual, expected) then
         error(`expected {show(expected)}, got {show(actual)}`, 0)
     end
 end
 
-function expect_error(codes, body, ...)
+function _G.expect_error(codes: any, body: (...any) -> ...any, ...: any): WorldError
     codes = if type(codes) == "string" then { codes } else codes
     local worked, outcome = pcall(body, ...)
     if worked then
@@ -76,7 +77,7 @@ function expect_error(codes, body, ...)
     return outcome
 end
 
-function print(...)
+function _G.print(...: any)
     local parts = {}
     for index = 1, select("#", ...) do
         local value = select(index, ...)
@@ -85,10 +86,11 @@ function print(...)
     ask("print", { text = table.concat(parts, "\t") })
 end
 
-sim = {}
+local sim: { [string]: (...any) -> any } = {}
+_G.sim = sim
 
 -- Each call, with the names of its arguments.
-for kind, names in {
+local CALLS: { [string]: { string } } = {
     deploy = { "name", "source" },
     spawn = { "id", "object" },
     start = { "id", "name", "event" },
@@ -104,8 +106,9 @@ for kind, names in {
     cut = { "id" },
     crash = { "id" },
     heal = {},
-} do
-    sim[kind] = function(...)
+}
+for kind, names in CALLS do
+    sim[kind] = function(...: any): any
         local fields = {}
         for index, name in names do
             fields[name] = select(index, ...)
@@ -114,20 +117,20 @@ for kind, names in {
     end
 end
 
-function sim.send(...)
+function sim.send(...: any): any
     return sim.wait(sim.start(...))
 end
 
 -- Runs one test. If it fails, returns why, and the innermost line of the test file on the stack.
-local function run(index, chunk)
-    local line
-    local worked, failure = xpcall(tests[index].body, function(failure)
+local function run(index: number, chunk: string): (string?, number?)
+    local line: number?
+    local worked, failure = xpcall(tests[index].body, function(raised: any): any
         local level = 1
         while not line and debug.info(level, "s") do
             line = if debug.info(level, "s") == chunk then debug.info(level, "l") else nil
             level += 1
         end
-        return failure
+        return raised
     end)
     if not worked then
         return tostring(failure), line

@@ -1,4 +1,4 @@
---!nonstrict
+--!strict
 -- The script of every simulated object. An event carries a list of steps; this runs them and answers with a note of
 -- what each one got and when. It records facts and judges nothing.
 
@@ -7,7 +7,7 @@ local WALL_STEP_MS = 4194304
 
 type Step = { [string]: any }
 type Note = { [string]: any }
-type Run = { self: any, signature: number, notes: { Note } }
+type Run = { self: Self, signature: number, notes: { Note } }
 
 local actor = {}
 
@@ -15,7 +15,7 @@ local function field_of(tag: number): string
     return string.format("t-%05d", tag)
 end
 
-local function write_diary(self: any, tag: number, signature: number)
+local function write_diary(self: Self, tag: number, signature: number)
     self.state.diary ..= `{tag} {signature} {world.now() % WALL_STEP_MS};`
 end
 
@@ -26,11 +26,11 @@ local function mark(run: Run, tag: number)
 end
 
 -- Each mark is one character, its tag's distance from the one before, so that any answer stays within its limit.
-local function describe(view: any): Note
+local function describe(view: View): Note
     local marks, last = {}, 0
     for field, count in view.state do
         if string.sub(field, 1, 2) == "t-" then
-            local tag = tonumber(string.sub(field, 3))
+            local tag = tonumber(string.sub(field, 3)) :: number
             table.insert(marks, utf8.char(tag - last) .. string.rep("\0", count - 1))
             last = tag
         end
@@ -41,7 +41,7 @@ local function describe(view: any): Note
 end
 
 local function run_steps(actions: any, run: Run, steps: { Step }?)
-    for _, step in steps or {} do
+    for _, step in steps or {} :: { Step } do
         for _ = 1, step.attempts or 1 do
             local note: Note = { tag = step.tag, began = world.now() }
             local ok, problem = pcall(actions[step.op], run, step, note, actions)
@@ -192,7 +192,7 @@ function actions.destroy()
     world.destroy()
 end
 
-local function run_handler(self: any, event: any): { Note }
+local function run_handler(self: Self, event: Event): { Note }
     local handler, began = event.args, world.now()
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
     local run: Run = { self = self, signature = math.random(99999) * 10 + EDITION, notes = {} }
@@ -213,12 +213,12 @@ actor.run = run_handler
 actor._alarm = run_handler
 actor._bell = run_handler
 
-function actor._init(self: any)
+function actor._init(self: Self)
     world.sleep(5)
     write_diary(self, 0, 0)
 end
 
-function actor._tick(self: any, event: any)
+function actor._tick(self: Self, event: Event)
     write_diary(self, event.args, 0)
     self.state.ticks.left -= 1
     if self.state.ticks.left == 0 then
@@ -226,7 +226,7 @@ function actor._tick(self: any, event: any)
     end
 end
 
-function actor._seen(self: any, event: any)
+function actor._seen(self: Self, event: WatchEvent)
     world.emit("seen", { tag = 0, began = world.now(), ended = world.now(), views = { describe(event.view) } })
     if self.state.total % 2 == 1 then
         self.state.last_seen = event.view.version
