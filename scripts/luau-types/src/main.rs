@@ -10,8 +10,23 @@ use std::path::Path;
 const USAGE: &str = "usage: luau-types strict|nonstrict DEFINITIONS FILE...";
 
 /// The library takes a file's mode only from a comment at its top. A file may have one already.
+/// Selene reports shadowing, without mistaking `with_module_types` for it.
 fn header(mode: &str) -> String {
-    format!("--!{mode}\n--!nolint CommentDirective\n")
+    format!("--!{mode}\n--!nolint CommentDirective\n--!nolint LocalShadow\n")
+}
+
+/// The binding declares the standard library twice, after which `require` imports a module's types but returns `any`.
+/// So each module exports the type of its value, and each `local name = require(...)` takes that type.
+fn with_module_types(line: &str) -> String {
+    if let Some(name) =
+        line.strip_prefix("return ").filter(|name| name.chars().all(|c| c.is_alphanumeric() || c == '_'))
+    {
+        format!("export type Module = typeof({name}); {line}\n")
+    } else if let Some((name, _)) = line.strip_prefix("local ").and_then(|rest| rest.split_once(" = require(")) {
+        format!("{line}; local {name}: {name}.Module = {name}\n")
+    } else {
+        format!("{line}\n")
+    }
 }
 
 fn resolve_require(from: &str, required: &str) -> Option<String> {
@@ -24,7 +39,9 @@ fn main() -> anyhow::Result<()> {
     let [mode, definitions, files @ ..] = arguments.as_slice() else { bail!(USAGE) };
     ensure!(["strict", "nonstrict"].contains(&mode.as_str()) && !files.is_empty(), USAGE);
     let header = header(mode);
-    let read = |file: &str| Some(header.clone() + &fs::read_to_string(file).ok()?);
+    let read = |file: &str| {
+        Some(header.clone() + &fs::read_to_string(file).ok()?.lines().map(with_module_types).collect::<String>())
+    };
 
     let mut analyzer = NativeAnalyzer::new();
     analyzer.add_definitions(&fs::read_to_string(definitions).with_context(|| format!("cannot read {definitions}"))?);
