@@ -37,6 +37,8 @@ That decided for datagrams ([peer-links.md](peer-links.md)). Two more changes ca
 
 A wrong guess: that drivers which scatter requests over all nodes were the limit. The variant `near` gives each driver the
 regions of a few nodes. With UDP it moved p99 only from 185 to 170 ms, because the log and the streams send most packets.
+That result is in doubt. From 0fa7bfa until a linter found the unused function, `near` drew the same traffic as the standard
+mix, and it is unknown which version of the workload that run used.
 
 ## 512 nodes: a crowd keeps a slow node down
 

@@ -46,8 +46,7 @@ local function draw_region(): number
 end
 
 -- Deals the nodes out to the lanes, and gives this lane the regions of its own.
--- `setup` does not call this, so the variant "near" draws the same traffic as the standard mix.
-local function _host_regions(ctx: common.Context): { boolean }
+local function host_regions(ctx: common.Context): { boolean }
     local hosted, nodes, count = {}, {}, 0
     for region, home in region_homes do
         hosted[region] = home % ctx.lanes == ctx.lane - 1
@@ -73,6 +72,7 @@ function crowd.setup(ctx: common.Context): common.Avatars
     region_homes = common.homes(ctx, regions, function(region: number): string
         return crowd.object_id(region, ":any")
     end)
+    is_hosted = if ctx.variant == "near" then host_regions(ctx) else nil
     for group = 1, mine.count // GROUP do
         group_region[group] = draw_region()
         group_leaves_ms[group] = math.random() * STAY_MS

@@ -1,9 +1,13 @@
 //! The shipped workloads' traffic, drawn without a cluster.
 
 use super::*;
-use lanternfall_model::{Map, NodeInfo, Set, region_of};
+use lanternfall_model::{Map, NodeId, NodeInfo, Set, region_of};
 
 fn load(name: &str, objects: u64, rate: f64) -> (Workload, Arc<ShardMap>) {
+    load_at(name, Place { objects, rate, seed: 1, variant: None, lane: 0, lanes: 1, map: map_of(5) })
+}
+
+fn map_of(nodes: NodeId) -> Arc<ShardMap> {
     let node = |id| NodeInfo {
         id,
         address: String::new(),
@@ -12,11 +16,13 @@ fn load(name: &str, objects: u64, rate: f64) -> (Workload, Arc<ShardMap>) {
         zone: String::new(),
         cell: 0,
     };
-    let map = Arc::new(ShardMap::founding((1..=5).map(node).collect(), 3));
+    Arc::new(ShardMap::founding((1..=nodes).map(node).collect(), 3))
+}
+
+fn load_at(name: &str, place: Place) -> (Workload, Arc<ShardMap>) {
+    let map = place.map.clone();
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name);
-    let workload =
-        Workload::load(&folder, Place { objects, rate, seed: 1, variant: None, lane: 0, lanes: 1, map: map.clone() });
-    let workload = workload.unwrap();
+    let workload = Workload::load(&folder, place).unwrap();
     workload.setup().unwrap();
     (workload, map)
 }
@@ -76,6 +82,16 @@ fn the_world_has_the_standard_shares_and_crowds() {
     let busiest_over_mean = f64::from(loads.iter().rev().take(10).sum::<u32>()) / 10.0 / (f64::from(draws) / 1_001.0);
     assert!((9.0..11.0).contains(&busiest_over_mean), "{busiest_over_mean}");
     assert!((0.78..0.82).contains(&(f64::from(to_busiest_object) / f64::from(draws))));
+}
+
+#[test]
+fn a_near_lane_sends_its_events_to_its_own_nodes() {
+    let nodes_reached = |variant| {
+        let place = Place { objects: 50_000, rate: 1_000.0, seed: 1, variant, lane: 0, lanes: 2, map: map_of(8) };
+        let (workload, map) = load_at("world", place);
+        (0..5_000).map(|_| map.shard_of(&draw(&workload, 0.0).0).members[0]).collect::<Set<_>>().len()
+    };
+    assert_eq!((nodes_reached(None), nodes_reached(Some("near".into()))), (8, 4));
 }
 
 #[test]
