@@ -1,8 +1,9 @@
 # Backing up a running world
 
-**Problem.** Each shard can clone its ledger in constant time, but no two do it at the same moment. A trade has four steps on
-two shards, so separate clones can show the stall paid and the buyer not yet charged. Repairing that afterwards is not
-enough: the buyer's clone may also lack the earlier trade that brought the coins, and the repair would leave a negative count.
+**Problem.** Each shard can clone its ledger in constant time, but no two do it at the same moment. A trade has four
+steps on two shards, so separate clones can show the stall paid and the buyer not yet charged. Repairing that afterwards
+is not enough: the buyer's clone may also lack the earlier trade that brought the coins, and the repair would leave a
+negative count.
 
 | Option | For | Against |
 |---|---|---|
@@ -12,12 +13,12 @@ enough: the buyer's clone may also lack the earlier trade that brought the coins
 
 Only the third was built. `crates/model/src/backup.rs` has the argument.
 
-The first plan was to hold back the coordinator's two log effects, the verdict and its confirmation. That fails if a shard
-thaws as soon as it has cloned: a thawed coordinator commits, and a participant that has not cloned yet applies the trade. So the
-participant must put off `Commit` too. Working on messages also leaves the handlers' turns untouched.
+The first plan was to hold back the coordinator's two log effects, the verdict and its confirmation. That fails if a
+shard thaws as soon as it has cloned: a thawed coordinator commits, and a participant that has not cloned yet applies
+the trade. So the participant must put off `Commit` too. Working on messages also leaves the handlers' turns untouched.
 
-A simulator test clones five shards one by one, in random order, while twelve small purses trade. We removed each of the three
-delays in turn, and each time the first backup of the first seed had the wrong total:
+A simulator test clones five shards one by one, in random order, while twelve small purses trade. We removed each of the
+three delays in turn, and each time the first backup of the first seed had the wrong total:
 
 | Not put off | Coins in the backup, of 72 |
 |---|---|
@@ -25,7 +26,8 @@ delays in turn, and each time the first backup of the first seed had the wrong t
 | `Commit` | 101 |
 | `Settled` | 69 |
 
-**Measured** on five nodes with 1.11 million objects and 5,000 purchases a second, on a 32-core machine at a load average near 85:
+**Measured** on five nodes with 1.11 million objects and 5,000 purchases a second, on a 32-core machine at a load
+average near 85:
 
 | | |
 |---|---|
@@ -37,9 +39,9 @@ delays in turn, and each time the first backup of the first seed had the wrong t
 ## Work that is under way
 
 The first version saved only objects, scripts, timers and watches, and counted what it left out. That broke three things
-that a creator or an operator relies on. A send on its way was lost, and one made just after its sender's capture could be in
-the receiver's capture and then be made again. A handler between two trades never made the second, and a timer that sets itself
-again after a wait stopped for good. And a keyed mint that was sent again after a restore minted twice.
+that a creator or an operator relies on. A send on its way was lost, and one made just after its sender's capture could
+be in the receiver's capture and then be made again. A handler between two trades never made the second, and a timer
+that sets itself again after a wait stopped for good. And a keyed mint that was sent again after a restore minted twice.
 
 The file must fit any cluster size, but letters and handlers name shards, sessions and log positions.
 
@@ -50,17 +52,17 @@ The file must fit any cluster size, but letters and handlers name shards, sessio
 | How does nothing run until the world is whole? | A flag on the shard, which a failover or a split would lose unless the ledger's format changed | The object gets an `_init` timer that never comes due. That already keeps events waiting, through a failover too. |
 | Which ledger is captured? | The one that runs ahead, as before. It keeps no handlers or sessions. | The saved one, so a restored shard starts as a new owner would |
 
-Stories in `crates/sim/tests/stories/restore.rs` restore five nodes into seven, with an owner's crash at a random point of the
-restore. With `Letters` or `Receipts` not put off, the story of numbered sends fails on its first seed. `Retired` is put off by
-reasoning alone. The figures above are from before this change. After it, 30,000 objects, each with a key, a timer and a handler asleep
-under a lock, went from five nodes to seven on one busy machine in a debug build: 0.2 s to back up 20 MB and 2.8 s to restore. Each
-handler then sent once, and the keyed load, sent again, got its first outcomes.
+Stories in `crates/sim/tests/stories/restore.rs` restore five nodes into seven, with an owner's crash at a random point
+of the restore. With `Letters` or `Receipts` not put off, the story of numbered sends fails on its first seed. `Retired`
+is put off by reasoning alone. The figures above are from before this change. After it, 30,000 objects, each with a key,
+a timer and a handler asleep under a lock, went from five nodes to seven on one busy machine in a debug build: 0.2 s to
+back up 20 MB and 2.8 s to restore. Each handler then sent once, and the keyed load, sent again, got its first outcomes.
 
 **Found on the way.** All of an object's timers went in one request, so an object with over 512 KiB of timers' arguments
-made its backup impossible to restore. And a restored handler that went on to call `world.watch` stopped its node, because
-the shard had the handler's code but not yet the script's; the simulator's seeds found that. A dormant object with 10,000 sends
-waiting refused, as overload, the very request that would have started it.
+made its backup impossible to restore. And a restored handler that went on to call `world.watch` stopped its node,
+because the shard had the handler's code but not yet the script's; the simulator's seeds found that. A dormant object
+with 10,000 sends waiting refused, as overload, the very request that would have started it.
 
-**Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a few
-nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. A handler of over
-440 KiB does not fit in a request, and is left out and counted.
+**Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a
+few nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. A
+handler of over 440 KiB does not fit in a request, and is left out and counted.
