@@ -31,7 +31,9 @@ pub async fn run(Args { node, no_wait }: Args, common: &Common) -> anyhow::Resul
     loop {
         match drain().await {
             Err(error) if error.code == Code::NotFound => break,
-            Err(error) if !matches!(error.code, Code::Timeout | Code::Refused) => return Err(error.into()),
+            Err(error) if !matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
+                return Err(error.into());
+            }
             _ => spinner.tick(),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
