@@ -75,15 +75,6 @@ fn opening(history: &History, request: Tag) -> Option<Tag> {
     }
 }
 
-/// A claim that failed logged nothing, and neither does a read. A new owner may run it again after the read, but only
-/// while the client still waits for its answer.
-fn may_have_run_again(history: &History, step: Tag) -> bool {
-    let request = history.plan.ancestors(step).last().unwrap_or(step);
-    let host = &history.plan.steps[request].host;
-    matches!(history.plan.action(step), Action::Claim)
-        && history.attempts[request].iter().any(|sent| history.cluster.changed_owner(host, sent.began..=sent.ended))
-}
-
 fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
     let mut latest: Map<_, Tag> = Map::default();
     for sending in history.plan.sendings.iter().filter(|sending| !history.plan.steps[sending.tag].keyed) {
@@ -107,8 +98,7 @@ fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
                 overtook()
             );
         }
-        let is_read = matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. });
-        if is_read && !may_have_run_again(history, earlier) {
+        if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
             let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);
             require!(sight.is_none_or(|sight| !sight.lacks.contains(&earlier)), "{}", overtook());
         }

@@ -2,13 +2,12 @@
 
 use super::{Address, Clock, Cluster, Event, Packet, SimDisk};
 use lanternfall_log::Lane;
-use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND, ShardMap, slot_of};
+use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,12 +225,6 @@ impl Cluster {
         owners.max_by_key(term).map(|status| status.node)
     }
 
-    /// Whether a new reign over the object began within this span of true time.
-    pub fn changed_owner(&self, object: &str, span: RangeInclusive<Micros>) -> bool {
-        let slot = slot_of(object);
-        self.takeovers.iter().any(|((slots, _), at)| slots.contains(&slot) && span.contains(at))
-    }
-
     /// Whether every node is up and ready, and every shard is served by one of them.
     pub fn is_ready(&self) -> bool {
         let owned = self
@@ -301,9 +294,6 @@ impl Cluster {
             }
         }
         node.step();
-        for reign in node.reigns() {
-            self.takeovers.entry(reign).or_insert(now);
-        }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
         let next_step = clock.when(node.deadline());
         if let Some(span) = process.pause_in_step.take_if(|_| !outputs.is_empty()) {

@@ -21,12 +21,11 @@ pub use requests::{create_op, event_op};
 use client::{Client, Connection};
 use fastrand::Rng;
 use lanternfall_log::Lane;
-use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, Reign, ShardMap, Slot};
+use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::LogLine;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -144,8 +143,6 @@ pub struct Cluster {
     connections: Vec<Connection>,
     /// The newest map that any node has announced.
     map: Arc<ShardMap>,
-    /// When each reign over a range of slots began.
-    takeovers: Map<(RangeInclusive<Slot>, Reign), Micros>,
     hook: Option<Hook>,
     observer: Option<Observer>,
     held: Vec<Packet>,
@@ -170,7 +167,6 @@ impl Cluster {
             clients: Vec::new(),
             connections: Vec::new(),
             map: setup.map.clone(),
-            takeovers: Map::default(),
             hook: None,
             observer: None,
             held: Vec::new(),

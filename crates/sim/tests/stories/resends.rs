@@ -103,6 +103,30 @@ fn an_event_that_changed_nothing_is_not_run_again_after_the_senders_later_one() 
 }
 
 #[test]
+fn nor_after_the_senders_later_read() {
+    let mut cluster = world();
+    let (stall, buyer) = (cluster.object_on(1, "stall", &[]), cluster.object_on(2, "buyer", &[("coins", 10)]));
+    let client = cluster.add_client(Principal::operator(), true);
+    let submit = |cluster: &mut lanternfall_sim::Cluster, op| {
+        let request = cluster.submit(client, Call::new(stall.clone(), op).timeout_ms(20_000));
+        cluster.run_for(20 * MS);
+        request
+    };
+    submit(&mut cluster, Op::Get { items: false });
+    cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
+    let purchase = submit(&mut cluster, buy(&buyer, json!(null)));
+    let restock = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));
+    cluster.call(&stall, restock).unwrap();
+    cluster.stop_intercepting();
+    let read = submit(&mut cluster, Op::Get { items: true });
+    assert!(matches!(cluster.outcome(read), Some(Ok(Reply::Object(view))) if view.items.count(b"apple") == 1));
+    assert!(cluster.outcome(purchase).is_none());
+
+    cluster.crash(1, Crash::PowerLoss);
+    assert_eq!(cluster.wait_for_result(purchase), Ok(json!("sold out")));
+}
+
+#[test]
 fn nor_is_one_that_was_still_running_when_a_later_one_was_logged() {
     let mut plaza = crate::strangers::Plaza::new();
     let (id, mut cluster) = (plaza.object("alice", "till", json!({})), plaza.cluster);

@@ -12,10 +12,9 @@ use crate::ledger::Ledger;
 use crate::replica::{Feeds, Replicas, Waiter};
 use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
-use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap, Slot};
+use lanternfall_model::{Error, Micros, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
 use shards::{Leased, Shards};
-use std::ops::RangeInclusive;
 use std::{io, sync::Arc};
 use time_shares::{Allowance, TimeShares};
 
@@ -279,11 +278,6 @@ impl Node {
 
     pub fn map(&self) -> &Arc<ShardMap> {
         self.cx.link.routes.map()
-    }
-
-    /// The slots of each shard that this node owns, and the reign.
-    pub fn reigns(&self) -> impl Iterator<Item = (RangeInclusive<Slot>, Reign)> {
-        self.shards.owners.iter().map(|owner| (owner.saved.first_slot..=owner.saved.last_slot, owner.reign))
     }
 
     pub fn status(&self) -> Status {

@@ -3,7 +3,7 @@
 //! A request that changes something logs its outcome in the same entry. One that changes nothing logs nothing: its
 //! outcome is kept in memory, and since a client's batch names the reign, no other owner will take a late copy of it.
 //! But a client that missed the answer resends the request to the next owner. So the outcome is logged after all if
-//! the session goes on to change the same object: otherwise the request would run again, after that later one.
+//! the session goes on to change or read the same object: otherwise the request would run again, after that later one.
 //!
 //! An overloaded shard cannot afford that for each refusal. It *sheds* plain events and writes, and remembers only the
 //! last one's number, which is logged before the session's next change. Up to that number, such a request that has no
@@ -45,6 +45,8 @@ struct Taken {
     is_unlogged: bool,
     /// A later request to its object was logged first, so its outcome must be too.
     is_overtaken: bool,
+    /// A read behind such requests, which must not run again once it has been answered.
+    is_read_behind: bool,
     /// A hash of its object's id, and the session's request to that object before it.
     object: u64,
     earlier: Mark,
@@ -225,6 +227,14 @@ impl Sessions {
         chain.any(|it| it.seq < origin.seq && it.outcome.is_none())
     }
 
+    /// Puts a read behind the session's unheard requests to its object, and whatever was shed.
+    fn place_read(&mut self, origin: &Origin, object: &Name) {
+        let session = self.by_id.get_mut(&origin.session).expect("the batch opened it");
+        let earlier = session.latest.get(&xxh3_64(object.as_bytes())).copied().unwrap_or_default();
+        let taken = &mut session.outcomes[origin.place - session.freed];
+        (taken.earlier, taken.is_read_behind) = (earlier, earlier.seq.max(session.shed_up_to) >= session.heard.max(1));
+    }
+
     pub fn unheard(&self) -> usize {
         self.by_id.values().map(|session| session.outcomes.len()).sum()
     }
@@ -288,6 +298,9 @@ impl Owner {
             } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
                 let is_ordered = extra.acting_for.is_none();
+                if is_ordered && matches!(op, Op::Get { .. }) {
+                    self.sessions.place_read(&origin, &object);
+                }
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
@@ -478,6 +491,10 @@ impl Owner {
         session.settle(&mut self.sessions.accounts);
         if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER && !session.outcomes[at].is_overtaken) {
             session.outcomes[at].is_unlogged = true;
+            if session.outcomes[at].is_read_behind && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
+                self.prepare_to_log(id, Some(at), cx);
+                return self.emit(Gated::Answer { session: id, seq, outcome });
+            }
             if needs > self.saved.revision {
                 return self.emit(Gated::Answer { session: id, seq, outcome });
             }
