@@ -3,15 +3,16 @@
 //! The run's record is cut back to what the backup must hold. Clients resend their keyed requests to the restored
 //! cluster, and the same checkers then judge it as the end of that shorter run.
 
-use crate::cast::{OBSERVER, REGISTER};
+use crate::cast::{BOOK, DEPOT, ERRAND, INBOX, OBSERVER, REGISTER, kind_of, partner};
 use crate::check::{Fate, History, Report};
 use crate::driver::{Ask, Driver};
 use crate::load::{Lane, Mix};
 use crate::local::{Layout, Local};
-use crate::record::{Backup, Call, Entry};
+use crate::record::{Backup, Call, Entry, Fault};
 use crate::run::{conclude, settle};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
+use lanternfall_model::{Set, protocol::Op};
 use rustix::process::Signal;
 use std::path::Path;
 use std::time::Duration;
@@ -20,13 +21,27 @@ use tokio::process::Command;
 /// One in so many of the keyed requests that were answered before the backup is sent again too.
 const OLD_KEYS: u64 = 20;
 
+/// A client's changes to two regions during a backup may be kept in either order. The load's scripts count on a book's
+/// inbox and an errand's depot having been made first.
+pub fn suits_the_load(backup: &Backup) -> bool {
+    let Ok(objects) = &backup.objects else { return false };
+    let held: Set<_> = objects.iter().map(|(id, ..)| id).collect();
+    held.iter().all(|id| match kind_of(id) {
+        BOOK => held.contains(&partner(id, INBOX)),
+        ERRAND => held.contains(&partner(id, DEPOT)),
+        _ => true,
+    })
+}
+
 /// What was asked before the backup ended, and what was answered before it began.
 fn record_until(entries: &[Entry], &Backup { began, done, .. }: &Backup) -> Vec<Entry> {
     let kept = entries.iter().filter_map(|entry| match entry {
         Entry::Call(call) if call.done < began => Some(entry.clone()),
         Entry::Call(call) if call.sent < done => Some(Entry::Call(Call { outcome: None, ..call.clone() })),
         Entry::View { at, .. } | Entry::Emit { at, .. } if *at < began => Some(entry.clone()),
-        Entry::Format(_) | Entry::Fault(_) | Entry::Missed { .. } => Some(entry.clone()),
+        // The answers that are struck out above are no sign of a fault that was still felt.
+        Entry::Fault(fault) => Some(Entry::Fault(Fault { healed: fault.healed.min(began), ..fault.clone() })),
+        Entry::Format(_) | Entry::Missed { .. } => Some(entry.clone()),
         _ => None,
     });
     kept.collect()
@@ -66,11 +81,14 @@ pub async fn rehearse(old: &Driver, backup: &Backup, file: &Path, layout: Layout
     let asks = resends(&History::of(&entries));
     let driver = old.move_to(&cluster.file, entries).await?;
     let mut lane = Lane::first(&driver, backup.began, Duration::ZERO);
-    let resend = |ask| {
-        let (driver, mut rng) = (&driver, lane.rng.fork());
-        async move { driver.insist(ask, driver.route(rng.usize(..)), &mut rng).await }
-    };
-    stream::iter(asks).map(resend).buffer_unordered(64).count().await;
+    let (creations, others): (Vec<_>, _) = asks.into_iter().partition(|ask| matches!(ask.op, Op::Create(_)));
+    for asks in [creations, others] {
+        let resend = |ask| {
+            let (driver, mut rng) = (&driver, lane.rng.fork());
+            async move { driver.insist(ask, driver.route(rng.usize(..)), &mut rng).await }
+        };
+        stream::iter(asks).map(resend).buffer_unordered(64).count().await;
+    }
     *driver.objects.lock().unwrap() = History::of(&driver.record.entries()).objects().map(Into::into).collect();
     settle(&mut lane, Mix::Everything).await;
     cluster.stop(&driver.http.nodes(), Signal::KILL).await?;
