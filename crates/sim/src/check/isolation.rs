@@ -33,7 +33,7 @@ pub fn check(history: &History) -> Verdict {
             continue;
         }
         require!(
-            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
+            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,
@@ -49,17 +49,29 @@ pub fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts.
-fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
+/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts. A
+/// keyed request is answered with its earlier copies, so it shares their places.
+fn first_in_line_at(history: &History, victim: &Victim, attempt: &Attempt) -> Micros {
+    let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
+    let copies = copies.filter(|copy| matches!(copy.by, Party::Client(_)));
+    copies.filter_map(|copy| line_ends_at(history, victim, copy)).fold(attempt.began, Micros::max)
+}
+
+fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option<Micros> {
     let host = &history.plan.steps[attempt.tag].host;
     let is_ahead = |earlier: &&Attempt| {
         let step = &history.plan.steps[earlier.tag];
         matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
-            && matches!(earlier.by, Party::Client(_))
             && (&earlier.by, &step.host) == (&attempt.by, host)
             && earlier.began <= attempt.began
     };
-    history.all_attempts().filter(is_ahead).map(|earlier| earlier.ended).fold(attempt.began, Micros::max)
+    // One that its client gave up on still waits, until the failover at the latest.
+    let ends_at = |earlier: &Attempt| {
+        let may_wait_on =
+            earlier.is_in_doubt() && needs_victim(history, victim, history.plan.action(earlier.tag), host);
+        if may_wait_on { earlier.ended.max(victim.since + SECOND) } else { earlier.ended }
+    };
+    history.all_attempts().filter(is_ahead).map(ends_at).max()
 }
 
 /// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as
