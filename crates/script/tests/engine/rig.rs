@@ -173,7 +173,6 @@ impl Rig {
         self.settle(turn)
     }
 
-    /// Answers the waiting call at this position.
     pub fn replay(&mut self, script: &Script, notes: &[u8]) -> Result<Handler, Error> {
         let mut slice = self.engine.replay(script, &self.event, notes);
         loop {
@@ -185,6 +184,7 @@ impl Rig {
         }
     }
 
+    /// Answers the waiting call at this position.
     pub fn resume(&mut self, handler: Handler, position: usize) -> Step {
         let (ticket, call) = self.host.waiting.remove(position);
         let turn = self.engine.resume(handler, ticket, answer(&call), &mut self.host);

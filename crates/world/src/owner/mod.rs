@@ -4,11 +4,13 @@
 //! by the commit time. Nothing that it does is seen before the `gate` lets it out. All else here is rebuilt from the
 //! saved ledger at a takeover, and dropped when the reign ends.
 //!
-//! A request passes `sessions` (is it new?), `queue` (whose turn is it?) and `requests` (do it). An event goes on to
-//! `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
+//! A request passes `admission` (is it new?), `queue` (whose turn is it?), `requests` (do it) and `answers`. An event
+//! goes on to `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
 
 mod access;
 mod accounts;
+mod admission;
+mod answers;
 mod backup;
 mod directing;
 mod gate;

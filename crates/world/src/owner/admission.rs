@@ -1,0 +1,183 @@
+//! Each request of a client or of another shard starts once, and in its sender's order.
+//!
+//! An overloaded shard cannot afford a record of each refusal. It *sheds* plain events and writes, and remembers only
+//! the last one's number, which is logged before the session's next change or read. Up to that number, such a request
+//! that has no record has had no effect, and any owner refuses it.
+
+use super::Owner;
+use super::gate::Gated;
+use super::queue::{Caller, Job};
+use super::sessions::{Address, Mark, NEVER, Taken, UNHEARD_BYTES, was_shed};
+use crate::context::Context;
+use crate::ledger::Origin;
+use crate::{ClientId, Letters, PeerMessage};
+use lanternfall_model::protocol::{Batch, Key, Op, Request, ToClient};
+use lanternfall_model::{Code, Error, Name, NodeId, Principal, Role, limits};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Set in a client's session id and clear in that of letters, which anyone can work out and so could aim at.
+const CLIENT_BIT: u64 = 1 << 63;
+
+fn too_old() -> Error {
+    Code::Expired.because("this resend is too old to check; it was not applied again")
+}
+
+impl Owner {
+    /// Takes a batch for this reign, whose objects are all in this shard. On an error, close the connection.
+    pub fn handle_batch(
+        &mut self,
+        client: ClientId,
+        holder: &Principal,
+        batch: Batch,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
+        // The holder is part of the id, so that no one can read or free another's outcomes.
+        let seed = xxh3_64_with_seed(holder.name.as_bytes(), holder.role as u64);
+        let id = xxh3_64_with_seed(&batch.session.to_le_bytes(), seed) | CLIENT_BIT;
+        let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
+        if holder.role == Role::Creator {
+            self.sessions.open_account(id, &holder.name, heard)?;
+        }
+        // Whole minutes, so that the log seldom needs telling.
+        let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
+        let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
+        let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
+        if !self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after) {
+            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+            return Ok(());
+        }
+        if batch.requests.is_empty() {
+            self.free_heard(id, cx);
+        }
+        if self.queues.is_refusing() {
+            // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
+            self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
+        } else {
+            self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
+        }
+        for Request { seq, born_ms, object, op, extra } in batch.requests {
+            if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
+                self.skip(id, seq, too_old());
+            } else if extra.is_none()
+                && matches!(op, Op::Event { .. } | Op::Write(_))
+                && self.shed(id, seq, &object, holder, cx)
+            {
+                cx.link.counters.overloaded += 1;
+            } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
+                let extra = extra.map(|extra| *extra).unwrap_or_default();
+                let is_ordered = extra.acting_for.is_none();
+                if is_ordered && matches!(op, Op::Get { .. }) {
+                    self.sessions.place_read(&origin, &object);
+                }
+                let holder =
+                    extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
+                let caller = Caller::Client(holder, extra.timeout_ms);
+                self.begin(Job { origin, object, op, caller, is_ordered }, extra.key, cx);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a batch whose sender agrees on where this shard ends.
+    pub fn handle_letters(&mut self, from: NodeId, batch: Letters, cx: &mut Context) {
+        let id = batch.session;
+        let sender = self.sessions.by_id.entry(id).or_default().sender.get_or_insert(batch.from_slots);
+        *sender = (sender.0.max(batch.from_slots.0), sender.1.min(batch.from_slots.1));
+        if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
+            return cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
+        }
+        if batch.letters.is_empty() {
+            self.free_heard(id, cx);
+        }
+        for (seq, letter) in batch.letters {
+            let is_send = letter.waiter.is_none();
+            // No one could be told that a send was refused, so it stays in its outbox until there is room.
+            let asker = Some(&letter.sender.creator);
+            if self.sessions.is_clogged(id, seq)
+                || (is_send && self.check_room_for(&letter.to, asker, cx.link.now).is_err())
+            {
+                break;
+            }
+            if let Some(origin) = self.admit(id, seq, None) {
+                let letter = std::sync::Arc::unwrap_or_clone(letter);
+                let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
+                let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false };
+                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
+            }
+        }
+    }
+
+    /// Says whether the batch follows on from what this reign has taken.
+    fn open_batch(&mut self, id: u64, address: Address, heard: u64, expires_ms: u64, after: u64) -> bool {
+        let session = self.sessions.by_id.entry(id).or_default();
+        (session.address, session.is_active) = (address, true);
+        session.expires_ms = session.expires_ms.max(expires_ms);
+        session.hear(heard);
+        after <= session.admitted || after < session.heard
+    }
+
+    fn skip(&mut self, id: u64, seq: u64, error: Error) {
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        session.admitted = session.admitted.max(seq);
+        self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
+    }
+
+    /// Refuses a plain request without keeping a record of it, if there is no room for it or it may have been shed before.
+    #[inline]
+    fn shed(&mut self, id: u64, seq: u64, object: &Name, holder: &Principal, cx: &mut Context) -> bool {
+        let session = &self.sessions.by_id[&id];
+        let is_new = seq > session.shed_up_to;
+        if (is_new && (!self.queues.is_refusing() || seq <= session.admitted))
+            || seq < session.heard
+            || session.position(seq).is_ok()
+        {
+            return false;
+        }
+        // With no room for the answer, the only safe one is none.
+        if session.answers.len() >= limits::UNHEARD_REQUESTS {
+            return true;
+        }
+        let asker = (holder.role == Role::Creator).then_some(&holder.name);
+        let room = if is_new { self.check_room_for(object, asker, cx.link.now) } else { Err(was_shed()) };
+        let Err(error) = room else { return false };
+        (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        (session.admitted, session.shed_up_to) = (session.admitted.max(seq), session.shed_up_to.max(seq));
+        session.is_shed_unlogged |= is_new;
+        session.add_answer(id, seq, Err(error), &mut self.sessions.answering);
+        true
+    }
+
+    /// Takes the request if it is new. A resent one gets its outcome again, if it has one yet. `object` is given if
+    /// the request must never run after a later one to that object. Letters need none: they log every outcome.
+    #[inline]
+    fn admit(&mut self, id: u64, seq: u64, object: Option<&Name>) -> Option<Origin> {
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        let position = session.position(seq);
+        let is_full = session.outcomes.len() >= limits::UNHEARD_REQUESTS || session.outcome_bytes > UNHEARD_BYTES;
+        // With no room to remember a refusal, the only safe answer is none.
+        if position.is_err() && is_full && session.expires_ms != NEVER {
+            return None;
+        }
+        // A client sends what it still waits for in order, so this is one that it gave up on before sending a later one.
+        let is_overtaken = position.is_err() && seq < session.admitted && session.expires_ms != NEVER;
+        session.admitted = session.admitted.max(seq);
+        match position {
+            _ if seq < session.heard || is_overtaken => self.skip(id, seq, too_old()),
+            Ok(at) => {
+                if let Some(outcome) = session.outcomes[at].outcome.clone() {
+                    self.emit(Gated::Answer { session: id, seq, outcome });
+                }
+            }
+            Err(at) => {
+                let object = object.map(|object| xxh3_64(object.as_bytes()));
+                let place = session.freed + at;
+                let earlier =
+                    object.and_then(|object| session.latest.insert(object, Mark { seq, place })).unwrap_or_default();
+                session.outcomes.insert(at, Taken { seq, object: object.unwrap_or(0), earlier, ..Taken::default() });
+                return Some(Origin { session: id, seq, key: None, place });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,127 @@
+//! A request's outcome: whether it is logged, and its way back to the sender.
+//!
+//! A request that changes something logs its outcome in the same entry. One that changes nothing logs nothing: its
+//! outcome is kept in memory, and since a client's batch names the reign, no other owner will take a late copy of it.
+//! But a client that missed the answer resends the request to the next owner. So the outcome is logged after all if
+//! the session goes on to change or read the same object: otherwise the request would run again, after that later one.
+
+use super::Owner;
+use super::gate::{Gated, STEP_BYTES};
+use super::sessions::{Address, Mark, NEVER, was_shed};
+use crate::PeerMessage;
+use crate::context::{Context, FRAME_BYTES};
+use crate::ledger::{Effect, Origin, outcome_bytes};
+use lanternfall_model::Code;
+use lanternfall_model::protocol::{Outcome, Reply, ToClient};
+
+const OUTCOMES_PER_UPDATE: u32 = 32;
+
+impl Owner {
+    /// Answers a request that has recorded effects. Its outcome is saved with them.
+    pub(super) fn answer_logged(&mut self, origin: Origin, outcome: Outcome, cx: &mut Context) {
+        self.answer(origin, outcome, None, cx);
+    }
+
+    /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
+    pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
+        let Origin { session: id, seq, key, place } = origin;
+        let mut needs = unlogged;
+        if let Some(claim) = key {
+            needs = None;
+            for repeat in self.save_key(*claim, &outcome, cx) {
+                self.answer_logged(repeat, outcome.clone(), cx);
+            }
+        }
+        let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
+        let Some(at) = session.find(Mark { seq, place }) else {
+            // Its sender gave up while it ran. A letter names no reign, so only a logged `heard` stops a late copy.
+            if let Some(update) = (session.expires_ms == NEVER).then(|| session.update(id)).flatten() {
+                self.record(update, cx);
+            }
+            return;
+        };
+        session.outcomes[at].outcome = Some(outcome.clone());
+        session.outcome_bytes += outcome_bytes(&outcome);
+        session.settle(&mut self.sessions.accounts);
+        if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER && !session.outcomes[at].is_overtaken) {
+            session.outcomes[at].is_unlogged = true;
+            if session.outcomes[at].is_read_behind && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
+                self.prepare_to_log(id, Some(at), cx);
+                return self.emit(Gated::Answer { session: id, seq, outcome });
+            }
+            if needs > self.saved.revision {
+                return self.emit(Gated::Answer { session: id, seq, outcome });
+            }
+            return session.add_answer(id, seq, outcome, &mut self.sessions.answering);
+        }
+        session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(seq);
+        self.prepare_to_log(id, Some(at), cx);
+        self.record(Effect::Outcome { session: id, seq, outcome: outcome.clone() }, cx);
+        match outcome {
+            Ok(Reply::Deployed { .. }) if self.scripts.is_spreading(cx.link.now) => {
+                self.emit_at(cx.link.now + super::scripts::SPREAD, Gated::Answer { session: id, seq, outcome });
+            }
+            _ => self.emit(Gated::Answer { session: id, seq, outcome }),
+        }
+    }
+
+    /// The log is about to name this request as still running, so a later owner must know its session.
+    pub(super) fn log_session(&mut self, origin: &Origin, cx: &Context) {
+        if let Some(session) = self.sessions.by_id.get(&origin.session) {
+            self.prepare_to_log(origin.session, session.find(Mark { seq: origin.seq, place: origin.place }), cx);
+        }
+    }
+
+    /// Logs what must be there before the session's request at `at` is.
+    #[inline]
+    fn prepare_to_log(&mut self, id: u64, at: Option<usize>, cx: &Context) {
+        let session = self.sessions.by_id.get_mut(&id).expect("the caller found it");
+        let mut overtaken = at.map(|at| session.take_overtaken(at)).unwrap_or_default();
+        if std::mem::take(&mut session.is_shed_unlogged) {
+            overtaken.insert(0, (session.shed_up_to, Err(was_shed())));
+        }
+        if let Some(newest) = overtaken.iter().map(|(seq, _)| seq).max() {
+            session.has_logged_outcomes_up_to = session.has_logged_outcomes_up_to.max(*newest);
+        }
+        // On a large cluster nearly every batch has a new `heard`, and logging each would double a write's effects.
+        session.logged_since_update += 1;
+        let is_due = session.logged.is_none_or(|(_, expires_ms)| expires_ms != session.expires_ms)
+            || session.logged_since_update >= OUTCOMES_PER_UPDATE;
+        if let Some(update) = is_due.then(|| session.update(id)).flatten() {
+            self.record(update, cx);
+        }
+        for (seq, outcome) in overtaken.into_iter().rev() {
+            self.record(Effect::Outcome { session: id, seq, outcome }, cx);
+        }
+    }
+
+    /// The sessions take turns, a frame at a time.
+    pub(super) fn send_answers(&mut self, cx: &mut Context) {
+        let (shard, reign, clock_ms, mut sent) = (self.shard, self.reign, self.clock_ms, 0);
+        while let Some(id) = self.sessions.answering.pop_front_if(|_| sent < STEP_BYTES) {
+            let Some(session) = self.sessions.by_id.get_mut(&id) else { continue };
+            let frame_end = sent + FRAME_BYTES;
+            let fitting = session.answers.iter().take_while(|(_, outcome)| {
+                let has_room = sent < frame_end;
+                sent += if has_room { outcome_bytes(outcome) } else { 0 };
+                has_room
+            });
+            let answers: Vec<_> = match fitting.count() {
+                0 => continue,
+                all if all == session.answers.len() => std::mem::take(&mut session.answers).into(),
+                some => {
+                    self.sessions.answering.push_back(id);
+                    session.answers.drain(..some).collect()
+                }
+            };
+            match session.address {
+                Address::Unknown => {}
+                Address::Client(to) => {
+                    cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers })
+                }
+                Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
+            }
+        }
+        self.gate.has_more |= !self.sessions.answering.is_empty();
+    }
+}
