@@ -3,8 +3,8 @@
 use crate::strangers::{Plaza, code, event};
 use crate::world::World;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, MS, Micros, Name, Packed, SECOND};
+use lanternfall_model::protocol::{Admin, Op, Write};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, Packed, SECOND, format_name};
 use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
 use serde_json::json;
 
@@ -149,4 +149,21 @@ fn a_refusal_that_the_client_missed_stands_once_a_later_write_is_saved() {
     assert_eq!(early.map(|request| code(plaza.cluster.wait(request))), [Some(Code::Overloaded); 3]);
     plaza.cluster.wait(late).unwrap();
     assert_eq!(plaza.cluster.field(&id, "n"), 2);
+}
+
+#[test]
+fn a_token_can_be_revoked_while_the_directorys_shard_is_overloaded() {
+    let mut plaza = Plaza::new();
+    let revoke = |plaza: &mut Plaza, token| plaza.cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(token))));
+    let first = revoke(&mut plaza, 7);
+    plaza.cluster.wait(first).unwrap();
+    let shard_of = |id: &str| plaza.cluster.map().shard_of(id).id;
+    let id = (0..).map(|n| format_name!("mill{n}")).find(|id| shard_of(id) == shard_of(MAP_OBJECT)).unwrap();
+    plaza.cluster.create(&id, Some("rogue"), json!({}), &[]).unwrap();
+    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(20_000)));
+    plaza.cluster.run_for(120 * MS);
+
+    let (second, ping) = (revoke(&mut plaza, 8), plaza.cluster.begin_event(&id, "ping", json!(null)));
+    plaza.cluster.wait(second).unwrap();
+    assert_eq!(code(plaza.cluster.wait(ping)), Some(Code::Overloaded));
 }

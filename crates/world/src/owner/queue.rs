@@ -289,6 +289,8 @@ impl Owner {
             (Op::List { .. } | Op::Transfers { .. }, Caller::Client(holder, _)) => {
                 Some(self.queues.of_creator(&holder.name))
             }
+            // Adding a node or revoking a token may be the cure for the overload.
+            (Op::Admin(_), _) => None,
             (_, Caller::Client(..)) => self
                 .queue_of(&job.object)
                 .or_else(|| self.queue_of_orphans(job, now))
