@@ -10,7 +10,7 @@ Luau 0.747, rustls 0.23, ring 0.17 and mio 1.2. What is said of Linux is from me
 |---|---|---|
 | A block whose size is a power of two is the VM's own string table, so the allocator may pass it | Luau gives a large string a page of its own, 89 bytes longer than the string. `string.rep("x", 2^26 - 89)` filled 64 MiB before the script was stopped, and Luau allows 1 GiB. Straight code also runs a few instructions past a stop, so four concatenations made 48 MiB. | `string.rep` has a guard, and a stopped script gets no large block. `a_string_whose_block_is_a_power_of_two_is_not_made_either` fails without either. |
 | rustls is built without TLS 1.2, so its default versions are 1.3 alone | Cargo joins features, and the command line's HTTP client turns 1.2 on. `openssl s_client -tls1_2` connected to both ports. | The version is named. `both_ports_take_only_tls_1_3` |
-| A node's later run has a later wall-clock time, so peers can refuse an earlier run's datagrams | Wall clocks may go back. Such a node took 4 to 5 s to be ready, until each peer fell back to TCP. | The data folder keeps the time of the last start. Accepting any run once was rejected: a cluster restored under the old credentials would take the old one's recorded letters. |
+| A node's later run has a later wall-clock time, so peers can refuse an earlier run's datagrams | Wall clocks may go back. Such a node took 4 to 5 s to be ready, until each peer fell back to TCP. | The data folder keeps the time of the last start. With that time put an hour ahead, one of nine nodes was twice ready again in 0.02 s, and in 3.2 s without the file. Accepting any run once was rejected: a cluster restored under the old credentials would take the old one's recorded letters. |
 
 One concatenation of many long strings can still fill up to 32 MiB, which is a handler's whole budget, before it is stopped.
 
