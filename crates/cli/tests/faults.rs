@@ -3,10 +3,10 @@
 //! It asks for safety and for progress in the end, which a busy machine does not change. The harness's `outage` and
 //! `overload` commands measure the times.
 
-use lanternfall_faults::run::{self, Faults, Load, Manner};
+use lanternfall_faults::run::{self, Faults, Load, Manner, Verdict};
 use lanternfall_faults::{Kind, Layout, Mix};
 
-async fn promises_hold(up_args: &[&str], kinds: &[Kind], manner: Manner) {
+async fn promises_hold(up_args: &[&str], kinds: &[Kind], manner: Manner) -> Verdict {
     let dir = tempfile::tempdir().unwrap();
     let program = env!("CARGO_BIN_EXE_lanternfall").into();
     // Small snapshots, so that restarts and catching up go through them too.
@@ -17,21 +17,18 @@ async fn promises_hold(up_args: &[&str], kinds: &[Kind], manner: Manner) {
     let (summary, report) = (&verdict.summary, &verdict.report);
     // That checker needs faults that last, and a quiet machine.
     let all_tested = report.untested().iter().all(|checker| *checker == "carries-on");
-    let held = report.broken().is_empty() && all_tested && summary.failovers > 0;
+    let held = report.broken().is_empty() && all_tested;
     assert!(held, "{summary}\n{report}\nThe record and the nodes' logs are in {}", dir.keep().display());
+    verdict
 }
 
 /// One run after the other, so that a small machine has only one cluster to carry.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_promise_holds_through_every_kind_of_fault() {
-    promises_hold(&[], &[], Manner::default()).await;
+    assert!(promises_hold(&[], &[], Manner::default()).await.summary.failovers > 0);
 
     // Relays, sealed datagrams and TLS, a node that never comes back, and a restore.
     let kinds = [Kind::Kill, Kind::Pause, Kind::EmptyDisk, Kind::Blackout, Kind::Join, Kind::Ambush];
-    promises_hold(
-        &["--tls", "--cell-size=2"],
-        &kinds,
-        Manner { direct: true, abandon: true, hold_s: None, restores: 1 },
-    )
-    .await;
+    let manner = Manner { direct: true, abandon: true, hold_s: None, restores: 1 };
+    assert!(promises_hold(&["--tls", "--cell-size=2"], &kinds, manner).await.summary.datagrams > 0);
 }

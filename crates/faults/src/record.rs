@@ -58,6 +58,10 @@ pub enum Entry {
         at: Micros,
         requests: Vec<u64>,
     },
+    /// How many the nodes had received when the faults ended, each since its last start.
+    Datagrams {
+        count: u64,
+    },
     /// The faults are healed and the load has stopped. Later reads show the world at rest.
     Rest {
         at: Micros,

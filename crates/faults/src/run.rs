@@ -113,6 +113,11 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
             }
         }
     }
+    if manner.direct {
+        // A node that has failed gives no count, and the verdict will name it.
+        let counts = cluster.http.metric("lanternfall_datagrams_received_total").await.unwrap_or_default();
+        driver.record.push(Entry::Datagrams { count: counts.iter().sum::<f64>() as u64 });
+    }
     if manner.abandon {
         let (nodes, began) = (vec![cluster.file.nodes[rng.usize(..cluster.file.nodes.len())].id], driver.record.now());
         cluster.stop(&nodes, Signal::KILL).await?;

@@ -2,6 +2,7 @@
 
 use crate::check::{Fate, History, is_expired, is_final};
 use crate::record::Entry;
+use crate::restore;
 use lanternfall_model::{MS, SECOND};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,6 +17,7 @@ pub struct Summary {
     /// For each kind, how many there were and the longest that the cluster took to be ready after one, in ms.
     faults: BTreeMap<String, (usize, u64)>,
     pub failovers: usize,
+    pub datagrams: u64,
     /// For each kind of call, how many handlers were seen suspended in it just before their owner was killed.
     pub ambushed: BTreeMap<String, usize>,
     /// The ages in seconds at which node-made keys got `expired`, and at which they still got their outcome.
@@ -23,6 +25,8 @@ pub struct Summary {
     remembered_s: Vec<u64>,
     backups: usize,
     failed_backups: usize,
+    /// Those that `--restores` passes over.
+    crossed_backups: usize,
 }
 
 impl Summary {
@@ -60,8 +64,12 @@ impl Summary {
                             .or_default() += 1;
                     }
                 }
-                Entry::Backup(backup) if backup.objects.is_ok() => summary.backups += 1,
+                Entry::Backup(backup) if backup.objects.is_ok() => {
+                    summary.backups += 1;
+                    summary.crossed_backups += usize::from(!restore::suits_the_load(backup));
+                }
                 Entry::Backup(_) => summary.failed_backups += 1,
+                Entry::Datagrams { count } => summary.datagrams = *count,
                 _ => {}
             }
         }
@@ -80,7 +88,14 @@ impl fmt::Display for Summary {
         let (oldest, expired) = (self.remembered_s.iter().max().unwrap_or(&0), self.expired_s.len());
         let youngest = self.expired_s.iter().min().map(|age_s| format!(", from {age_s} s old")).unwrap_or_default();
         writeln!(f, "node-made keys were answered until {oldest} s old, and {expired} had expired{youngest}")?;
-        writeln!(f, "{} backups were taken, and {} failed", self.backups, self.failed_backups)?;
+        let Summary { backups, failed_backups, crossed_backups, .. } = self;
+        writeln!(
+            f,
+            "{backups} backups ({crossed_backups} with two creations crossed), and {failed_backups} that failed"
+        )?;
+        if self.datagrams > 0 {
+            writeln!(f, "{} datagrams were received since the nodes last started", self.datagrams)?;
+        }
         writeln!(f, "handlers suspended when their owner was killed: {ambushed:?}")
     }
 }
