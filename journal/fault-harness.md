@@ -27,7 +27,23 @@ HTTP port, and within a second all clients would be waiting there: no load durin
 **Suspended handlers are ambushed.** A call waits about a millisecond, so random kills would seldom meet one. The harness
 pauses the callee, sees by a read that all thirteen handlers have begun and not ended, and then kills their owner.
 
+**Datagrams get a run with no proxies.** A detour carries only TCP. One proxy for each destination could carry both, but
+could not tell which node had dialled a TLS connection, and so could not cut one link. `--direct` gives up cuts, and
+leaves datagrams under partitions and loss to the separate machines.
+
+**A restore is judged as a shorter run.** The record is cut back to the backup, and answers that came during it count as
+unknown. Keyed requests are resent to the restored cluster, and the usual checkers read it at rest. That needed no new
+checker, and it reported 5,587 violations on a build whose backups left out keys, sends and suspended handlers.
+
 ## What it found
+
+**A deposed owner's emits arrived after the new owner's.** A paused node woke and flushed what it had queued, and a
+follower got line 35 of a book after line 85. The client now drops emits from any node but the current owner.
+
+**`drain` reported `overloaded`, and drained the node all the same.** It shared a queue with the operator's flooded objects.
+
+**A node whose wall clock was set back took 4 to 5 s to rejoin,** against 1 s, because its peers took its datagrams for
+those of an earlier run.
 
 **One client's events ran out of order** (fixed in `c0ab325`). A client sent A, B and C to one object. A changed nothing,
 so it logged nothing; B and C were saved; the owner was deposed before A's answer arrived. The next owner had no record
@@ -66,5 +82,11 @@ Each was put into a scratch build, and met four faults (a kill, a pause, a cut a
   now count as proof that a write happened (`bd1575a`), and the same record passes.
 - The first run of purchases, 5.4 million through 135 failovers, passed with 40,115 requests of unknown fate. That is
   about twenty for each purse, in which a doubled purchase could hide. That load now learns every fate, so balances are exact.
+- A script on the separate machines put an old disk back with `cp`, and did not sync. The next power cut emptied those
+  files on two members of the same shards, which looked like power loss destroying a log. The nodes saw the damage and
+  stopped serving those shards. The script now syncs.
+- Its first restores raised false alarms. An event was resent ahead of the creation of the object that it reads, and the
+  answers cut from the record looked like an outage.
+- Its first burns expected only `insufficient`. A burn of reserved items gets `conflict`, which no document said.
 - It did not find two bugs that the simulator found in the same build: a read within one shard could show unsaved state,
   or miss the reader's own trade. Probably too few of its readers share a shard with their target.
