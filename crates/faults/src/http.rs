@@ -81,6 +81,11 @@ impl Http {
         answer["node"].as_u64()?.try_into().ok()
     }
 
+    pub async fn map_version(&self) -> Result<u64> {
+        let answer: Json = self.query(self.nodes()[0], "/v1/cluster").await?.json().await?;
+        answer["map_version"].as_u64().context("the cluster's status has no map version")
+    }
+
     /// One unlabelled metric, from each node.
     pub async fn metric(&self, name: &str) -> Result<Vec<f64>> {
         let mut values = Vec::new();

@@ -12,19 +12,17 @@ use tokio::time::sleep;
 const SECONDS: u64 = 30;
 const REFUSAL_P99_MS: f64 = 250.0;
 
-/// Raises the rate by a seventh at a time until a twentieth of it is refused, and returns the most that was answered.
+/// Raises the rate by a seventh at a time until two runs in a row lose a twentieth, and returns the most answered.
 async fn saturation(cluster: &Local, background: &Background, mut rate: f64) -> Result<f64> {
-    let mut most = 0.0_f64;
-    loop {
+    let (mut most, mut misses) = (0.0_f64, 0);
+    while misses < 2 {
         let report = background.run(cluster, rate, 5).await?;
         println!("looking for saturation: {}", brief(&report));
         let answered = report["answered_per_s"].as_f64().unwrap_or(0.0);
-        most = most.max(answered);
-        if answered < 0.95 * rate {
-            return Ok(most);
-        }
+        (most, misses) = (most.max(answered), if answered < 0.95 * rate { misses + 1 } else { 0 });
         rate *= 8.0 / 7.0;
     }
+    Ok(most)
 }
 
 pub async fn run(layout: Layout, background: Background, saturate: bool) -> Result<()> {
@@ -37,6 +35,7 @@ pub async fn run(layout: Layout, background: Background, saturate: bool) -> Resu
     start_probes(&driver).await?;
 
     let (depositions, mut memory) = (total("lanternfall_depositions_total").await?, vec![memory_mb().await?]);
+    let map_version = cluster.http.map_version().await?;
     let bench = background.start_and_await(&cluster, 3.0 * peak, SECONDS).await?;
     let began = driver.record.now();
     for _ in 0..SECONDS / 3 {
@@ -47,6 +46,7 @@ pub async fn run(layout: Layout, background: Background, saturate: bool) -> Resu
     let flood = report_of(bench).await?;
     driver.finish().await;
     let depositions = total("lanternfall_depositions_total").await? - depositions;
+    let maps = cluster.http.map_version().await? - map_version;
     let after = background.run(&cluster, 0.7 * within_limits, 5).await?;
 
     let entries = driver.record.entries();
@@ -58,6 +58,9 @@ pub async fn run(layout: Layout, background: Background, saturate: bool) -> Resu
     let useful = flood["answered_per_s"].as_f64().unwrap_or(0.0) / peak;
     println!("at three times the peak of {peak:.0}: {}", brief(&flood));
     println!("useful throughput {:.0}% of peak; {depositions} owners deposed", 100.0 * useful);
+    if maps > 0 {
+        println!("the directory made {maps} new maps meanwhile: a swap of shards for load counts as two depositions");
+    }
     println!("all nodes' memory, before and every 3 s: {memory:?} MB");
     for (what, calls) in [("answered", &answered), ("overloaded", &refused), ("other errors", &failed)] {
         println!(
