@@ -3,7 +3,7 @@
 use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Reply, Supply, Transfer};
-use lanternfall_model::{Code, Items, MS, Principal, SECOND};
+use lanternfall_model::{Code, Items, MS, Micros, Principal, SECOND};
 use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
 use lanternfall_world::PeerMessage;
@@ -187,19 +187,44 @@ fn a_long_idle_shard_takes_a_request_that_was_first_sent_before_every_node_resta
 }
 
 #[test]
-fn a_request_stamped_just_after_a_long_outage_is_taken_once_every_node_has_restarted() {
+fn a_request_stamped_after_a_long_stall_of_the_backups_disks_is_taken_by_the_next_owner() {
     let mut cluster = world();
-    let counter = cluster.object_on(1, "counter", &[]);
-    let nodes = cluster.nodes();
+    let (counter, nodes) = (cluster.object_on(1, "counter", &[]), cluster.nodes());
     cluster.run_for(5 * SECOND);
-    cluster.network.cut(&nodes, &nodes);
+    // The owner's clock runs on, and clients are told of it, but no backup saves it.
+    nodes[1..].iter().for_each(|node| cluster.host_mut(*node).disk_stuck_until = Micros::MAX);
     cluster.run_for(11 * 60 * SECOND);
-    // The next owner adds the outage to the shard's clock, and tells the client before it has logged that.
-    cluster.network.heal();
     cluster.get(&counter).unwrap();
     nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
     let request = cluster.begin(&counter, Op::Get { items: false });
     cluster.run_for(10 * MS);
-    nodes.iter().for_each(|node| cluster.start(*node));
+    for node in &nodes[1..] {
+        cluster.host_mut(*node).disk_stuck_until = 0;
+        cluster.start(*node);
+    }
     cluster.wait(request).unwrap();
+}
+
+#[test]
+fn a_request_stamped_by_a_restarted_owner_after_a_long_outage_is_taken_by_its_heir() {
+    let mut cluster = world();
+    let (counter, nodes) = (cluster.object_on(1, "counter", &[]), cluster.nodes());
+    cluster.run_for(5 * SECOND);
+    cluster.network.cut(&nodes, &nodes);
+    cluster.run_for(11 * 60 * SECOND);
+    // Only the others know how long the outage was.
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.start(1);
+    cluster.intercept(|packet| {
+        match format!("{:?}", packet.peer_message()).contains("Canvass") && packet.from != 1.into() {
+            true => Fate::Drop,
+            false => Fate::Pass,
+        }
+    });
+    cluster.network.heal();
+    cluster.get(&counter).unwrap();
+    assert_eq!(cluster.owner_of(&counter), Some(1));
+    cluster.stop_intercepting();
+    cluster.crash(1, Crash::PowerLoss);
+    cluster.get(&counter).unwrap();
 }

@@ -98,7 +98,9 @@ pub struct Owner {
 impl Owner {
     /// `idle` is how long ago this node applied the shard's last entry.
     pub fn take_over(saved: Ledger, term: u64, idle: Micros, cx: &mut Context) -> Owner {
-        let clock_ms = saved.clock_ms + shortest(idle) / MS;
+        // Any longer, and the shard had no owner. Members that restarted cannot count that time, so none may, or the
+        // clock would leap past clients' stamps from one owner to the next.
+        let clock_ms = saved.clock_ms + (shortest(idle) / MS).min(2 * IDLE_CLOCK_INTERVAL_MS);
         let mut owner = Owner {
             shard: saved.shard,
             reign: term << 6 | u64::from(saved.splits),
