@@ -18,7 +18,7 @@ An earlier spike timed a door event, answered at once or after one suspension:
 | rhai | 2,270 ns / cannot suspend | |
 
 We chose Luau's C API. The safe API alone would spend the whole budget, and Wasm needs a compiler on the creator's side.
-All `unsafe` code is in `crates/script/src/luau`. Luau is not patched: what it lacks is added by rewriting its bytecode
+The `unsafe` code for it is in `crates/script/src/luau`. Luau is not patched: what it lacks is added by rewriting its bytecode
 (see [iteration-order](iteration-order.md) and [script-budgets](script-budgets.md)).
 
 ## What the engine costs
