@@ -56,6 +56,5 @@ thread's CPU time. The last three attacks were added to copies of `workloads/hos
 No node died. The watches hurt because their checks run outside the queues. Any other work that does so needs a bound of
 its own.
 
-Most of the long turns that remain are spent applying the log. A node runs scripts for 4 ms in a step, but applies all that
-has been committed for its 16 shards. In the spawning run that took up to 140 ms, probably because every part of a table
-grows, or is copied after a snapshot, at about the same moment. Neither has a budget yet.
+Most of the long turns that remained were spent applying the log, which had no budget. [takeover-stall.md](takeover-stall.md#long-steps-under-hostile-scripts)
+has their causes, the cures, and runs on quiet machines.

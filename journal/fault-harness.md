@@ -59,7 +59,7 @@ keep the promises; a new try at such a transfer needs a new key.
 
 **Bystanders feel a takeover.** At 70% of peak their p99 over a 3 s fault more than doubled in 9 of 24 faults. In the one
 record that was cut into 200 ms slices, the median barely moved, and the slow probes were sent 200 to 600 ms after the
-fault, when the survivors take over and the backlog arrives. The cause within that is not yet known.
+fault, when the survivors take over and the backlog arrives. [takeover-stall.md](takeover-stall.md) has the cause.
 
 ## Planted bugs
 
