@@ -25,6 +25,8 @@ pub const QUORUM_MISSED: Micros = 400 * MS;
 pub const MEMBER_MISSED: Micros = 300 * MS;
 /// After this long, the status calls the member silent.
 pub const MEMBER_SILENT: Micros = SECOND;
+/// A group that counts on a seat writes to it more often than this, with an owner or without.
+pub const SEAT_MISSED: Micros = 500 * MS;
 
 /// How long an owner waits for its successor to take over.
 pub const HANDOVER: Micros = 300 * MS;

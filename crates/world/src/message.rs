@@ -34,8 +34,9 @@ pub enum PeerMessage {
         version: u64,
     },
     Map(Arc<ShardMap>),
-    /// To the director, who answers with `Owner`.
+    /// To the director, who answers with `Owner` and `Reported`.
     Report(Report),
+    Reported,
 
     Fetch(Fetch),
     Fetched {

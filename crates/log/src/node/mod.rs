@@ -12,7 +12,7 @@ use crate::{
     links::Verdict,
     membership::{DiskId, Replica, Tombstone},
     message::{Body, EntryKind, Item, Standing},
-    timing::TICK,
+    timing::{SEAT_MISSED, TICK},
     transfer::Receiving,
 };
 use bytes::Bytes;
@@ -69,6 +69,7 @@ pub struct Log<M> {
     may_need_snapshot: bool,
     /// No large file is attempted before this, after one has failed.
     bulk_retry_at: Micros,
+    missed_until: Micros,
     ticks: u64,
     next_tick: Micros,
     next_timer: Micros,
@@ -94,6 +95,7 @@ impl<M: Machine> Log<M> {
             is_snapshotting: false,
             may_need_snapshot: false,
             bulk_retry_at: 0,
+            missed_until: 0,
             ticks: 0,
             next_tick: now,
             next_timer: now,
@@ -173,6 +175,7 @@ impl<M: Machine> Log<M> {
                 }
             }
             _ => {
+                self.missed_until = self.cx.now + SEAT_MISSED;
                 self.send_removal(shard, from);
                 self.send_standing(shard, from);
             }
@@ -319,6 +322,11 @@ impl<M: Machine> Log<M> {
             group.consider_handover(&mut self.cx);
             true
         });
+    }
+
+    /// Whether some group still counts on a copy that this node does not have, as after the loss of a disk.
+    pub fn is_missed(&self, now: Micros) -> bool {
+        now < self.missed_until
     }
 
     /// Includes the founding groups of which this node still expects a copy.

@@ -3,7 +3,7 @@
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
 use lanternfall_model::{MAP_OBJECT, MS, Map, NodeId, Packed, Principal, SECOND, ShardInfo};
-use lanternfall_sim::cluster::{Cluster, Crash, Fate, Setup, SimDisk, create_op, node_info};
+use lanternfall_sim::cluster::{Address, Cluster, Crash, Fate, Setup, SimDisk, create_op, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -184,4 +184,52 @@ fn a_client_that_hears_of_a_split_before_the_owner_makes_it_is_still_served() {
     assert!(cluster.outcome(upper).is_none());
     cluster.stop_intercepting();
     cluster.wait(upper).unwrap();
+}
+
+#[test]
+fn a_node_with_an_old_map_does_not_take_its_own_shard_for_the_directory() {
+    let mut cluster = filled(4, 1);
+    let (home, first) = (cluster.owner_of(MAP_OBJECT).unwrap(), cluster.map().shard_of(MAP_OBJECT).id);
+    for node in 5..=16 {
+        administer(&mut cluster, Admin::Join(node_info(node)));
+        cluster.add_node(node);
+    }
+    assert!(cluster.poll_until(120 * SECOND, |cluster| is_even(cluster, &(1..=16).collect::<Vec<_>>(), 1)));
+    assert_ne!(cluster.map().shard_of(MAP_OBJECT).id, first);
+    cluster.crash(home, Crash::PowerLoss);
+    cluster.host_mut(home).forget_map();
+    let lose = |cluster: &mut Cluster, is_lost: fn(&PeerMessage) -> bool| {
+        cluster.intercept(move |packet| {
+            let is_for_home = packet.is_between_nodes() && packet.to == Address::Node(home);
+            if is_for_home && packet.messages().iter().any(is_lost) { Fate::Drop } else { Fate::Pass }
+        });
+    };
+    lose(&mut cluster, |message| matches!(message, PeerMessage::Map(_)));
+    cluster.start(home);
+    let owns_first = |cluster: &Cluster| cluster.host(home).status().unwrap().owned.iter().any(|it| it.shard == first);
+    assert!(cluster.poll_until(20 * SECOND, owns_first));
+    cluster.run_for(10 * SECOND);
+    // In a quiet cluster, no one may have a reason to tell it.
+    lose(&mut cluster, |message| matches!(message, PeerMessage::Owner { .. } | PeerMessage::NotOwner { .. }));
+    assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.host(home).map().version == cluster.map().version));
+}
+
+#[test]
+fn an_emptied_node_is_not_ready_while_a_group_that_it_is_leaving_still_counts_on_it() {
+    let mut cluster = filled(6, 1);
+    let leaver = cluster.owner_of(MAP_OBJECT).unwrap() % 6 + 1;
+    // Its replacements never get their copies.
+    cluster.intercept(move |packet| match packet.peer_message() {
+        Some(message) if packet.to != Address::Node(leaver) && format!("{message:?}").contains("Chunk(") => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    administer(&mut cluster, Admin::Drain(leaver));
+    cluster.run_for(SECOND);
+    cluster.crash(leaver, Crash::PowerLoss);
+    cluster.host_mut(leaver).disk = SimDisk::default();
+    cluster.start(leaver);
+    cluster.run_for(SECOND);
+    assert!(!cluster.poll_until(5 * SECOND, |cluster| cluster.host(leaver).status().unwrap().ready));
+    cluster.stop_intercepting();
+    write_until(&mut cluster, 60, |cluster| cluster.map().node(leaver).is_none());
 }

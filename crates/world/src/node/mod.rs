@@ -292,7 +292,7 @@ impl Node {
         let is_serving =
             |shard: ShardId| groups.iter().any(|it| it.shard == shard && it.caught_up && it.leader.is_some());
         let mut expected = self.map().shards.iter().filter(|shard| shard.members.contains(&node));
-        let ready = expected.all(|shard| is_serving(shard.id));
+        let ready = expected.all(|shard| is_serving(shard.id)) && !self.log.is_missed(self.cx.link.now);
         Status {
             node,
             ready,

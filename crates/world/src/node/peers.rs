@@ -55,7 +55,9 @@ impl Node {
             PeerMessage::Report(report) => self.deliver(from, &MAP_ID, |owner, cx| {
                 owner.handle_report(from, report, cx);
                 cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
+                cx.link.send(from, PeerMessage::Reported);
             }),
+            PeerMessage::Reported => self.placement.is_unanswered = false,
             PeerMessage::WantMap { newer_than } if newer_than >= map_version => {}
             PeerMessage::WantMap { .. } => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
             PeerMessage::HasMap { version } => self.compare_maps(from, version),
@@ -183,9 +185,8 @@ impl Node {
     }
 
     pub(super) fn learn_owner(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
-        let is_new = self.cx.link.routes.learn(shard, node, reign);
-        self.handle_owner_heard(shard, is_new);
-        if is_new {
+        if self.cx.link.routes.learn(shard, node, reign) {
+            self.report_to_new_director(shard);
             self.cx.replicas.reroute(shard, &mut self.cx.link);
             self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
         }

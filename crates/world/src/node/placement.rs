@@ -17,7 +17,7 @@ const MAP_EXCHANGE_INTERVAL: Micros = 100 * MS;
 pub struct Placement {
     pub next_check: Micros,
     next_report: Micros,
-    is_unanswered: bool,
+    pub is_unanswered: bool,
     /// The last report, without its loads.
     reported: Vec<ShardReport>,
     /// When each shard's requests were last counted, and how many there were.
@@ -65,13 +65,10 @@ impl Node {
         }
     }
 
-    /// A shard's owner has spoken. A director that is new to this node has not had its report.
-    pub(super) fn handle_owner_heard(&mut self, shard: ShardId, is_new: bool) {
+    /// The shard has a new owner. If that is the director, it has not had this node's report.
+    pub(super) fn report_to_new_director(&mut self, shard: ShardId) {
         if shard == self.cx.link.routes.shard_of(&MAP_ID) {
-            self.placement.is_unanswered = false;
-            if is_new {
-                self.placement.next_report = 0;
-            }
+            self.placement.next_report = 0;
         }
     }
 
