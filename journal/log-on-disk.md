@@ -32,6 +32,7 @@ Only redb could run on a simulated disk. So we wrote a segmented log ([format](.
   The log is then read only at start, and needs no index. While a snapshot is on its way the owner keeps up to 64 MiB, or
   the member would need another at once. In the simulator a 20 MiB shard that took 2 MB/s of writes caught up in 1.2 s,
   at 40 ms and 1% loss.
+- **Rest between snapshots.** All of a node's shards fall due at once. See [snapshot-pacing.md](snapshot-pacing.md).
 - **Damage to the log costs the whole folder.** A bad frame could have held any group's vote. A bad snapshot costs one shard.
 
 **A wrong guess:** the owner's memory was first capped by the snapshot threshold alone. With a small threshold, followers that
@@ -40,6 +41,21 @@ were merely a few reordered frames behind were sent a snapshot several times a s
 **Another:** raft-rs counts its window in appends, and a 40 ms link needs about a thousand small ones. A follower that had
 been away for a second was then sent its whole backlog, 6.5 MB, in one step. The window now shrinks to 12 appends while
 there is a backlog, and the largest burst in that test is under 2 MiB.
+
+**Damage that passes the checksum** used to panic the node if an entry named an object, hold or key that was not there. It is now an
+error that names the shard, and a seeded test tries 60,000 damaged entries and snapshots. The node still stops, since it cannot skip
+an entry. Damage that makes another valid ledger goes unnoticed, and the test does not go on to serve from one.
+
+## The node that never became ready
+
+One of 512 nodes on separate machines once never became ready, after a start over nodes that were still running. We have not
+found out why. On one machine, 512 nodes then started 65 times with none left out: on empty folders, after `kill -9`, one by one,
+slowly, and with half of them killed again while founding.
+
+Emptying and restarting nodes one by one, while the rest still run, does leave nodes unready: four times in five tries, with 4 of 6
+or all of 40 nodes. That is meant, since a founder that has heard of an older copy never founds the shard again. But it leaves
+a shard's four members waiting, not one. A member that cannot reach one owner would wait alone, and that network did lose pairs.
+A node now logs which shards it waits for, and their members.
 
 ## Measured
 

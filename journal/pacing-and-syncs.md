@@ -23,5 +23,5 @@ script's remote write waits for several syncs in a row, so its stream is the fir
 **A wrong guess:** a shard's four members reach their snapshot threshold on the same entry, which looked like the reason that
 syncs stall together. Staggering them changed nothing that could be measured.
 
-Smaller pieces for snapshot writes, and a disk for each node, were not tried. The spikes are smaller but remain, and they, not
-CPU, set the highest rate within the limits.
+The spikes remained, and we took the disk to be their cause. A later trace that also counted CPU time found bursts of
+snapshots taking the cores: see [snapshot-pacing.md](snapshot-pacing.md).
