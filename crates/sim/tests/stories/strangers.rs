@@ -39,8 +39,8 @@ impl Plaza {
     pub fn with_steps(step_gap: u64, snapshot_after_bytes: u64) -> Plaza {
         let mut cluster = world_of(Setup { step_gap, snapshot_after_bytes, ..Setup::new(5, 1) });
         cluster.deploy("rogue", include_str!("rogue.luau")).unwrap();
-        // A new owner is more patient with a long queue.
-        cluster.run_for(500 * MS);
+        // A new owner takes shorter steps, and is more patient with a long queue.
+        cluster.run_for(1_500 * MS);
         let mallory = cluster.add_client(Principal { role: Role::Creator, name: "mallory".into() }, false);
         Plaza { region: cluster.id_on(1, "plaza"), cluster, mallory }
     }

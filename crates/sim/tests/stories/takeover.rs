@@ -16,7 +16,8 @@ fn busy_world() -> (Cluster, [Name; 2]) {
     cluster.deploy("rogue", include_str!("rogue.luau")).unwrap();
     let ids = [VICTIM, HEIR].map(|node| cluster.id_on(node, "mill"));
     ids.iter().for_each(|id| _ = cluster.create(id, Some("rogue"), json!({}), &[]).unwrap());
-    cluster.run_for(SECOND);
+    // The founding owners have caught up, and their steps are still as short as after a takeover.
+    cluster.run_for(500 * MS);
     (cluster, ids)
 }
 

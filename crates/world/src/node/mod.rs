@@ -80,7 +80,7 @@ impl Node {
         // No two steps share a time, so "sent no earlier than it was asked for" also means "sent after".
         self.cx.link.now = now.max(self.cx.link.now + 1);
         self.cx.link.unix_ms = unix_ms;
-        self.time_shares.begin_step(self.cx.real_time());
+        self.time_shares.begin_step(self.cx.link.now, self.cx.real_time());
         self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
     }
 

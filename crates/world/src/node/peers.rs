@@ -186,6 +186,7 @@ impl Node {
 
     pub(super) fn learn_owner(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
         if self.cx.link.routes.learn(shard, node, reign) {
+            self.time_shares.note_takeover(self.cx.link.now);
             self.report_to_new_director(shard);
             self.cx.replicas.reroute(shard, &mut self.cx.link);
             self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));

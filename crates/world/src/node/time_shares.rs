@@ -1,13 +1,15 @@
 //! How long a step may spend on applying saved entries, and on scripts.
 //!
 //! A commit takes about six steps, on three nodes. So when one shard's backlog makes a node's steps long, every shard
-//! that the node owns or backs waits that much longer six times over. Steps therefore stay short while work waits. They
-//! grow only when short ones would not keep up.
+//! that the node owns or backs waits that much longer six times over. A takeover brings such a backlog to a node
+//! with time to spare, so for a second after one, steps are short unless those would not keep up. At other times a
+//! backlog means that the node is near saturation, and cannot spare the fixed cost of more steps.
 
-use lanternfall_model::{MS, Micros};
+use lanternfall_model::{MS, Micros, SECOND};
 
 const SCRIPT_TIME_MIN: Micros = MS;
 const SCRIPT_TIME_MAX: Micros = 4 * MS;
+const TAKEOVER_WAKE: Micros = SECOND;
 const ENTRY_TIME_MIN: Micros = 4 * MS;
 /// Other nodes decide how much there is to apply, so the time for it has to grow for as long as it falls short.
 const ENTRY_TIME_GROWTH: Micros = 50;
@@ -23,6 +25,9 @@ pub struct TimeShares {
     last_input_time: Micros,
     /// How many steps in a row have left entries unapplied.
     steps_behind: u64,
+    /// By the node's clock, unlike the other times here.
+    wake_until: Micros,
+    is_in_wake: bool,
 }
 
 /// It ends by the count of work, or by the real clock if there is one: a busy machine runs far slower than the count.
@@ -32,8 +37,13 @@ pub struct Allowance {
 }
 
 impl TimeShares {
-    pub fn begin_step(&mut self, real_time: Micros) {
-        self.step_began = real_time;
+    pub fn begin_step(&mut self, now: Micros, real_time: Micros) {
+        (self.step_began, self.is_in_wake) = (real_time, now < self.wake_until);
+    }
+
+    /// Some shard has a new owner, so what waited for it is about to run, here or elsewhere.
+    pub fn note_takeover(&mut self, now: Micros) {
+        (self.wake_until, self.is_in_wake) = (now + TAKEOVER_WAKE, true);
     }
 
     pub fn for_entries(&self) -> Allowance {
@@ -46,8 +56,11 @@ impl TimeShares {
         let input_time = real_time - self.step_began;
         let flood_time = std::mem::replace(&mut self.last_input_time, input_time).min(input_time);
         self.steps_behind = if has_entries_left { self.steps_behind + 1 } else { 0 };
-        let most = if has_entries_left { SCRIPT_TIME_MIN } else { SCRIPT_TIME_MAX };
-        Allowance::of(flood_time.clamp(SCRIPT_TIME_MIN, most))
+        Allowance::of(match self.is_in_wake {
+            _ if has_entries_left => SCRIPT_TIME_MIN,
+            true => flood_time.clamp(SCRIPT_TIME_MIN, SCRIPT_TIME_MAX),
+            false => SCRIPT_TIME_MAX,
+        })
     }
 }
 
@@ -80,15 +93,27 @@ mod tests {
 
     /// The time for scripts in a step whose input takes this long.
     fn script_time(shares: &mut TimeShares, input_time: Micros, has_entries_left: bool) -> Micros {
-        shares.begin_step(0);
+        shares.begin_step(SECOND, 0);
         shares.for_scripts(input_time, has_entries_left).time
     }
 
     #[test]
-    fn only_a_lasting_flood_makes_steps_long() {
+    fn after_a_takeover_only_a_lasting_flood_makes_steps_long() {
         let mut shares = TimeShares::default();
+        shares.note_takeover(SECOND);
         let times = [300, 9 * MS, 300, 3 * MS, 3 * MS, 9 * MS, 9 * MS].map(|it| script_time(&mut shares, it, false));
         assert_eq!(times, [MS, MS, MS, MS, 3 * MS, 3 * MS, 4 * MS]);
+    }
+
+    #[test]
+    fn steps_are_long_again_a_second_after_a_takeover() {
+        let mut shares = TimeShares::default();
+        shares.note_takeover(0);
+        let times = [SECOND - 1, SECOND].map(|now| {
+            shares.begin_step(now, 0);
+            shares.for_scripts(300, false).time
+        });
+        assert_eq!(times, [MS, 4 * MS]);
     }
 
     #[test]
