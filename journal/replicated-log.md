@@ -72,13 +72,14 @@ named tests.
 | Appends are acknowledged before the sync | 1 | yes |
 | A new segment's name is not synced | 130 | yes |
 | An empty disk is taken for the old member | 427 | yes |
-| A member may vote twice for one candidate | 0 | no |
+| A member may vote twice for one candidate | 0 | yes |
 | The same, and a restarted member does not take others' terms | 0 | yes |
 | A parent is not held back for its child's first snapshot | 0 | no |
 
-Random faults were poor at the narrow windows, which is why `guards.rs` exists. The two bugs that nothing caught each
-remove one of two defences. Hearing out two members already stops a term from being won twice. A child's first snapshot
-always goes before its parent's next, and a child that is lost anyway is sent again.
+Random faults were poor at the narrow windows, which is why `guards.rs` exists. We first took the vote-once guard
+for a second defence, but a restarted winner can hear out a learner, and then it is the only one
+([the simulator](simulator.md) has the history). The bug that nothing caught does remove one of two defences. A child's
+first snapshot always goes before its parent's next, and a child that is lost anyway is sent again.
 
 With no bug planted, no seed has shown overlapping leases, a lost entry or diverging copies. The real bugs that seeds found were
 all stalls, and are in [replacing-members.md](replacing-members.md).

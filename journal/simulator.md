@@ -16,8 +16,30 @@ is the true time. The price is that small wall-clock errors are not simulated.
 **Saved.** Waiting for a power loss to expose an early acknowledgement needs the right nodes to fail in the right moment.
 Searching each disk's synced bytes for the write's field name finds it in the first few seeds.
 
-A seed takes 0.15 to 0.18 s of CPU on a machine with a load of 60 to 100 on 32 cores. The aim was 0.1 s. The profile is
-flat: copying memory is the largest item, at 6%.
+**Overload.** Virtual time has no CPU in it, so no queue ever filled. Real scripts that fill one would cost the simulator
+as much as they cost a node. A flood instead slows every core's steps and sends listings, which a node counts as 2 ms each
+and which cost almost nothing on a small shard. Only this way was built.
+
+**Backups.** A backup's rows count as fresh reads, so the existing checkers judge them. What a backup keeps of handlers,
+sends and keys is opaque from outside, so a run restores one and puts the new world through the same checkers.
+
+## What a seed costs
+
+The aim was 0.1 s of CPU. When the profile was taken it was flat: copying memory was the largest item, at 6%.
+
+Two early commits thinned the work. `851f440` kept bounds under 150 ms to one seed in six, to save time. `95eced4` capped
+steps and views, to keep answers under 64 KiB. Neither was needed. Without the caps one seed in 50,000 passed that limit,
+and noting each mark in one character, in place of five, ended that.
+
+Each row is one run of the same 3,000 seeds on an 8-core virtual machine. The second ran on another machine of that kind.
+
+| Build | CPU for a seed | Requests | Views |
+|---|---|---|---|
+| Thinned (`aaca152`) | 0.068 s | 613,000 | 1,048,000 |
+| That with the thinning undone | 0.076 s | 648,000 | 1,143,000 |
+| With dense runs, floods, roles, heat, backups and restores (`50be0d8`) | 0.112 s | 777,000 | 1,212,000 |
+
+The wider seeds were meant to cost no more, and cost 65% more. The counts leave out floods, heat and restored worlds.
 
 ## Real bugs
 
@@ -39,6 +61,28 @@ flat: copying memory is the largest item, at 6%.
 
 Seed numbers are those of the build before each fix. The node that never started was an accident: the simulated operator
 gave up on a join that had in fact applied.
+
+The wider seeds found these. Each has a story.
+
+| Bug | Checker | How often | Fixed in |
+|---|---|---|---|
+| After a takeover, a read's view and age were fixed before the handler's replay, so the script got an older view than it was told | `age` | 1 in 5,000 dense runs with backups; that one had a flood | `9ada5c5` |
+| A refusal for load was lost, the client's next read missed the request, and the next owner applied its resend | `order` | 1 in 30,000 | `04e3cbf` |
+| A restored handler that set a watch made its owner panic | a panic | 1 in 1,000 | `7df4a62` |
+| After an outage of 11 minutes a shard's clock fell back, and a new request got `expired` | `progress` | 1 in 50,000 | `a2cc3a2` |
+| After such an outage the clock leapt forward from one owner to the next, with the same result | a backup failed | 1 in 20,000 runs with backups | `50be0d8` |
+
+The trace of the second does not show the lost refusal itself; its story makes the same history from an event that changed
+nothing. It lay within a limit that the documents stated, and `order` could have been given one more exemption.
+Instead a read now logs the outcomes that it passes, as a change does, and the checker lost the exemption that it had.
+
+The last two are one problem. Members that stayed up counted an outage into the shard's clock, and those that had restarted
+could not. The first fix lowered a resend's stamp, and missed the other direction. Now a takeover adds two minutes at most,
+so timers are late by the rest of a longer outage. The first fix stays, for an owner whose backups' disks are stuck.
+`errors` allows `expired` throughout a long storm, which is why only the last writes and the backups noticed.
+
+Packing the work more densely did the most for rare bugs. Reads that chased their neighbours' writes (`001397b`) failed 2
+seeds in 200,000, and about 1 in 400 dense runs with one failed node.
 
 ## A sweep of 105,000 seeds
 
@@ -67,9 +111,16 @@ a script's guarded write applies twice. `8bdbded` fixes it; see [the last check]
   something. It now also looks at those that may not, and finds that bug in about one seed in 200.
 - That wider check then asked for more than the rules give, twice. A handler that is suspended with no effect yet may start
   again after later events. An unanswered event that changed nothing may run again after a later read. Ruling either out
-  would mean logging requests that change nothing. Both are left, exempt from `order`, and stated in the client's manual.
-- The second exemption was too wide at first: it skipped a read after any claim. Since `e0d2eb8` it needs a takeover of
-  that object between the claim's sending and its answer.
+  seemed to mean logging every request that changes nothing, so both were exempted from `order`.
+- The second exemption was too wide at first: it skipped a read after any claim. `e0d2eb8` narrowed it, and `04e3cbf`
+  removed it: only the requests that a read passes need logging. The first remains, and `docs/promises.md` states it.
+- **`isolation` was loosened twice**, in `d3fbba3` and `cdded9e`. Once a client's requests kept their place behind its own
+  waiting burn, they could wait for a failed node through it. And in dense runs a trade can time out because rivals keep
+  taking its items, with or without a failed node.
+- The new parts of the runner raised false alarms of their own. Five backup takers that never paused starved each other. A
+  node that was hot for one report was sometimes not moved. A backup's row takes a later version when a hold is settled
+  into it, and a live read then seemed to go back.
+- `access` first forbade every script to see another object's private fields. The rule hides them from other creators only.
 - `errors` first refused `conflict` for a burn of reserved coins. The interface leaves that open, and it is now allowed.
 - The first failures of `watches` and `follows` were the runner's: a shard went back to its preferred owner during the last
   checks, and emits may be missed then. The runner now waits for ownership to settle.
@@ -121,7 +172,34 @@ at least the first 2,000. None of them was committed.
 | A report of what was heard skips the gate * | 187 | `errors`, and history 13 |
 | Members vote while they are promised to an owner * | 400 | `age` |
 | A batch is taken in another reign * | none in 1,200 | history 1 |
-| A member votes twice in one term * | none in 1,200 | **nothing** |
+| A member votes twice in one term * | none in 1,200 | two histories in `crates/log/tests/log/guards.rs` |
 
-The last also passes the log's own tests. It needs a candidate whose disk goes back in the middle of an election, and a
-restarted member's hearing out of two others may make that guard redundant. That is a guess, not a proof.
+For a long time nothing caught the last, and we guessed that a restarted member's hearing out of two others made the guard
+redundant. That was wrong. A winner whose disk has gone back may hear out a learner and the old owner, who both missed the
+election, and then only its voter's refusal stops it from winning the term again. The guard's other half matters when two
+voters' disks go back in turn. Each history fails with its own half removed.
+
+The second history first failed with the guard in place: a voter with an old disk took a deposed owner, which had not yet
+noticed, for one to catch up from. That needs two damaged disks, which is outside the assumptions, so the history now waits
+for that owner to step down.
+
+These were planted in `50be0d8`, to try the wider seeds. The unchanged build passed the first 3,000.
+
+| Planted bug | First failing seed | Caught by |
+|---|---|---|
+| A write that is refused for load applies | 5 | `refusals`, `once`, `turns` |
+| A send is refused for load, and not kept at its sender | 22 | `sends` |
+| A read does not log the outcomes that it passes | 861 | `order` |
+| A client takes answers from an earlier reign | 3,080 | `refusals`, `handlers` |
+| The number of the last shed request is not logged | 6,774 | `order` |
+| A freeze holds nothing back | 59 | `backups` and four more |
+| A capture is given after its freeze has lapsed | 122 | `backups`, `transfers`, `age` |
+| A backup omits timers and watches | 7 | `backups`, `timers` |
+| A backup omits keys | 7 | `once` and five more |
+| A backup omits suspended handlers | 33 | `once`, `locks`, `handlers` |
+| A backup keeps sends that have arrived | 84 | `once`, `handlers` |
+| A script may write another creator's object | 4 | `access` |
+| A creator may take items without an offer | 23 | `access` |
+| Scripts see other creators' private fields | 4 | `access` |
+| Hot shards never move | 209 | `progress` |
+| A client shows a deposed owner's late emits | **none in 20,000** | only a test of the client |
