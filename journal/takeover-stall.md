@@ -57,8 +57,24 @@ Old and new then ran alternately, three runs of eight faults each. The new build
 | 20,000 at 163,000 a second | 7, 7, 8 | 4.2 times | 0, 2, 0 | 2.3 times |
 | 200,000 at 104,000 a second | 3, 6, 6 | 3.6 times | 1, 0, 0 | 3.6 times |
 
-The last 3.6 was a stall of 71 ms, 0.7 s after the takeover, whose cause is not known. Short steps cost no throughput that could be seen. A saturated
-hot stall answered 56,000, 70,000 and 74,000 a second before, and 47,000, 77,000 and 74,000 after.
+The last 3.6 was a stall of 71 ms, 0.7 s after the takeover, whose cause is not known.
+
+## Short steps, but not always
+
+**Another wrong guess** was that short steps cost nothing. A saturated hot stall answered 56,000, 70,000 and 74,000 a second before, and
+47,000, 77,000 and 74,000 after, and that passed for no change. The cost showed just below saturation.
+
+| Time for scripts in a step | `hot-stall --rtt-ms 40` near its limit: runs with refusals | `many-scripts` at 90,000: answered a second | Doors' p99 beside `hostile` |
+|---|---|---|---|
+| 1 ms (`550afbb`) | 6 of 12 | 58,000, 68,000, 69,000 | 12 to 31 ms |
+| 2 ms | 4 of 12 | | |
+| 4 ms | 2 of 12 | | |
+| **4 ms, but 1 ms for a second after a takeover** (`4810571`) | | 55,000, 80,000, 87,000 | 28 to 50 ms |
+| `aaca152`, with 4 ms | | 81,000, 92,000, 95,000, with medians of 107 to 797 ms | 22 to 43 ms |
+
+A takeover's backlog comes to a node with time to spare, and any other means that it has none. So steps are short only for a second
+after a node hears of a new owner. That gives up what hostile scripts' neighbours had gained. Long steps for a lone busy shard would have
+kept it, but would not help a node whose shards are all busy; that was written and not measured.
 
 ## What is left
 
@@ -82,10 +98,11 @@ cost every lookup a cache miss; that was not built. Writes to a shared part now 
 Five nodes on five cores served 5,000 door events a second, three runs on each machine, old and new alternately. Turns are in wall time.
 No door got an error and no owner was deposed.
 
-| Beside the doors | Doors' p99, `aaca152` | `550afbb` | Longest turn, `aaca152` | `550afbb` |
+| Build | Beside `workloads/hostile`: doors' p99 | Longest turn | With a spawn bomb too, to 5 million objects: p99 | Longest turn |
 |---|---|---|---|---|
-| `workloads/hostile` | 22 to 43 ms | 12 to 31 ms | 35 to 74 ms | 29 to 46 ms |
-| That, and a spawn bomb that reaches 5 million objects | 145 to 191 ms | 32 to 45 ms | 128 to 226 ms | 33 to 50 ms |
+| `aaca152` | 22 to 43 ms | 35 to 74 ms | 145 to 191 ms | 128 to 226 ms |
+| `550afbb`, always in short steps | 12 to 31 ms | 29 to 46 ms | 32 to 45 ms | 33 to 50 ms |
+| `4810571`, three runs in all, made later | 28 to 50 ms | 24 to 44 ms | 86 to 92 ms | 43, 63 and 113 ms |
 
-**The goal of 20 ms for a turn is still missed.** In the longest turns that were traced, the core ran for 6 to 29 ms. The rest of each it was off
-its processor, which it shares with the disk threads. One entry is still applied whole.
+**The goal of 20 ms for a turn is still missed.** In the longest turns that were traced, with short steps, the core ran for 6 to 29 ms. The rest of each it was off
+its processor, which it shares with the disk threads. One entry is still applied whole. The turn of 113 ms was not traced.
