@@ -104,6 +104,16 @@ The first three runs were stopped to take up a newer build, so their counts are 
 A clean 80,000 did not mean that the build was clean. Seed 6,110,037, from another range, fails `once` on `d4d532a`:
 a script's guarded write applies twice. `8bdbded` fixes it; see [the last check](final-check.md).
 
+## A sweep of the wider seeds
+
+Seeds 29,000,000 to 29,099,999 ran on `4810571`, with 25.4 million requests, 40.9 million views, 64,015 backups and 679,490
+refusals for load (digest `5d1969322fac9fe4`). **One failed**, and lost or repeated nothing.
+
+In seed 29,022,768 a write to a failed node's object took 1,033 ms, where `isolation` allows 1 s. The shard answered again
+after 513 ms. The write then stood behind three of its own client's burns, which ended about 190 ms apart, at a round trip
+of 40 ms. The checker excuses that wait for other nodes' objects, and not for the failed node's. Neither it nor the core was
+changed.
+
 ## What it missed, and wrong guesses
 
 - **It passed 6,000 seeds with a real order bug in the core**, which the fault harness and the benchmark found: an event that
