@@ -21,7 +21,8 @@ pub fn check(history: &History) -> Verdict {
         let host_failed = is_victims(history, victim, &step.host);
         if by_client && host_failed && never_queues(&step.action) {
             let waited = attempt.ended.saturating_sub(attempt.began.max(victim.since));
-            require!(waited <= SECOND, "{} waited {} ms for the failover", name(), waited / MS);
+            let is_in_time = waited <= SECOND || only_stood_in_line(history, victim, attempt, unhindered);
+            require!(is_in_time, "{} waited {} ms for the failover", name(), waited / MS);
         }
         if host_failed {
             continue;
@@ -47,6 +48,21 @@ pub fn check(history: &History) -> Verdict {
         require!(is_excused, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
     Ok(())
+}
+
+/// Whether the request's object did answer within a second, and the request then waited only for its client's line.
+fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unhindered: Micros) -> bool {
+    let host_of = |attempt: &Attempt| &history.plan.steps[attempt.tag].host;
+    let in_time = victim.since + unhindered..=attempt.began.max(victim.since) + SECOND;
+    let shows_failover = |other: &Attempt| {
+        matches!(other.by, Party::Client(_))
+            && host_of(other) == host_of(attempt)
+            && !matches!(history.plan.action(other.tag), Action::Read { .. } | Action::Announce { .. })
+            && !other.is_in_doubt()
+            && in_time.contains(&other.ended)
+    };
+    attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered
+        && history.all_attempts().any(shows_failover)
 }
 
 /// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts. A
