@@ -103,6 +103,7 @@ No door got an error and no owner was deposed.
 | `aaca152` | 22 to 43 ms | 35 to 74 ms | 145 to 191 ms | 128 to 226 ms |
 | `550afbb`, always in short steps | 12 to 31 ms | 29 to 46 ms | 32 to 45 ms | 33 to 50 ms |
 | `4810571`, three runs in all, made later | 28 to 50 ms | 24 to 44 ms | 86 to 92 ms | 43, 63 and 113 ms |
+| `4810571` with link-time optimisation, three runs | 39, 40 and **56 ms** | 22, 26 and 39 ms | | |
 
-**The goal of 20 ms for a turn is still missed.** In the longest turns that were traced, with short steps, the core ran for 6 to 29 ms. The rest of each it was off
+One run broke the doors' limit of 50 ms. **The goal of 20 ms for a turn is still missed.** In the longest turns that were traced, with short steps, the core ran for 6 to 29 ms. The rest of each it was off
 its processor, which it shares with the disk threads. One entry is still applied whole. The turn of 113 ms was not traced.
