@@ -1,39 +1,58 @@
 # The last check of the promises
 
-The promises were listed afresh from the documents, compared with what the fault harness and the simulator check, and
-checked again on the final code, `8bdbded`. The check found six bugs, which are fixed. Three seeds still fail. None of those
-loses or repeats a change.
+The promises were listed afresh from the documents, and compared with what the fault harness checks. The gaps were closed,
+the harness ran while the code was still changing, and the whole check was then repeated on the final code, `4810571`.
+No run of the product within its assumptions lost or repeated a change.
 
 ## On the final code
 
+[Promises](../docs/promises.md#safety) has the harness's runs with their commands. Each ran once, with a new seed.
+
 | Check | Size | Result |
 |---|---|---|
-| Harness, one machine, 5 nodes, every kind of fault (seed 9401) | 397,881 requests, 36 faults | All 20 checkers held |
-| The same on 9 nodes with `--rtt-ms 40 --cell-size 3` (seed 9402) | 156,595 requests, 36 faults | Held |
-| Harness, ten machines in two sites and three cells: TLS, 40 ms, 1% loss, wrong wall clocks, power cuts, partitions and pauses (seed 9302) | 235,028 requests, 16 faults | Held |
-| Simulator, seeds 5,000,000 to 5,099,999 and 7,000,000 to 7,099,999 | 200,000 seeds | **3 failed** |
-| The documents, tried over HTTP and the command line | 422 assertions | Held |
-| Each kind of call across servers, with one of 9 nodes killed or paused and still down | 683 assertions, set-up included | Held |
+| Harness, one machine: six runs, and 10 restores of their backups | 5,445,940 requests, 341 faults | Held |
+| Harness, ten machines: two runs | 962,371 requests, 33 faults | Held |
+| Growing from 8 nodes to 32, and a rolling restart | 5,000 requests a second, and 36,510 of the harness's | Held, with no error |
+| One node heated with 20,000 writes a second. Two of its shards moved, and it was killed as the second move began | 660,533 of the harness's requests | Held. The writes got no error, and waited 350 ms at most |
+| Six restores of 200,000 objects, each during a fault: a kill, a pause, two kills, a blackout or an emptied disk | | All finished, and a new backup had the same objects |
+| Simulator, seeds 29,000,000 to 29,099,999 | 100,000 seeds | One failed `isolation`: see [the simulator](simulator.md) |
 
-`3bb3603` is the same code but for the last fix. It held 1,290,183 more requests through 182 faults, of which 38 were on the
-ten machines. The first 100,000 seeds above ran on it too, and the same three failed.
+The hot shards and the restores during faults were throwaway scripts, and are not among the tests. `--restores` passes over
+a backup that kept a client's two creations in the other order. None of these runs had one.
 
-The last two rows were throwaway scripts, and are not among the tests. They covered the interface's example scripts and
-workload word for word, the HTTP routes, every error code but `expired` and `overloaded`, the table of roles, the rules for
-scripts, most limits on calls, `up` and `cluster.json`, `bench --json`, exit codes, and a restore into a TLS cluster.
+## The gaps
 
-## Still failing
+| Promised | Was checked by | Now |
+|---|---|---|
+| All promises, when nodes talk by datagram | Nothing that counted datagrams | `--direct`, in the tests too, and a counter in `/metrics` |
+| Joins with TLS | Nothing | The harness names its joiners in the certificate |
+| A failed node delays nothing else for as long as it stays down | Faults of 2 or 3 s | `--hold-s` with `carries-on`, and `--abandon` |
+| `overloaded` means not done, also through a failover | Overload and faults, but never together | `--furnaces` |
+| `expired` only for an old key that a node made | Nothing: any `expired` counted as an unknown fate | `keys`, and a lane that resends such keys at every age |
+| A backup is whole, and a restored world goes on | One backup with no faults | `backups` and `restores` |
+| Emits are in order unless `missed` | Only that none repeats | `emits` |
+| Spawns, `_init`, `world.destroy`, mints and burns | The simulator | `spawns`, and burns that race with swaps |
+| Old, empty and corrupt disks | One machine | The ten machines too |
 
-| Seed | Checker | What happens | Cause |
-|---|---|---|---|
-| 5058591 | `progress` | A client's new write gets `expired`, and is not applied. | An idle shard logs no clock. After the whole cluster restarted, its clock went back from 659 s to 7 s. The client had stamped the write with the old reading, which was then outside the 10-minute window. Fixed after this check: an idle shard now logs its clock every minute. On that fix, 4,000 new seeds and the tests passed; the full check was not repeated. |
-| 5018270 | `isolation` | A write that needs no failed node takes 265 ms, just after a paused node has woken. | Not found |
-| 5023738 | `isolation` | A client's bounded read that needs no failed node gets `stale`. | Not found |
+## What it found
 
-The first needs a shard with no log entry for ten minutes, a new owner that has restarted since, and a client that lived
-through it. Scripts' calls and sends carry no such stamp.
+Before the final code, 43 recorded runs made 19.7 million requests through about 1,800 faults. They included 36 nodes on one
+machine, and on the ten machines ten joins and the drain of a dead founder.
 
-## Fixed
+| Bug | Fix |
+|---|---|
+| A follower got a deposed owner's emits after the new owner's | `9dad135` |
+| Under overload, `drain` failed with `overloaded` and drained the node all the same | `a933cf1`, `e8c99fe` |
+| A node that restarted with its wall clock set back took 4 to 5 s to be ready | `9fe3c90` |
+| A burn of reserved items gets `conflict`, which no document said | The documents |
+| A key that a node made outlives its 3 minutes | The documents. The first `expired` came at 185 s, and through faults one still gave its true outcome at 389 s |
+
+The simulator found graver bugs in the same builds, which the harness did not: a view that was older than its `age_ms` after
+a long replay, and a false `expired` after an outage of 11 minutes. The harness's replays are short, and so are its outages.
+
+Three alarms were the check's own mistakes. [The harness's journal](fault-harness.md#where-the-harness-was-wrong) has them.
+
+## The check before, on `8bdbded`
 
 | Found by | Bug | Fix |
 |---|---|---|
@@ -44,25 +63,29 @@ through it. Scripts' calls and sends carry no such stamp.
 | Seeds 4042650 and 4057744 | A founder with an emptied disk never became ready once the other founders had been drained. | `41498e9` |
 | By HTTP | A revoked token's idle stream stayed open, though it showed nothing more. | `78da2e3` |
 
-Each has a test but `41498e9`. The stories for the first four were seen to fail with their fixes turned off. Seed 4099858, in
-which replicas never lapsed, failed on `b6422bd` and was not traced. It looks like the loop between relays that `d4d532a` ended.
+Three of its 200,000 seeds still failed. One was a false `expired` (`f18feb8`), and two were reads that chased their
+neighbours' writes (`001397b`). That check also tried the documents over HTTP and the command line, in 1,105 throwaway
+assertions, which were not run again.
 
 ## Not checked
 
-- A caller's key was not followed for 24 hours on real processes, nor any node-made key to its `expired`. One still gave its
-  true outcome after 260 s and a restart, although the limits say 3 minutes.
-- Overload, the limits on queues, memory and connections, the console and the Python client were left to their own tests.
-- The harness's proxies force TCP, so datagrams could be used only on the ten machines. Their use there was not counted.
-- The workload in the interface's example names an avatar that it never makes. It answers `not_found` until `a-7` exists.
+- A caller's key was not followed for 24 hours on real processes, nor a library client through an outage of ten minutes.
+- Hardware clocks never drifted on real processes. Only wall clocks were wrong.
+- The harness uses the operator's token. Roles, limits, the console and the Python client are left to their own tests.
+- Floods are not recorded, so only the requests beside them are checked.
+- `carries-on` was not run on the ten machines' final records. On an earlier one it passed 127,479 of 127,480 requests. The
+  other was a read of items that timed out after 700 ms during a backup, which may hold it for 1 s.
+- Once, a minute after a 40 s partition had healed, `status` called a live node down. The next four calls did not, and the cause
+  was not found.
 
 ## Wrong guesses
 
 - **That a clean sweep means a clean build.** The call that ran twice came once in 243,000 seeds on builds that had the bug.
   More bugs that rare are likely.
-- **That faults which heal are enough.** The harness brings a dead node back within seconds, and it then redirects what was
-  sent to it. That hid `b6422bd`, which one `kill -9` shows.
-- **That a seed which passes after a fix proves the fix.** Any change sends a seed another way. Two of the new stories also
-  passed without their fixes at first, and were tightened.
-- **Three alarms were the scripts' own mistakes.** An emit that no one follows is no effect, nor is a write of an equal
-  value, so both handlers rightly started again and no update was lost. And a bounded read may miss an object that was made
-  within its bound.
+- **That faults which heal are enough.** A dead node that is back within seconds redirects what was sent to it. That hid
+  `b6422bd`, which one `kill -9` shows.
+- **That a seed which passes after a fix proves the fix.** Any change sends a seed another way. Two stories also passed
+  without their fixes at first, and were tightened.
+- **That power cuts were destroying logs.** The damaged files were those that the check had itself just put back, unsynced.
+- **That flooding a few objects would move a hot shard.** Seven floods through 90 faults moved none. Steady writes to all
+  of one node's shards did.
