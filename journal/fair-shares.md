@@ -16,6 +16,7 @@ that object is behind it. The price is that a creator's slow script delays the s
 
 A turn is charged for its script, for each byte that it logs, and for large values that it copies or sends to followers. A
 queue refuses requests by how long its oldest has waited, since a length means nothing without a cost.
+[overload.md](overload.md) says how thousands of short queues are refused.
 
 In the simulator, with steps of 4 ms, a neighbour's events take at most 10 ms beside a hundred endless loops.
 

@@ -44,6 +44,7 @@ not a cure: a later run of 45 s fell behind and had 1.7% errors. The goal of 100
 
 That run showed a gap in overload control. A queue refuses work when it is long, or when its oldest request is a second
 old. With 20,000 creators no queue is ever long, so nearly half of the errors were timeouts and not quick refusals.
+[overload.md](overload.md) has the cure.
 
 ## Left as they are
 

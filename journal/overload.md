@@ -1,0 +1,101 @@
+# Refusing work under overload
+
+## The problem
+
+At three times its peak, a cluster should refuse the excess at once and still do 80% of its peak. A creator's queue
+refused requests once its oldest had waited 100 ms. That was enough at three times the peak within the latency limits,
+which is barely overload. Three times all that the cluster can answer showed three faults.
+
+| Load | Peak | Offered | Answered | What went wrong |
+|---|---|---|---|---|
+| `many-scripts`: 20,000 creators | About 90,000 | 300,000 | 2 | No one queue was long, so every request that was let in waited past its deadline |
+| The standard mix, five nodes on two cores | About 200,000 | 600,000 | 143,000 and 156,000 | Refusing took a quarter of the time |
+| One creator's slow events, in the simulator | | | | Under 256 of them are no long queue, but take seconds, so they timed out |
+
+All rates are a second, on one 8-core AMD EPYC virtual machine, without link-time optimisation. Its speed drifts: the same
+build answered 176,000 and then 138,000 two minutes later. Only differences that alternating runs repeat mean much.
+
+## Overload that is spread over creators
+
+It shows only in how long a round of the queues takes. Refusing by that is simple. The work was in keeping greedy creators
+from making the round long for everyone else.
+
+| Option | Result |
+|---|---|
+| One round, which refuses by the wait of its first queue | One creator adds only one turn to it. But in the simulator a door beside 200 greedy creators waited 404 ms, with the limit off. With it on, the door would be refused as they are. |
+| A fair rate for each creator | Not built. At 15 requests a second for each, it takes seconds to know a rate. |
+| **Two rounds: creators whose last work fitted in one turn, and the others** | The door is answered within 30 ms. `many-scripts` at 300,000 went from 2 to 43,000. |
+
+The heavy round gets no more time than the light one took, and one turn for each queue. A fixed half for each was the first
+idea, and would give a single greedy creator half the shard. A new creator starts as heavy. Otherwise 20,000 creators with slow
+handlers would each be let in once, and that alone is half a minute of work.
+
+**A guest could still make the round long**, by sending to thousands of other creators' objects. In the story, one of them then
+waited 920 ms. Refusing guests first was rejected, since honest calls between creators would starve under any overload. A
+guest now has turns at eight hosts at a time, and its other lines wait without an error.
+
+A shard's turn at the core used to be one queue's. A shard of small creators would get microseconds for each half millisecond
+that a greedy neighbour got, so its turn now lasts half a millisecond however many queues share it.
+
+A queue also counts as long when its usual works would take 250 ms, which covers the few slow events.
+
+## What a refusal costs
+
+A profile at 600,000 put 12% of the time in loading requests' data into the cache, mostly for requests that were then refused,
+and 5% in searching sessions' outcomes. The search came from a promise. If a refusal's answer is lost, the client resends the
+request to the next owner, which must not run it after a later one. So each refusal had a record, which was logged when a later
+request to its object was.
+
+| Option | The mix at 600,000 to 650,000 | `many-scripts` at 300,000 | Hot stall at 200,000 to 240,000 |
+|---|---|---|---|
+| A record for each refusal | 143,000, 156,000 | 43,000 | 55,000, 61,000 |
+| The same, with no search, and with data loaded when a request's turn is near (3ca25ad) | 138,000 to 176,000, four runs | 45,000 to 64,000 | 69,000 to 74,000 |
+| **One number for each session (fc7b72f)** | 158,000 to 205,000, four runs | 75,000 | 80,000 |
+
+The owner now remembers only the number of the last request that it shed, and logs it before the session's next change. A plain
+event or write at or below that number that has no record has had no effect, so any owner may refuse it. The number is logged as
+an ordinary outcome, which leaves the format alone. The price is that a failover under overload also refuses the requests that
+were queued. Requests with a key, and so all of HTTP, still take the slower way.
+
+The last row flatters it. Three alternating pairs of the first row's build without rounds (8699105) and of 93bec10 gave:
+
+| Load | Offered | Before | After |
+|---|---|---|---|
+| The mix | 210,000 | 203,000, 191,000, 160,000 | 180,000, 191,000, 175,000 |
+| | 630,000 | 116,000, 130,000, 111,000 | 163,000, 131,000, 137,000 |
+| Hot stall | 70,000 | 66,000, 71,000, 58,000 | 69,000, 67,000, 68,000 |
+| | 210,000 | 66,000, 58,000, 47,000 | 67,000, 51,000, 56,000 |
+| Hot stall at 40 ms | 50,000 | 50,000, 50,000, 49,000 | 50,000, 47,000, 40,000 |
+| | 150,000 | 55,000, 48,000, 53,000 | 58,000, 49,000, 46,000 |
+| `many-scripts` | 90,000 | 90,000, 95,000, 87,000 | 73,000, 68,000, 48,000 |
+| | 270,000 | 0, 0, 0 | 61,000, 52,000, 54,000 |
+
+So the hot stall gained nothing that this machine can show. Near saturation the new build was worse. It also gave scripts only
+1 ms in a step, for failovers' sake, and that was then confined to the second after a takeover (4810571). With 4 ms steps,
+`many-scripts` at 90,000 answered 80,000, 86,000 and 57,000 with a p99 under 141 ms. The old build beside it answered 75,000 to
+78,000 with a p99 of 1.4 s. The cause of the bad run was not found.
+
+Shedding in the client would make a refusal free, and was not built. A client does not know an object's creator, so it could only
+shed by shard, and one greedy creator would get everyone refused.
+
+## Wrong guesses
+
+- **That slow refusals came from the nodes' sockets.** A p99 of 695 ms had been seen. It came back, at 902 ms, only when the load
+  driver had run out of cores and was itself 349 ms late. With two cores for the nodes and six for the driver, the same old
+  build refused within 72 ms. The driver now times its refusals, beside its own lateness.
+- **That a hot stall collapsed.** It always shed with `overloaded`. It loses as much at 90,000 as at 240,000, so the loss is
+  probably from the thousands of suspended handlers that a full queue keeps out of the cache, and not from refusing.
+- **That a shorter standing queue would win that back.** 20 ms in place of 40 gave 187,000 and 150,000 on the mix, against 158,000
+  and 171,000.
+- **That overload had deposed two owners**, in three `many-scripts` runs. The directory had swapped a shard of the hot node,
+  as it should after a minute. The harness now says when the map changed. After one such run, with 1 ms steps, a load of 42,000
+  still had 30% refused just after the swap.
+
+Just past the peak, refusals have a p99 of about 220 ms. Those are handlers whose own call to another shard was refused, and which
+had to wait through a queue and a commit to hear it.
+
+## Not done
+
+- Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.
+- A guest's line is bounded by its length, not by time.
+- Overload through HTTP was not measured.
