@@ -59,6 +59,7 @@ fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unh
             && host_of(other) == host_of(attempt)
             && !matches!(history.plan.action(other.tag), Action::Read { .. } | Action::Announce { .. })
             && !other.is_in_doubt()
+            && other.code() != Some(Code::Refused)
             && in_time.contains(&other.ended)
     };
     attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered
