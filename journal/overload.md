@@ -46,7 +46,7 @@ and 5% in searching sessions' outcomes. The search came from a promise. If a ref
 request to the next owner, which must not run it after a later one. So each refusal had a record, which was logged when a later
 request to its object was.
 
-| Option | The mix at 600,000 to 650,000 | `many-scripts` at 300,000 | Hot stall at 200,000 to 240,000 |
+| Option | The mix at 600,000 to 650,000 | `many-scripts` at 300,000, with rounds | Hot stall at 200,000 to 240,000 |
 |---|---|---|---|
 | A record for each refusal | 143,000, 156,000 | 43,000 | 55,000, 61,000 |
 | The same, with no search, and with data loaded when a request's turn is near (3ca25ad) | 138,000 to 176,000, four runs | 45,000 to 64,000 | 69,000 to 74,000 |
@@ -57,7 +57,7 @@ event or write at or below that number that has no record has had no effect, so 
 an ordinary outcome, which leaves the format alone. The price is that a failover under overload also refuses the requests that
 were queued. Requests with a key, and so all of HTTP, still take the slower way.
 
-The last row flatters it. Three alternating pairs of the first row's build without rounds (8699105) and of 93bec10 gave:
+The last row flatters it. Three alternating pairs of the old build (8699105) and of 93bec10 gave:
 
 | Load | Offered | Before | After |
 |---|---|---|---|
@@ -73,7 +73,9 @@ The last row flatters it. Three alternating pairs of the first row's build witho
 So the hot stall gained nothing that this machine can show. Near saturation the new build was worse. It also gave scripts only
 1 ms in a step, for failovers' sake, and that was then confined to the second after a takeover (4810571). With 4 ms steps,
 `many-scripts` at 90,000 answered 80,000, 86,000 and 57,000 with a p99 under 141 ms. The old build beside it answered 75,000 to
-78,000 with a p99 of 1.4 s. The cause of the bad run was not found.
+78,000 with a p99 of 1.4 s. The cause of the bad run was not found. The final build has such runs too: at 270,000 it answered
+85,000, 49,000 and 83,000. Loading data at admission even while refusing did not clearly help (88,000, 81,000 and 60,000, against
+61,000, 73,000 and 66,000, all with 2 ms steps).
 
 Shedding in the client would make a refusal free, and was not built. A client does not know an object's creator, so it could only
 shed by shard, and one greedy creator would get everyone refused.
