@@ -46,6 +46,10 @@ see the collapse again.
 syncs is a third or more of the total at these rates, and we did not reduce it. A hot stall gained nothing: its owner's profile is
 flat, and looks like cache misses over some 7,000 suspended handlers.
 
+A later comparison of `4810571` with the baseline, in longer runs on another machine, showed no gain in CPU at all outside the
+concert: 0.97 to 1.04 times. The baseline's waits were then several times longer, and longer waits make larger batches. The fixes for
+overload and takeovers in between cost up to 6%.
+
 **What is left.** Of a purchase's 100,000 instructions, 35,000 apply its six effects to four saved ledgers, and 28,000 are
 the script. The largest step that we did not build is to let backups keep only bytes. They would store the owner's snapshots
 and entries undecoded, and replay them at a takeover. That would save about a quarter of a purchase and most of a backup's

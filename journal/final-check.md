@@ -15,7 +15,9 @@ No run of the product within its assumptions lost or repeated a change.
 | Growing from 8 nodes to 32, and a rolling restart | 5,000 requests a second, and 36,510 of the harness's | Held, with no error |
 | One node heated with 20,000 writes a second. Two of its shards moved, and it was killed as the second move began | 660,533 of the harness's requests | Held. The writes got no error, and waited 350 ms at most |
 | Six restores of 200,000 objects, each during a fault: a kill, a pause, two kills, a blackout or an emptied disk | | All finished, and a new backup had the same objects |
-| Simulator, seeds 29,000,000 to 29,099,999 | 100,000 seeds | One failed `isolation`: see [the simulator](simulator.md) |
+| Simulator, seeds 29,000,000 to 29,099,999 | 100,000 seeds | One failed `isolation`, whose rule was then corrected: see [the simulator](simulator.md) |
+| Simulator, seeds 30,000,000 to 30,299,999, with the same checkers | 300,000 seeds | Held |
+| Simulator, seeds 31,000,000 to 31,099,999 on `e0ff716` and 32,000,000 to 32,099,999 on `deb5110`, with the corrected rule | 200,000 seeds | Held |
 
 The hot shards and the restores during faults were throwaway scripts, and are not among the tests. `--restores` passes over
 a backup that kept a client's two creations in the other order. None of these runs had one.
@@ -49,6 +51,10 @@ machine, and on the ten machines ten joins and the drain of a dead founder.
 
 The simulator found graver bugs in the same builds, which the harness did not: a view that was older than its `age_ms` after
 a long replay, and a false `expired` after an outage of 11 minutes. The harness's replays are short, and so are its outages.
+
+Two more stalls each came once in 235,000 seeds (`e59bda8`). A node with an old map took its own shard's owner for the director,
+and never asked for a newer map. And an emptied node that was being drained answered ready while a group still counted on it, so a
+second disk was emptied too soon and the shard stayed without an owner.
 
 Three alarms were the check's own mistakes. [The harness's journal](fault-harness.md#where-the-harness-was-wrong) has them.
 
