@@ -99,6 +99,12 @@ impl Principal {
         Principal { role: Role::Operator, name: Name::new_static(OPERATOR) }
     }
 
+    /// The holder's name, if it has a creator's role and so a creator's limits.
+    #[inline]
+    pub fn as_creator(&self) -> Option<&Name> {
+        (self.role == Role::Creator).then_some(&self.name)
+    }
+
     /// The name under which this holder's scripts and objects are kept. Game servers have none.
     pub fn creator(&self) -> Option<&str> {
         match self.role {

@@ -4,10 +4,19 @@ use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Reply, Supply, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, Principal, SECOND};
-use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
+use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId, create_op};
+use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
+
+/// Submits one client's requests to one object, and lets `gap` pass after each.
+fn submitter(client: usize, id: &str, gap: Micros) -> impl Fn(&mut Cluster, Op) -> RequestId {
+    move |cluster, op| {
+        let request = cluster.submit(client, Call::new(id, op).timeout_ms(20_000));
+        cluster.run_for(gap);
+        request
+    }
+}
 
 #[test]
 fn history_01_a_late_copy_of_a_sold_out_event_buys_nothing_after_a_failover() {
@@ -107,11 +116,7 @@ fn nor_after_the_senders_later_read() {
     let mut cluster = world();
     let (stall, buyer) = (cluster.object_on(1, "stall", &[]), cluster.object_on(2, "buyer", &[("coins", 10)]));
     let client = cluster.add_client(Principal::operator(), true);
-    let submit = |cluster: &mut lanternfall_sim::Cluster, op| {
-        let request = cluster.submit(client, Call::new(stall.clone(), op).timeout_ms(20_000));
-        cluster.run_for(20 * MS);
-        request
-    };
+    let submit = submitter(client, &stall, 20 * MS);
     submit(&mut cluster, Op::Get { items: false });
     cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
     let purchase = submit(&mut cluster, buy(&buyer, json!(null)));
@@ -131,11 +136,7 @@ fn nor_is_one_that_was_still_running_when_a_later_one_was_logged() {
     let mut plaza = crate::strangers::Plaza::new();
     let (id, mut cluster) = (plaza.object("alice", "till", json!({})), plaza.cluster);
     let client = cluster.add_client(Principal::operator(), true);
-    let submit = |cluster: &mut lanternfall_sim::Cluster, op| {
-        let request = cluster.submit(client, Call::new(id.clone(), op).timeout_ms(20_000));
-        cluster.run_for(100 * MS);
-        request
-    };
+    let submit = submitter(client, &id, 100 * MS);
     submit(&mut cluster, Op::Get { items: false });
     cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
     let mint = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));

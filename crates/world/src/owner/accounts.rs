@@ -1,7 +1,7 @@
 //! The memory that each creator's clients pin in a shard, over all their sessions, by not hearing their answers.
 
 use super::queue::Caller;
-use lanternfall_model::{Code, Error, Map, Name, Role};
+use lanternfall_model::{Code, Error, Map, Name};
 
 /// Past this, requests are refused. Refusals must be kept too, so at twice as much the connection is closed.
 const FULL_BYTES: usize = 32 << 20;
@@ -33,7 +33,7 @@ impl Accounts {
 
     #[inline]
     pub fn is_full(&self, caller: &Caller) -> bool {
-        matches!(caller, Caller::Client(holder, _) if holder.role == Role::Creator && self.is_past(&holder.name, FULL_BYTES))
+        matches!(caller, Caller::Client(holder, _) if holder.as_creator().is_some_and(|it| self.is_past(it, FULL_BYTES)))
     }
 
     pub fn check(&self, creator: &Name) -> Result<(), Error> {

@@ -35,8 +35,8 @@ impl Owner {
         let seed = xxh3_64_with_seed(holder.name.as_bytes(), holder.role as u64);
         let id = xxh3_64_with_seed(&batch.session.to_le_bytes(), seed) | CLIENT_BIT;
         let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
-        if holder.role == Role::Creator {
-            self.sessions.open_account(id, &holder.name, heard)?;
+        if let Some(creator) = holder.as_creator() {
+            self.sessions.open_account(id, creator, heard)?;
         }
         // Whole minutes, so that the log seldom needs telling.
         let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
@@ -137,8 +137,7 @@ impl Owner {
         if session.answers.len() >= limits::UNHEARD_REQUESTS {
             return true;
         }
-        let asker = (holder.role == Role::Creator).then_some(&holder.name);
-        let room = if is_new { self.check_room_for(object, asker, cx.link.now) } else { Err(was_shed()) };
+        let room = if is_new { self.check_room_for(object, holder.as_creator(), cx.link.now) } else { Err(was_shed()) };
         let Err(error) = room else { return false };
         (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");

@@ -4,7 +4,7 @@
 //! A guest is in turn at only a few hosts at once, so a flood to thousands of them does not lengthen their round.
 
 use super::queue::{Caller, Job};
-use lanternfall_model::{Map, Name, Role};
+use lanternfall_model::{Map, Name};
 use std::collections::VecDeque;
 
 const LINE_LENGTH: usize = 8_192;
@@ -22,7 +22,7 @@ impl Caller {
     #[inline]
     pub fn creator(&self) -> Option<&Name> {
         match self {
-            Caller::Client(holder, _) => (holder.role == Role::Creator).then_some(&holder.name),
+            Caller::Client(holder, _) => holder.as_creator(),
             Caller::Script { sender, .. } => Some(&sender.creator),
         }
     }

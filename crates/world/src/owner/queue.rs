@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 
 /// One queue's turn at the core, in the engine's units of about a nanosecond.
 const QUANTUM: u64 = 500_000;
-/// The same in real time. After a takeover, a shard's first writes copy its tables, which the count does not see.
+/// The same in real time. The count does not see the copying of shared tables, nor a busy machine.
 const QUANTUM_TIME: Micros = 700;
 /// What a piece of work costs besides its script.
 const OVERHEAD: u64 = 700;
