@@ -80,7 +80,10 @@ fn garbage_on_either_port_harms_no_node() {
         for seed in 0..200 {
             let garbage = noise(seed, 1 << (seed % 17));
             let mut after_hello = Vec::new();
-            put_frame(&mut after_hello, &encode_opening(&Hello::Client { token: cluster.file.token.clone() }));
+            put_frame(
+                &mut after_hello,
+                &encode_opening(&Hello::Client { token: cluster.file.token.clone(), nonce: 1, wants_map: false }),
+            );
             put_frame(&mut after_hello, &[&[seed as u8 % 8][..], &garbage].concat());
             exchange(&node.address, &garbage);
             exchange(&node.address, &after_hello);

@@ -4,7 +4,7 @@
 //! many bytes. The caller's first frame is a [`Hello`]. The node's first frame is a [`Welcome`], or an error after
 //! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
 
-use lanternfall_model::{Code, Error, NodeId, Principal, wire};
+use lanternfall_model::{Code, Error, Principal, ShardMap, wire};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, sync::Arc};
@@ -21,22 +21,26 @@ pub const SERVER_NAME: &str = "node.lanternfall";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Hello {
-    Client {
-        token: String,
-    },
-    /// `layout` is a hash of the founding map, so that nodes founded from different lists refuse each other.
-    /// A node that joined later has none.
-    Peer {
-        node: NodeId,
-        token: String,
-        layout: Option<u64>,
-    },
+    /// `nonce` is random, and the same on all of one client's links. Only the first link asks for the map.
+    Client { token: String, nonce: u64, wants_map: bool },
+    /// `layout` is a hash of the founding map, so that machines founded from different lists refuse each other.
+    /// A machine that joined later has none.
+    Machine { machine: u64, token: String, layout: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Welcome {
-    Client { node: NodeId, holder: Principal },
-    Peer { node: NodeId },
+    /// `client` is the caller's station. It is a keyed hash of the holder and the nonce, so every machine gives the
+    /// same one, and no holder can take another's.
+    Client {
+        machine: u64,
+        client: u64,
+        holder: Principal,
+        map: Option<Arc<ShardMap>>,
+    },
+    Machine {
+        machine: u64,
+    },
 }
 
 /// Appends `frame` to a stream of bytes, with its length.
@@ -143,7 +147,7 @@ mod tests {
 
     #[test]
     fn another_version_is_named() {
-        let hello = Hello::Client { token: "t".into() };
+        let hello = Hello::Client { token: "t".into(), nonce: 7, wants_map: true };
         let mut frame = encode_opening(&hello);
         assert_eq!(decode_opening(&frame), Ok(hello));
         frame[MAGIC.len()] = 99;

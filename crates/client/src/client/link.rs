@@ -67,11 +67,13 @@ impl Network {
 
     async fn shake_hands(&self, address: &str) -> io::Result<Result<Opened, Error>> {
         let (mut stream, mut unread) = (self.dialer.dial(address).await?, Vec::new());
-        let hello = transport::encode_opening(&Hello::Client { token: self.token.clone() });
+        let hello = transport::encode_opening(&Hello::Client { token: self.token.clone(), nonce: 0, wants_map: false });
         let welcome = exchange(&mut stream, &hello, &mut unread).await?;
         Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
-            Ok(Welcome::Client { node, holder }) => Ok(Opened { node, holder, stream, unread }),
-            Ok(Welcome::Peer { .. }) => Err(Code::Invalid.because("the node took this client for a node")),
+            Ok(Welcome::Client { machine, holder, .. }) => {
+                Ok(Opened { node: machine as NodeId, holder, stream, unread })
+            }
+            Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a node")),
             Err(refusal) => Err(refusal),
         })
     }

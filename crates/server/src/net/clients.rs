@@ -47,7 +47,8 @@ impl Clients {
         if let Err(error) = watched.and_then(|()| stream.socket().set_tcp_user_timeout(Some(SILENCE_MAX))) {
             stream.fail(error);
         }
-        let welcome = Welcome::Client { node: self.identity.node, holder: grant.holder.clone() };
+        let welcome =
+            Welcome::Client { machine: self.identity.node.into(), client: id, holder: grant.holder.clone(), map: None };
         stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
         self.pool.insert(id, stream, grant);
     }

@@ -104,8 +104,9 @@ impl Lobby {
 
     fn identify(&self, stream: &Stream, hello: &[u8]) -> Result<Caller, Error> {
         match decode_opening(hello)? {
-            Hello::Client { token } => self.identity.tokens.check(&token).map(Caller::Client),
-            Hello::Peer { node, token, layout } => {
+            Hello::Client { token, .. } => self.identity.tokens.check(&token).map(Caller::Client),
+            Hello::Machine { machine, token, layout } => {
+                let node = machine as u32;
                 self.identity.tokens.check_peer(&token)?;
                 if stream.lacks_certificate() {
                     Err(Code::Denied.because("a node must show the cluster's certificate"))

@@ -109,7 +109,7 @@ impl Peers {
         if let Err(error) = stream.socket().set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX)) {
             stream.fail(error);
         }
-        stream.queue(&encode_opening(&Ok::<_, Error>(Welcome::Peer { node: self.identity.node })));
+        stream.queue(&encode_opening(&Ok::<_, Error>(Welcome::Machine { machine: self.identity.node.into() })));
         self.pool.insert(id, stream, peer);
         self.opened(peer, Connection { id, since: now, dialler: peer });
     }
@@ -135,12 +135,12 @@ impl Peers {
         let Some(frame) = stream.take_one_frame(HELLO_BYTES).transpose() else { return false };
         let welcome = frame.and_then(|frame| decode_opening::<Result<Welcome, Error>>(&frame)?);
         let error = match welcome {
-            Ok(Welcome::Peer { node }) if node == peer => {
+            Ok(Welcome::Machine { machine }) if machine == u64::from(peer) => {
                 self.links.entry(peer).or_default().dialling = None;
                 self.opened(peer, Connection { id, since: now, dialler: self.identity.node });
                 return true;
             }
-            Ok(Welcome::Peer { node } | Welcome::Client { node, .. }) => {
+            Ok(Welcome::Machine { machine: node } | Welcome::Client { machine: node, .. }) => {
                 Code::Invalid.because(format!("node {node} answers at that address"))
             }
             Err(error) => error,
@@ -235,7 +235,11 @@ impl Peers {
         let tls = tls.as_ref().map(|tls| rustls::ClientConnection::new(tls.dial.clone(), server_name()));
         let mut stream = Stream::new(socket, tls.transpose().map_err(io::Error::other)?.map(Into::into));
         stream.socket().set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
-        stream.queue(&encode_opening(&Hello::Peer { node: *node, token: tokens.peer(), layout: *layout }));
+        stream.queue(&encode_opening(&Hello::Machine {
+            machine: (*node).into(),
+            token: tokens.peer(),
+            layout: *layout,
+        }));
         self.pool.insert(id, stream, peer);
         link.dialling = Some(Connection { id, since: now, dialler: *node });
         self.timers.insert((now + CONNECT_TIME_MAX, peer));

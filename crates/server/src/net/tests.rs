@@ -132,7 +132,7 @@ fn hello(hello: Hello) -> Vec<u8> {
 }
 
 fn operator() -> Vec<u8> {
-    hello(Hello::Client { token: identity(0).tokens.root() })
+    hello(Hello::Client { token: identity(0).tokens.root(), nonce: 1, wants_map: false })
 }
 
 #[test]
@@ -250,11 +250,11 @@ fn callers_are_told_why_they_are_refused() {
     let mut node = End::new(identity(1));
     let (ours, theirs) = (identity(0).tokens, Tokens::new(b"theirs"));
     for (bytes, reason) in [
-        (hello(Hello::Client { token: theirs.root() }), "not one of this cluster's"),
-        (hello(Hello::Peer { node: 2, token: theirs.peer(), layout: Some(7) }), "not one of this cluster's"),
-        (hello(Hello::Peer { node: 2, token: ours.root(), layout: Some(7) }), "not a node's"),
-        (hello(Hello::Peer { node: 2, token: ours.peer(), layout: Some(8) }), "disagree on the hosts file"),
-        (hello(Hello::Peer { node: 1, token: ours.peer(), layout: Some(7) }), "both sides are node 1"),
+        (hello(Hello::Client { token: theirs.root(), nonce: 1, wants_map: false }), "not one of this cluster's"),
+        (hello(Hello::Machine { machine: 2, token: theirs.peer(), layout: Some(7) }), "not one of this cluster's"),
+        (hello(Hello::Machine { machine: 2, token: ours.root(), layout: Some(7) }), "not a node's"),
+        (hello(Hello::Machine { machine: 2, token: ours.peer(), layout: Some(8) }), "disagree on the hosts file"),
+        (hello(Hello::Machine { machine: 1, token: ours.peer(), layout: Some(7) }), "both sides are node 1"),
         (b"GET / HTTP/1.1\r\n\r\n".into(), "larger than"),
         (b"\x02\0\0\0hi".into(), "does not speak"),
     ] {
@@ -325,7 +325,7 @@ fn a_revoked_token_loses_its_idle_connection() {
     let identity = identity(1);
     let (token, id) = identity.tokens.issue(&Principal::operator()).unwrap();
     let mut node = End::new(identity);
-    let _caller = node.call(&hello(Hello::Client { token }));
+    let _caller = node.call(&hello(Hello::Client { token, nonce: 1, wants_map: false }));
     node.run_until(|node| node.seen.clients.len() == 1);
     node.network.set_map(ShardMap { revoked: vec![id], ..ShardMap::default() }.into());
     node.now += SECOND;
