@@ -9,6 +9,9 @@ pub struct ClusterFile {
     pub token: String,
     /// Any of the cluster's nodes. A client learns the rest from the first that answers.
     pub nodes: Vec<ClusterNode>,
+    /// For those who start and stop the cluster's processes. Clients ignore it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<ClusterMachine>,
     /// The certificate of the cluster's authority, in PEM. With it, every connection uses TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,
@@ -19,12 +22,26 @@ pub struct ClusterFile {
 pub struct ClusterNode {
     pub id: NodeId,
     pub pid: u32,
+    /// Its id in `machines`.
+    pub machine: u32,
     /// Base URL of the HTTP API.
     pub http: String,
-    /// `host:port` of the binary protocol.
+    /// `host:port` of the binary protocol, which is its machine's switch.
     pub address: String,
     pub dir: PathBuf,
     /// The arguments that start this node again, the program first.
+    pub command: Vec<String>,
+}
+
+/// The nodes that share a switch. If there is only one, the switch is in that node's process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterMachine {
+    pub id: u32,
+    /// The process that runs the switch.
+    pub pid: u32,
+    pub address: String,
+    /// The arguments that start that process again, the program first.
     pub command: Vec<String>,
 }
 

@@ -11,7 +11,7 @@ pub mod transport;
 
 pub use call::{Call, Peek};
 pub use client::*;
-pub use cluster_file::{ClusterFile, ClusterNode};
+pub use cluster_file::{ClusterFile, ClusterMachine, ClusterNode};
 pub use lanternfall_model as model;
 pub use session::Session;
 

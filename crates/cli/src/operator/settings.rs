@@ -60,7 +60,7 @@ impl Founding {
             ..ClusterNode::default()
         });
         let ca = (!self.plaintext).then(|| credentials.authority()).transpose()?;
-        Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), ca })
+        Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), machines: Vec::new(), ca })
     }
 
     /// Fills in a founder's folder under `dir`, and its command.
