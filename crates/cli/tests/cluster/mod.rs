@@ -170,7 +170,15 @@ impl Cluster {
         let origin = [&seed.command[0], "node", "--join", &seed.address, "--at", &at];
         let command = origin.into_iter().chain(["--dir", data, "--credentials", keys, "--plaintext"]).map(Into::into);
         let [http, address] = [&seed.http, &seed.address].map(|text| text.replace("127.0.0.1", &host));
-        self.file.nodes.push(ClusterNode { id, pid: 0, http, address, command: command.collect(), dir: dir.clone() });
+        self.file.nodes.push(ClusterNode {
+            id,
+            pid: 0,
+            machine: id,
+            http,
+            address,
+            command: command.collect(),
+            dir: dir.clone(),
+        });
         self.restart(id);
         id
     }

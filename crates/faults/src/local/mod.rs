@@ -113,7 +113,7 @@ fn joiner(file: &ClusterFile, id: NodeId, dir: &Path) -> ClusterNode {
         let at = command.iter().position(|word| word == option).expect("a founder's command has this option");
         command.splice(at..at + 2, replacement);
     }
-    ClusterNode { id, pid: 0, http, address, dir, command }
+    ClusterNode { id, pid: 0, machine: id, http, address, dir, command }
 }
 
 impl Local {
