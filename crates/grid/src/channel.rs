@@ -1,0 +1,313 @@
+//! Both directions of one class of traffic between two stations: numbering, acknowledging and sending again.
+//!
+//! The sender keeps each bundle until it is acknowledged. When an acknowledgement is late it sends all of them again, on
+//! every path, and after that only the oldest, so that a dead peer costs little. In the end it gives them up. Every bundle
+//! says which is the oldest that its sender keeps, so the receiver notices that by itself, as it does a new epoch.
+
+use crate::bundle::Target;
+use crate::record::Record;
+use crate::{Class, StationId};
+use lanternfall_model::{MS, Micros, SECOND, wire};
+use std::{collections::VecDeque, sync::Arc};
+
+/// A bundle is sealed early once it is this large.
+const BUNDLE_BYTES: usize = 64 << 10;
+/// What may be on its way at once, by class. It bounds what the machines between must queue.
+const WINDOW_BYTES: [usize; 4] = [8 << 20, 4 << 20, 4 << 20, 2 << 20];
+const WINDOW_BUNDLES: usize = 4_096;
+const FIRST_PATIENCE: Micros = 100 * MS;
+const PROBE_INTERVAL: Micros = 100 * MS;
+/// How long a channel uses every path after trouble.
+const WIDE_TIME: Micros = 2 * SECOND;
+const GIVE_UP_AFTER: Micros = 5 * SECOND;
+
+pub struct Sealed {
+    pub payload: Arc<[u8]>,
+    pub stamp: Micros,
+    /// Whether other channels have the same payload.
+    pub is_shared: bool,
+    first_sent: Option<Micros>,
+}
+
+pub struct Channel {
+    pub peer: StationId,
+    pub class: Class,
+    /// If the peer is a client, its machine on each path.
+    pub ways: [Option<StationId>; 2],
+    /// The path to use when one is enough.
+    pub path: usize,
+    pub heard_at: Micros,
+    /// Whether it is on the station's lists of channels to send from, and to check on.
+    pub is_dirty: bool,
+    pub is_watched: bool,
+    wide_until: Micros,
+
+    epoch: u32,
+    open: Vec<u8>,
+    open_stamp: Micros,
+    kept: VecDeque<Sealed>,
+    kept_bytes: usize,
+    /// The number of the first in `kept`.
+    first_seq: u32,
+    /// How many of `kept` are on their way, and their size.
+    flying: usize,
+    flying_bytes: usize,
+    /// When the oldest was first sent or an acknowledgement last came, and when it was last sent.
+    stalled_since: Micros,
+    waiting_since: Micros,
+    timeouts: u32,
+    /// The time to an acknowledgement, smoothed, and its mean deviation.
+    round_trip: Option<(Micros, Micros)>,
+
+    peer_epoch: u32,
+    expected_seq: u32,
+    /// Bundles that overtook others, from `expected_seq` on.
+    early: VecDeque<Option<(Micros, Box<[u8]>)>>,
+    early_bytes: usize,
+    owes_ack: bool,
+    is_ack_due: bool,
+}
+
+/// What a channel needs when it is checked on.
+pub enum Check {
+    Idle,
+    Waiting,
+    /// It has an acknowledgement to send.
+    Send,
+    /// It has bundles to send again.
+    TimedOut,
+    GiveUp,
+}
+
+impl Channel {
+    pub fn new(peer: StationId, class: Class, epoch: u32, now: Micros) -> Channel {
+        Channel {
+            peer,
+            class,
+            ways: [None; 2],
+            path: epoch as usize & 1,
+            heard_at: now,
+            is_dirty: false,
+            is_watched: false,
+            wide_until: 0,
+            epoch,
+            open: Vec::new(),
+            open_stamp: 0,
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            first_seq: 0,
+            flying: 0,
+            flying_bytes: 0,
+            stalled_since: 0,
+            waiting_since: 0,
+            timeouts: 0,
+            round_trip: None,
+            peer_epoch: 0,
+            expected_seq: 0,
+            early: VecDeque::new(),
+            early_bytes: 0,
+            owes_ack: false,
+            is_ack_due: false,
+        }
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        self.kept_bytes
+    }
+
+    pub fn early_bytes(&self) -> usize {
+        self.early_bytes
+    }
+
+    /// Whether all that it was given has been acknowledged.
+    pub fn is_drained(&self) -> bool {
+        self.kept.is_empty() && self.open.is_empty()
+    }
+
+    pub fn widen(&mut self, now: Micros) {
+        self.wide_until = now + WIDE_TIME;
+    }
+
+    pub fn is_wide(&self, now: Micros) -> bool {
+        now < self.wide_until
+    }
+
+    /// Until it is, the channel cannot tell that an acknowledgement is late.
+    pub fn is_timed(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
+    #[inline]
+    pub fn put(&mut self, stamp: Micros, record: &Record) {
+        self.open_stamp = if self.open.is_empty() { stamp } else { self.open_stamp.min(stamp) };
+        wire::put(&mut self.open, record);
+        if self.open.len() >= BUNDLE_BYTES {
+            self.seal();
+            self.open.shrink_to(2 * BUNDLE_BYTES);
+        }
+    }
+
+    pub fn put_shared(&mut self, stamp: Micros, payload: Arc<[u8]>) {
+        self.seal();
+        self.keep(payload, stamp, true);
+    }
+
+    /// Makes the peer hear from this channel, and answer.
+    pub fn put_empty(&mut self) {
+        self.keep(Arc::default(), 0, false);
+    }
+
+    pub fn seal(&mut self) {
+        if !self.open.is_empty() {
+            self.keep(self.open[..].into(), self.open_stamp, false);
+            self.open.clear();
+        }
+    }
+
+    fn keep(&mut self, payload: Arc<[u8]>, stamp: Micros, is_shared: bool) {
+        self.kept_bytes += payload.len();
+        self.kept.push_back(Sealed { payload, stamp, is_shared, first_sent: None });
+    }
+
+    fn target(&mut self, offset: usize, flags: u8) -> Target {
+        (self.owes_ack, self.is_ack_due) = (false, false);
+        Target {
+            station: self.peer.into(),
+            flags,
+            kept: (offset as u16).into(),
+            epoch: self.epoch.into(),
+            seq: self.first_seq.wrapping_add(offset as u32).into(),
+            ack_epoch: self.peer_epoch.into(),
+            ack: self.expected_seq.into(),
+            ..Target::default()
+        }
+    }
+
+    pub fn has_more_to_send(&self) -> bool {
+        let window = if self.timeouts > 1 { 1 } else { WINDOW_BUNDLES };
+        self.flying < self.kept.len().min(window) && self.flying_bytes < WINDOW_BYTES[self.class as usize]
+    }
+
+    /// The next bundle to send. One with no payload is an acknowledgement.
+    pub fn poll_bundle(&mut self, now: Micros) -> Option<(Target, Option<&Sealed>)> {
+        if !self.has_more_to_send() {
+            return self.is_ack_due.then(|| (self.target(0, 0), None));
+        }
+        let offset = self.flying;
+        let is_resent = self.kept[offset].first_sent.is_some();
+        if offset == 0 {
+            self.waiting_since = now;
+            self.stalled_since = if is_resent { self.stalled_since } else { now };
+        }
+        let target = self.target(offset, Target::NUMBERED | if is_resent { Target::RESENT } else { 0 });
+        let sealed = &mut self.kept[offset];
+        sealed.first_sent.get_or_insert(now);
+        self.flying += 1;
+        self.flying_bytes += sealed.payload.len();
+        Some((target, Some(sealed)))
+    }
+
+    /// Takes a bundle's head. Says whether frames have been lost, in either direction.
+    pub fn handle_target(&mut self, now: Micros, target: &Target) -> bool {
+        self.heard_at = now;
+        if target.flags & Target::RESENT != 0 {
+            self.widen(now);
+        }
+        if target.ack_epoch == self.epoch {
+            self.handle_ack(now, target.ack.get());
+        }
+        let oldest = target.seq.get().wrapping_sub(target.kept.get().into());
+        let is_same_epoch = target.epoch == self.peer_epoch;
+        if is_same_epoch && oldest.wrapping_sub(self.expected_seq) as i32 <= 0 {
+            return false;
+        }
+        let is_first_contact = self.peer_epoch == 0 && oldest == 0;
+        (self.peer_epoch, self.expected_seq) = (target.epoch.get(), oldest);
+        (self.early, self.early_bytes) = (VecDeque::new(), 0);
+        !is_first_contact
+    }
+
+    fn handle_ack(&mut self, now: Micros, ack: u32) {
+        let count = ack.wrapping_sub(self.first_seq) as usize;
+        let Some(Sealed { first_sent: Some(_), .. }) = self.kept.get(count.wrapping_sub(1)) else { return };
+        // The oldest has waited longest, and is the one whose wait `check` judges.
+        if let Some(sent) = self.kept[0].first_sent.filter(|_| self.timeouts == 0 || !self.is_timed()) {
+            let sample = (now - sent).min(SECOND);
+            let (mean, deviation) = self.round_trip.unwrap_or((sample, sample / 2));
+            self.round_trip = Some(((7 * mean + sample) / 8, (3 * deviation + mean.abs_diff(sample)) / 4));
+        }
+        for sealed in self.kept.drain(..count) {
+            self.kept_bytes -= sealed.payload.len();
+            if self.flying > 0 {
+                self.flying -= 1;
+                self.flying_bytes -= sealed.payload.len();
+            }
+        }
+        (self.first_seq, self.timeouts, self.stalled_since, self.waiting_since) = (ack, 0, now, now);
+    }
+
+    /// Takes a numbered bundle, after its head, and delivers those that are now in order.
+    pub fn handle_payload(
+        &mut self,
+        seq: u32,
+        stamp: Micros,
+        payload: &[u8],
+        may_hold: bool,
+        mut deliver: impl FnMut(Micros, &[u8]),
+    ) {
+        self.owes_ack = true;
+        let offset = seq.wrapping_sub(self.expected_seq) as usize;
+        if offset == 0 {
+            deliver(stamp, payload);
+            self.early.pop_front();
+            self.expected_seq = self.expected_seq.wrapping_add(1);
+            while let Some((stamp, payload)) = self.early.pop_front_if(|next| next.is_some()).flatten() {
+                deliver(stamp, &payload);
+                self.early_bytes -= payload.len();
+                self.expected_seq = self.expected_seq.wrapping_add(1);
+            }
+            // A large transfer must not wait for the next check to get on.
+            self.is_ack_due |= payload.len() >= BUNDLE_BYTES;
+        } else if may_hold && offset < WINDOW_BUNDLES && self.early_bytes < WINDOW_BYTES[self.class as usize] {
+            self.early.resize_with(self.early.len().max(offset + 1), || None);
+            if self.early[offset].is_none() {
+                self.early_bytes += payload.len();
+                self.early[offset] = Some((stamp, payload.into()));
+            }
+        }
+    }
+
+    pub fn is_ack_due(&self) -> bool {
+        self.is_ack_due
+    }
+
+    pub fn check(&mut self, now: Micros, patience_min: Micros) -> Check {
+        self.is_ack_due |= self.owes_ack;
+        if self.flying > 0 {
+            let patience = self.round_trip.map_or(FIRST_PATIENCE, |(mean, deviation)| mean + 4 * deviation);
+            let patience = patience.max(if self.timeouts > 0 { PROBE_INTERVAL } else { patience_min });
+            if now >= self.stalled_since + GIVE_UP_AFTER && self.timeouts > 1 {
+                return Check::GiveUp;
+            }
+            if now >= self.waiting_since + patience {
+                self.path ^= usize::from(self.timeouts == 0);
+                (self.timeouts, self.flying, self.flying_bytes) = (self.timeouts + 1, 0, 0);
+                self.widen(now);
+                return Check::TimedOut;
+            }
+        }
+        match self.is_ack_due {
+            true => Check::Send,
+            false if self.kept.is_empty() => Check::Idle,
+            false => Check::Waiting,
+        }
+    }
+
+    /// Drops all that has not been acknowledged. Says whether that was any frame.
+    pub fn give_up(&mut self) -> bool {
+        self.seal();
+        self.first_seq = self.first_seq.wrapping_add(self.kept.len() as u32);
+        (self.kept, self.flying, self.flying_bytes) = (VecDeque::new(), 0, 0);
+        std::mem::take(&mut self.kept_bytes) > 0
+    }
+}

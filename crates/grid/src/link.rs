@@ -1,0 +1,98 @@
+//! One connection between two stations: what waits for it, whether it lives, and how the two clocks relate.
+
+use crate::bundle::{Head, PacketHead, Target, put_bundle};
+use crate::queue::Queue;
+use crate::{Class, LinkId, Opening, StationId};
+use lanternfall_model::{MS, Micros};
+use zerocopy::IntoBytes;
+
+/// A link that has carried bundles one way only answers this soon, to show that it lives and to keep the echo young.
+const ANSWER_DELAY: Micros = 50 * MS;
+/// The most of each class in one packet.
+const PACKET_BYTES: [usize; 4] = [1 << 20, 1 << 20, 1 << 20, 128 << 10];
+/// Two clocks that are each within 1% of true time differ by less than one part in this many.
+const DRIFT: u64 = 32;
+
+pub struct Link {
+    pub id: LinkId,
+    pub peer: StationId,
+    pub opening: Opening,
+    /// Whether it is on its group's list of links to write to.
+    pub is_listed: bool,
+    queues: [Queue; 4],
+    /// The peer's clock in its last packet, and this station's when that came.
+    last_heard: Option<(Micros, Micros)>,
+    answer_at: Micros,
+    /// Since when bundles have gone with nothing heard.
+    unanswered_since: Option<Micros>,
+}
+
+/// Turns the stamps in one packet into times that are no later, on this station's clock.
+pub struct Conversion {
+    sent: Micros,
+    sent_here: Micros,
+}
+
+impl Conversion {
+    pub fn apply(&self, stamp: Micros) -> Micros {
+        let age = self.sent.saturating_sub(stamp);
+        if stamp == 0 { 0 } else { self.sent_here.saturating_sub(age.saturating_add(age.div_ceil(DRIFT))) }
+    }
+}
+
+impl Link {
+    /// Its first packet is due at once, so that the peer has a stamp to echo.
+    pub fn new(id: LinkId, peer: StationId, opening: Opening) -> Link {
+        let queues = Default::default();
+        Link { id, peer, opening, is_listed: false, queues, last_heard: None, answer_at: 0, unanswered_since: None }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queues.iter().map(Queue::len).sum()
+    }
+
+    pub fn class_bytes(&self, class: Class) -> usize {
+        self.queues[class as usize].len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, head: Head, targets: &[Target], payload: &[u8]) -> usize {
+        self.queues[usize::from(head.class)].push(|bytes| put_bundle(bytes, head, targets, payload))
+    }
+
+    pub fn handle_packet(&mut self, now: Micros, head: PacketHead, has_bundles: bool) -> Conversion {
+        let (sent, echo, echo_age) = (head.sent.get(), head.echo.get(), head.echo_age.get());
+        (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
+        if has_bundles {
+            self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
+        }
+        let sent_here = if echo == 0 { 0 } else { echo.saturating_add(echo_age - echo_age.div_ceil(DRIFT)) };
+        Conversion { sent, sent_here: sent_here.min(now) }
+    }
+
+    /// Returns how many bytes left the queues.
+    pub fn write_packet(&mut self, now: Micros, packet: &mut Vec<u8>) -> usize {
+        let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
+        let head = PacketHead { sent: now.into(), echo: echo.into(), echo_age: (now - heard_at).into() };
+        packet.extend_from_slice(head.as_bytes());
+        let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
+        self.answer_at = Micros::MAX;
+        if taken > 0 {
+            self.unanswered_since.get_or_insert(now);
+        }
+        taken
+    }
+
+    /// Its socket is full, so the peer has bundles to answer.
+    pub fn note_blocked(&mut self, now: Micros) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn answer_at(&self) -> Micros {
+        self.answer_at
+    }
+
+    pub fn dead_at(&self, silence: Micros) -> Micros {
+        self.unanswered_since.map_or(Micros::MAX, |since| since + silence)
+    }
+}

@@ -1,0 +1,36 @@
+//! When a group of connections may next be written to.
+//!
+//! Each round of writes is paid for in time. A station that has been idle has some in hand, so a lone request and all
+//! that it causes never wait. Under load the gap settles at what one round costs, and all connections share each round.
+
+use lanternfall_model::{MS, Micros, SECOND};
+
+const SAVED_MAX: Micros = 10 * MS;
+/// Below this many bytes a microsecond, only the packets are paid for.
+const BUSY_RATE: u64 = 2;
+
+pub struct Pacer {
+    gap: Micros,
+    packets_per_s: u64,
+    paid_until: Micros,
+}
+
+impl Pacer {
+    pub fn new(gap: Micros, packets_per_s: u64) -> Pacer {
+        Pacer { gap, packets_per_s: packets_per_s.max(1), paid_until: 0 }
+    }
+
+    pub fn next_round(&self) -> Micros {
+        self.paid_until
+    }
+
+    pub fn pay(&mut self, now: Micros, packets: u64, bytes: usize) {
+        let cost = (packets * SECOND).div_ceil(self.packets_per_s).max(self.gap.min(bytes as u64 / BUSY_RATE));
+        self.paid_until = self.paid_until.max(now.saturating_sub(SAVED_MAX)) + cost;
+    }
+
+    /// Some connection had no room, and is worth another try only after a while.
+    pub fn back_off(&mut self, now: Micros) {
+        self.paid_until = self.paid_until.max(now + MS / 2);
+    }
+}

@@ -1,0 +1,297 @@
+//! A switch's own nodes: what waits for each, and which clients each has open.
+//!
+//! A node is handed its classes in order, then its clients' frames. Each client has credit for each node, so a slow node
+//! holds back only what is for it, and no client can crowd another out. A node that falls too far behind is reset.
+
+use crate::pacer::Pacer;
+use crate::port::{Delivery, read_all};
+use crate::queue::Queue;
+use crate::record::{CREDIT_BYTES, Record};
+use crate::station::Inbox;
+use crate::{Class, NodeWires, StationId, is_client};
+use lanternfall_model::{Map, Micros, NodeId, limits, wire};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The most of each class in one batch, and of clients' frames.
+const BATCH_BYTES: [usize; 4] = [4 << 20, 2 << 20, 1 << 20, 256 << 10];
+const BATCH_CLIENT_BYTES: usize = 256 << 10;
+/// What may wait for a node, from other nodes and from clients.
+const BACKLOG_BYTES: usize = 64 << 20;
+/// A client's credit starts afresh at a reset, so an honest one can be past it for a while.
+const OVERDRAWN_BYTES: usize = 3 * (CREDIT_BYTES + limits::CLIENT_FRAME_BYTES);
+
+#[derive(Default)]
+struct Port {
+    classes: [Queue; 4],
+    from_clients: Queue,
+    /// For each piece of `from_clients`: its client, its size, and the credit that it used.
+    pieces: VecDeque<(StationId, usize, usize)>,
+}
+
+impl Port {
+    fn peer_bytes(&self) -> usize {
+        self.classes.iter().map(Queue::len).sum()
+    }
+
+    fn push_from_client(&mut self, client: StationId, credit: usize, delivery: &Delivery) {
+        self.pieces.push_back((client, self.from_clients.push(|bytes| wire::put(bytes, delivery)), credit));
+    }
+}
+
+#[derive(Default)]
+struct Client {
+    credentials: Option<Box<[u8]>>,
+    talks: BTreeMap<NodeId, Talk>,
+}
+
+/// Between one client and one node.
+#[derive(Default)]
+struct Talk {
+    is_open: bool,
+    queued_bytes: usize,
+    unreported_bytes: usize,
+}
+
+/// What the switch must tell other stations.
+pub enum Notice {
+    NodeReset(NodeId),
+    ToClient(StationId, Record<'static>),
+    ClientLeft(StationId),
+}
+
+pub struct Ports {
+    ports: BTreeMap<NodeId, Port>,
+    clients: Map<StationId, Client>,
+    /// Each node's machine, and each machine's nodes. A node that has left the map stays, to be answered until it stops.
+    homes: Map<NodeId, StationId>,
+    residents: Map<StationId, Vec<NodeId>>,
+    audiences: Map<(StationId, Class), Vec<NodeId>>,
+    pub notices: Vec<Notice>,
+    has_output: bool,
+    pacer: Pacer,
+    batch: Vec<u8>,
+}
+
+impl Ports {
+    pub fn new(gather: Micros) -> Ports {
+        Ports {
+            ports: BTreeMap::new(),
+            clients: Map::default(),
+            homes: Map::default(),
+            residents: Map::default(),
+            audiences: Map::default(),
+            notices: Vec::new(),
+            has_output: false,
+            pacer: Pacer::new(gather, u64::MAX),
+            batch: Vec::new(),
+        }
+    }
+
+    pub fn home(&self, node: NodeId) -> Option<StationId> {
+        self.homes.get(&node).copied()
+    }
+
+    /// A frame shows where its sender lives too, so a node can be answered before the map that names it has come.
+    #[inline]
+    pub fn note_home(&mut self, node: NodeId, machine: StationId) {
+        if self.homes.get(&node) != Some(&machine) {
+            self.homes.insert(node, machine);
+            self.residents.entry(machine).or_default().push(node);
+        }
+    }
+
+    pub fn is_attached(&self, node: NodeId) -> bool {
+        self.ports.contains_key(&node)
+    }
+
+    pub fn attach(&mut self, node: NodeId) {
+        self.detach(node);
+        self.ports.insert(node, Port::default());
+        self.push(node, Class::Log, &Delivery::ResetAll);
+    }
+
+    pub fn detach(&mut self, node: NodeId) {
+        self.ports.remove(&node);
+        self.clients.values_mut().for_each(|client| _ = client.talks.remove(&node));
+        Class::ALL.into_iter().for_each(|class| self.reset(class, &[node]));
+        self.notices.push(Notice::NodeReset(node));
+    }
+
+    #[inline]
+    pub fn push(&mut self, node: NodeId, class: Class, delivery: &Delivery) {
+        if let Some(port) = self.ports.get_mut(&node) {
+            port.classes[class as usize].push(|bytes| wire::put(bytes, delivery));
+            self.has_output = true;
+        }
+    }
+
+    fn reset(&mut self, class: Class, nodes: &[NodeId]) {
+        for port in self.ports.values_mut() {
+            port.classes[class as usize]
+                .push(|bytes| wire::put(bytes, &Delivery::Reset { class, nodes: nodes.into() }));
+            self.has_output = true;
+        }
+    }
+
+    pub fn is_open(&self, client: StationId, node: NodeId) -> bool {
+        self.clients.get(&client).and_then(|client| client.talks.get(&node)).is_some_and(|talk| talk.is_open)
+    }
+
+    /// Tells the node only.
+    fn close(&mut self, client: StationId, node: NodeId) {
+        let talk = self.clients.get_mut(&client).and_then(|client| client.talks.get_mut(&node));
+        if let (Some(talk), Some(port)) = (talk, self.ports.get_mut(&node))
+            && std::mem::take(&mut talk.is_open)
+        {
+            port.push_from_client(client, 0, &Delivery::Closed { client });
+            self.has_output = true;
+        }
+    }
+
+    pub fn close_and_tell(&mut self, client: StationId, node: NodeId) {
+        if self.clients.contains_key(&client) {
+            self.close(client, node);
+            self.notices.push(Notice::ToClient(client, Record::Reset(node)));
+        }
+    }
+
+    fn close_all(&mut self, client: StationId) {
+        for node in self.ports.keys().copied().collect::<Vec<_>>() {
+            self.close(client, node);
+        }
+    }
+
+    pub fn remove_client(&mut self, client: StationId) {
+        self.close_all(client);
+        self.clients.remove(&client);
+    }
+
+    fn handle_client_frame(&mut self, id: StationId, node: NodeId, frame: &[u8]) {
+        let (Some(Client { credentials: Some(credentials), talks }), Some(port)) =
+            (self.clients.get_mut(&id), self.ports.get_mut(&node))
+        else {
+            return;
+        };
+        let talk = talks.entry(node).or_default();
+        let is_crowding = port.from_clients.len() > BACKLOG_BYTES && talk.queued_bytes > 0;
+        if frame.len() > limits::CLIENT_FRAME_BYTES || talk.queued_bytes > OVERDRAWN_BYTES || is_crowding {
+            return self.close_and_tell(id, node);
+        }
+        if !std::mem::replace(&mut talk.is_open, true) {
+            port.push_from_client(id, 0, &Delivery::Opened { client: id, credentials });
+        }
+        talk.queued_bytes += credit_for(frame);
+        port.push_from_client(id, credit_for(frame), &Delivery::ClientFrame { client: id, frame });
+        self.has_output = true;
+    }
+
+    fn handle_client_record(&mut self, client: StationId, record: Record) {
+        match record {
+            Record::ClientFrame { node, frame } => self.handle_client_frame(client, node, frame),
+            Record::Credentials(credentials) if credentials.len() <= CREDENTIALS_BYTES => {
+                self.clients.entry(client).or_default().credentials = Some(credentials.into());
+            }
+            Record::Reset(node) => self.close(client, node),
+            Record::Goodbye => self.notices.push(Notice::ClientLeft(client)),
+            _ => {}
+        }
+    }
+
+    fn handle_machine_record(&mut self, machine: StationId, class: Class, sent_after: Micros, record: Record) {
+        match record {
+            Record::Frame { from, to, frame } => {
+                self.note_home(from, machine);
+                self.push(to, class, &Delivery::Frame { from, sent_after, frame });
+            }
+            Record::Audience(nodes) => _ = self.audiences.insert((machine, class), nodes.into_owned()),
+            Record::Multicast { from, frame } => {
+                self.note_home(from, machine);
+                for to in self.audiences.remove(&(machine, class)).unwrap_or_default() {
+                    self.push(to, class, &Delivery::Frame { from, sent_after, frame });
+                }
+            }
+            Record::Reset(node) => self.reset(class, &[node]),
+            _ => {}
+        }
+    }
+
+    pub fn next_round(&self) -> Micros {
+        self.pacer.next_round()
+    }
+
+    pub fn deadline(&self) -> Micros {
+        if self.has_output { self.next_round() } else { Micros::MAX }
+    }
+
+    /// Gives each node that has room one batch.
+    pub fn write_round(&mut self, now: Micros, wires: &mut impl NodeWires) {
+        if now < self.deadline() {
+            return;
+        }
+        let (mut bytes, mut overrun) = (0, Vec::new());
+        self.has_output = false;
+        for (node, port) in &mut self.ports {
+            if port.peer_bytes() > BACKLOG_BYTES {
+                overrun.push(*node);
+            } else if port.peer_bytes() + port.from_clients.len() > 0 && wires.node_has_room(*node) {
+                self.batch.clear();
+                port.classes
+                    .iter_mut()
+                    .zip(BATCH_BYTES)
+                    .for_each(|(queue, most)| _ = queue.take(&mut self.batch, most));
+                let mut taken = port.from_clients.take(&mut self.batch, BATCH_CLIENT_BYTES);
+                while let Some((client, size, credit)) = port.pieces.pop_front_if(|_| taken > 0) {
+                    taken -= size;
+                    let talk = self.clients.get_mut(&client).and_then(|client| client.talks.get_mut(node));
+                    if let Some(bytes) = talk.and_then(|talk| talk.hand_over(credit)) {
+                        self.notices.push(Notice::ToClient(client, Record::Credit { node: *node, bytes }));
+                    }
+                }
+                wires.deliver(*node, &self.batch);
+                bytes += self.batch.len();
+            }
+            self.has_output |= port.peer_bytes() + port.from_clients.len() > 0;
+        }
+        self.pacer.pay(now, 0, bytes);
+        if bytes == 0 {
+            self.pacer.back_off(now);
+        }
+        overrun.into_iter().for_each(|node| self.attach(node));
+    }
+}
+
+const CREDENTIALS_BYTES: usize = 4 << 10;
+
+/// Even an empty frame takes room.
+pub fn credit_for(frame: &[u8]) -> usize {
+    frame.len() + 64
+}
+
+impl Talk {
+    /// Returns the credit to give back, once it is worth a record.
+    fn hand_over(&mut self, credit: usize) -> Option<usize> {
+        self.queued_bytes = self.queued_bytes.saturating_sub(credit);
+        self.unreported_bytes += credit;
+        (self.unreported_bytes >= CREDIT_BYTES / 4).then(|| std::mem::take(&mut self.unreported_bytes))
+    }
+}
+
+impl Inbox for Ports {
+    fn handle_payload(&mut self, peer: StationId, class: Class, stamp: Micros, payload: &[u8]) {
+        for record in read_all(payload) {
+            match record {
+                Ok(record) if is_client(peer) => self.handle_client_record(peer, record),
+                Ok(record) => self.handle_machine_record(peer, class, stamp, record),
+                Err(_) => self.handle_reset(peer, class),
+            }
+        }
+    }
+
+    fn handle_reset(&mut self, peer: StationId, class: Class) {
+        if is_client(peer) {
+            return self.close_all(peer);
+        }
+        let nodes = self.residents.get(&peer).cloned().unwrap_or_default();
+        self.reset(class, &nodes);
+    }
+}

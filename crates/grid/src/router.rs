@@ -1,0 +1,282 @@
+//! A station's links: keeping the wanted ones open, choosing one for a bundle, and writing to them at their pace.
+
+use crate::bundle::{Head, Target};
+use crate::link::Link;
+use crate::pacer::Pacer;
+use crate::topology::Neighbours;
+use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires, is_client};
+use lanternfall_model::{MS, Map, Micros, SECOND};
+use slab::Slab;
+use std::collections::BTreeMap;
+
+const REDIAL_AFTER: Micros = 100 * MS;
+/// Of two machines that want a link, the one with the higher id waits this long for the other to dial.
+const DIAL_COURTESY: Micros = 300 * MS;
+/// A link that the map no longer calls for stays while its peer, and bundles on their way, catch up with that.
+const UNWANTED_LINGER: Micros = 3 * SECOND;
+/// Past this much of one class on a link, bundles are dropped. Their channels send them again.
+const QUEUE_BYTES: usize = 32 << 20;
+/// Once all links together queue this much, each may queue far less.
+const CROWDED_BYTES: usize = 256 << 20;
+const CROWDED_QUEUE_BYTES: usize = 256 << 10;
+
+/// Links that share a budget of packets, so that no number of clients can slow the machines.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Group {
+    Machines,
+    Clients,
+    Local,
+}
+
+impl Group {
+    pub const ALL: [Group; 3] = [Group::Machines, Group::Clients, Group::Local];
+}
+
+pub struct Router {
+    me: StationId,
+    link_silence: Micros,
+    links: Slab<Link>,
+    by_id: Map<LinkId, usize>,
+    by_peer: Map<StationId, usize>,
+    machine_links: Vec<usize>,
+    neighbours: Neighbours,
+    /// When to dial each wanted machine that has no link. `Micros::MAX` while it is being dialled.
+    dials: BTreeMap<StationId, Micros>,
+    unwanted_at: Micros,
+    closed: Vec<LinkId>,
+    next_check: Micros,
+    pacers: [Pacer; 3],
+    listed: [Vec<usize>; 3],
+    queued_bytes: usize,
+    packet: Vec<u8>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+}
+
+impl Router {
+    pub fn new(me: StationId, seed: u64, settings: &Settings) -> Router {
+        let to_machines = if is_client(me) { settings.uplink_packets_per_s } else { settings.machine_packets_per_s };
+        Router {
+            me,
+            link_silence: settings.link_silence,
+            links: Slab::new(),
+            by_id: Map::default(),
+            by_peer: Map::default(),
+            machine_links: Vec::new(),
+            neighbours: Neighbours::default(),
+            dials: BTreeMap::new(),
+            unwanted_at: Micros::MAX,
+            closed: Vec::new(),
+            next_check: Micros::MAX,
+            pacers: [to_machines, settings.client_packets_per_s, u64::MAX].map(|rate| Pacer::new(settings.gap, rate)),
+            listed: Default::default(),
+            queued_bytes: 0,
+            packet: Vec::new(),
+            random: fastrand::Rng::with_seed(seed),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn set_neighbours(&mut self, now: Micros, neighbours: Neighbours) {
+        self.dials.retain(|machine, at| *at == Micros::MAX || neighbours.wanted.contains_key(machine));
+        self.neighbours = neighbours;
+        for machine in self.neighbours.wanted.keys().copied().collect::<Vec<_>>() {
+            self.plan_dial(machine, now);
+        }
+        self.unwanted_at = now + UNWANTED_LINGER;
+        self.next_check = self.next_check.min(self.unwanted_at);
+    }
+
+    fn plan_dial(&mut self, machine: StationId, earliest: Micros) {
+        if self.neighbours.wanted.contains_key(&machine) && !self.by_peer.contains_key(&machine) {
+            let at = earliest + if !is_client(self.me) && self.me > machine { DIAL_COURTESY } else { 0 };
+            self.next_check = self.next_check.min(*self.dials.entry(machine).or_insert(at));
+        }
+    }
+
+    /// A newer link to the same peer wins, since the older may be one that only this side believes in.
+    pub fn link_opened(&mut self, now: Micros, id: LinkId, peer: StationId, opening: Opening) {
+        if let Some(older) = self.link_to(peer) {
+            self.close(now, older);
+        }
+        let link = self.links.insert(Link::new(id, peer, opening));
+        self.by_id.insert(id, link);
+        self.by_peer.insert(peer, link);
+        if !is_client(peer) {
+            self.machine_links.push(link);
+        }
+        if opening == Opening::Dialled || self.dials.get(&peer) != Some(&Micros::MAX) {
+            self.dials.remove(&peer);
+        }
+        self.counters.links_opened += 1;
+        self.list(link);
+    }
+
+    pub fn link_closed(&mut self, now: Micros, id: LinkId) {
+        let Some(link) = self.by_id.remove(&id) else { return };
+        let group = self.group(link);
+        self.listed[group as usize].retain(|listed| *listed != link);
+        self.machine_links.retain(|other| *other != link);
+        let link = self.links.remove(link);
+        self.queued_bytes -= link.queued_bytes();
+        self.by_peer.remove(&link.peer);
+        self.plan_dial(link.peer, now + REDIAL_AFTER / 10);
+    }
+
+    pub fn dial_failed(&mut self, now: Micros, machine: StationId) {
+        self.dials.remove(&machine);
+        self.plan_dial(machine, now + REDIAL_AFTER);
+    }
+
+    /// A client that every machine refuses must not go round them at full speed.
+    pub fn put_off_dial(&mut self, now: Micros, machine: StationId) {
+        if let Some(at) = self.dials.get_mut(&machine) {
+            *at = (*at).max(now + REDIAL_AFTER);
+        }
+    }
+
+    fn close(&mut self, now: Micros, link: usize) {
+        let id = self.links[link].id;
+        self.link_closed(now, id);
+        self.closed.push(id);
+        self.next_check = 0;
+    }
+
+    pub fn link(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.by_id.get(&id).map(|link| &mut self.links[*link])
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn knows(&self, machine: StationId) -> bool {
+        self.neighbours.first_hops.contains_key(&machine)
+    }
+
+    pub fn first_hops(&self, machine: StationId) -> Option<[StationId; 2]> {
+        self.neighbours.first_hops.get(&machine).copied()
+    }
+
+    #[inline]
+    pub fn link_to(&self, peer: StationId) -> Option<usize> {
+        self.by_peer.get(&peer).copied()
+    }
+
+    /// The direct link, or the next on this path, or the next on the other, or any.
+    #[inline]
+    pub fn link_towards(&mut self, machine: StationId, path: usize) -> Option<usize> {
+        let by_grid = || {
+            let hops = self.neighbours.first_hops.get(&machine)?;
+            self.link_to(hops[path]).or_else(|| self.link_to(hops[1 - path]))
+        };
+        self.link_to(machine).or_else(by_grid).or_else(|| self.any_link())
+    }
+
+    pub fn any_link(&mut self) -> Option<usize> {
+        self.random.choice(&self.machine_links).copied()
+    }
+
+    pub fn group(&self, link: usize) -> Group {
+        match &self.links[link] {
+            Link { opening: Opening::Local, .. } => Group::Local,
+            Link { peer, .. } if is_client(*peer) => Group::Clients,
+            _ => Group::Machines,
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, link: usize, head: Head, targets: &[Target], payload: &[u8]) {
+        let most = if self.queued_bytes < CROWDED_BYTES { QUEUE_BYTES } else { CROWDED_QUEUE_BYTES };
+        if self.links[link].class_bytes(Class::ALL[usize::from(head.class)]) >= most {
+            self.counters.bundles_dropped += 1;
+            return;
+        }
+        self.queued_bytes += self.links[link].push(head, targets, payload);
+        self.list(link);
+    }
+
+    #[inline]
+    fn list(&mut self, link: usize) {
+        if !std::mem::replace(&mut self.links[link].is_listed, true) {
+            self.listed[self.group(link) as usize].push(link);
+        }
+    }
+
+    pub fn check_by(&mut self, time: Micros) {
+        self.next_check = self.next_check.min(time);
+    }
+
+    pub fn next_check(&self) -> Micros {
+        self.next_check
+    }
+
+    /// Dials, closes, and answers links that are owed it.
+    pub fn check(&mut self, now: Micros, wires: &mut impl Wires) {
+        if now < self.next_check {
+            return;
+        }
+        let is_tidying = now >= self.unwanted_at;
+        self.unwanted_at = if is_tidying { Micros::MAX } else { self.unwanted_at };
+        let mut next = self.unwanted_at;
+        for key in self.links.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            let link = &self.links[key];
+            let is_unwanted = link.opening == Opening::Dialled && !self.neighbours.wanted.contains_key(&link.peer);
+            let (dead_at, answer_at) = (link.dead_at(self.link_silence), link.answer_at());
+            if now >= dead_at || (is_tidying && is_unwanted) {
+                self.close(now, key);
+            } else if now >= answer_at {
+                self.list(key);
+                next = next.min(dead_at);
+            } else {
+                next = next.min(dead_at).min(answer_at);
+            }
+        }
+        self.closed.drain(..).for_each(|link| wires.close(link));
+        for (machine, at) in &mut self.dials {
+            if now >= *at {
+                *at = Micros::MAX;
+                wires.dial(*machine, &self.neighbours.wanted[machine]);
+            }
+            next = next.min(*at);
+        }
+        // With thousands of clients, some link is always due.
+        self.next_check = next.max(now + 5 * MS);
+    }
+
+    pub fn next_round(&self, group: Group) -> Micros {
+        self.pacers[group as usize].next_round()
+    }
+
+    pub fn has_listed(&self, group: Group) -> bool {
+        !self.listed[group as usize].is_empty()
+    }
+
+    /// Gives each link of the group that has something to say one packet.
+    pub fn write_round(&mut self, now: Micros, group: Group, wires: &mut impl Wires) {
+        let (mut packets, mut bytes) = (0, 0);
+        self.listed[group as usize].retain(|key| {
+            let link = &mut self.links[*key];
+            if wires.has_room(link.id) {
+                self.packet.clear();
+                self.queued_bytes -= link.write_packet(now, &mut self.packet);
+                wires.send(link.id, &self.packet);
+                (packets, bytes) = (packets + 1, bytes + self.packet.len());
+                link.is_listed = link.queued_bytes() > 0;
+            } else {
+                link.note_blocked(now);
+            }
+            self.next_check = self.next_check.min(link.dead_at(self.link_silence));
+            link.is_listed
+        });
+        let pacer = &mut self.pacers[group as usize];
+        pacer.pay(now, packets, bytes);
+        if packets == 0 && !self.listed[group as usize].is_empty() {
+            pacer.back_off(now);
+        }
+        if group != Group::Local {
+            self.counters.packets_sent += packets;
+            self.counters.bytes_sent += bytes as u64;
+        }
+    }
+}

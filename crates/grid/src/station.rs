@@ -1,0 +1,363 @@
+//! What a switch and a client have in common: channels to other stations, carried by a router's links.
+
+use crate::bundle::{Bundle, HOPS_MAX, Head, Target, take_bundle, take_packet_head};
+use crate::channel::{Channel, Check};
+use crate::record::Record;
+use crate::router::{Group, Router};
+use crate::{Class, LinkId, Paths, Settings, StationId, Wires, is_client};
+use lanternfall_model::{Code, Error, MS, Map, Micros};
+use slab::Slab;
+use std::sync::Arc;
+
+/// A channel gives up once it keeps this much, and so does the largest once all together keep the second.
+const KEPT_BYTES_MAX: usize = 64 << 20;
+const ALL_KEPT_BYTES_MAX: usize = 512 << 20;
+const ALL_EARLY_BYTES_MAX: usize = 128 << 20;
+/// Past this many channels, further clients are ignored.
+const CHANNELS_MAX: usize = 100_000;
+
+/// Takes what a station's channels have for it.
+pub trait Inbox {
+    fn handle_payload(&mut self, peer: StationId, class: Class, stamp: Micros, payload: &[u8]);
+    fn handle_reset(&mut self, peer: StationId, class: Class);
+}
+
+/// The links that a channel's bundles start on, each with its path and the client's machine on it.
+type Starts = [Option<(usize, u8, StationId)>; 3];
+
+/// One copy of a payload that several channels share.
+struct SharedCopy {
+    payload: Arc<[u8]>,
+    head: Head,
+    link: usize,
+    target: Target,
+}
+
+pub struct Station {
+    pub me: StationId,
+    pub router: Router,
+    paths: Paths,
+    channels: Slab<Channel>,
+    keys: Map<(StationId, Class), usize>,
+    /// Channels with something to send, by the group of links whose next round takes it.
+    dirty: [Vec<usize>; 3],
+    /// Channels that owe or await an acknowledgement.
+    watched: Vec<usize>,
+    next_check: Micros,
+    early_bytes: usize,
+    shared: Vec<SharedCopy>,
+}
+
+impl Station {
+    pub fn new(me: StationId, seed: u64, settings: &Settings) -> Station {
+        Station {
+            me,
+            router: Router::new(me, seed, settings),
+            paths: settings.paths,
+            channels: Slab::new(),
+            keys: Map::default(),
+            dirty: Default::default(),
+            watched: Vec::new(),
+            next_check: 0,
+            early_bytes: 0,
+            shared: Vec::new(),
+        }
+    }
+
+    /// The time between checks, which is also how long an acknowledgement waits for a bundle to ride on; and the least
+    /// time that one is waited for.
+    fn timing(&self) -> (Micros, Micros) {
+        match self.paths {
+            Paths::Both => (20 * MS, 100 * MS),
+            Paths::OnSilence => (4 * MS, 16 * MS),
+        }
+    }
+
+    pub fn channels(&self) -> impl Iterator<Item = &Channel> {
+        self.channels.iter().map(|(_, channel)| channel)
+    }
+
+    #[inline]
+    fn key(&mut self, now: Micros, peer: StationId, class: Class) -> usize {
+        let epoch = &mut self.router.random;
+        let make = || self.channels.insert(Channel::new(peer, class, epoch.u32(1..), now));
+        *self.keys.entry((peer, class)).or_insert_with(make)
+    }
+
+    /// The channel, which the next round will send from.
+    #[inline]
+    pub fn channel(&mut self, now: Micros, peer: StationId, class: Class) -> &mut Channel {
+        let key = self.key(now, peer, class);
+        self.mark_dirty(key);
+        &mut self.channels[key]
+    }
+
+    #[inline]
+    pub fn put(&mut self, now: Micros, peer: StationId, class: Class, record: &Record) {
+        self.channel(now, peer, class).put(now, record);
+    }
+
+    pub fn forget(&mut self, peer: StationId, class: Class) {
+        let Some(key) = self.keys.remove(&(peer, class)) else { return };
+        let channel = self.channels.remove(key);
+        self.early_bytes -= channel.early_bytes();
+        if channel.is_dirty || channel.is_watched {
+            self.dirty.iter_mut().chain([&mut self.watched]).for_each(|list| list.retain(|other| *other != key));
+        }
+    }
+
+    #[inline]
+    fn mark_dirty(&mut self, key: usize) {
+        let channel = &mut self.channels[key];
+        if !std::mem::replace(&mut channel.is_dirty, true) {
+            let direct = if is_client(channel.peer) { self.router.link_to(channel.peer) } else { None };
+            self.dirty[direct.map_or(Group::Machines, |link| self.router.group(link)) as usize].push(key);
+        }
+    }
+
+    fn watch(&mut self, now: Micros, key: usize) {
+        if !std::mem::replace(&mut self.channels[key].is_watched, true) {
+            if self.watched.is_empty() {
+                self.next_check = now + self.timing().0;
+            }
+            self.watched.push(key);
+        }
+    }
+
+    /// On an error, close the link.
+    pub fn handle_packet(
+        &mut self,
+        now: Micros,
+        link: LinkId,
+        mut packet: &[u8],
+        inbox: &mut impl Inbox,
+    ) -> Result<(), Error> {
+        let Some(link) = self.router.link(link) else { return Ok(()) };
+        let conversion = link.handle_packet(now, take_packet_head(&mut packet)?, !packet.is_empty());
+        let (sender, answer_at) = (link.peer, link.answer_at());
+        self.router.check_by(answer_at);
+        while !packet.is_empty() {
+            let mut bundle = take_bundle(&mut packet)?;
+            if is_client(sender) && !self.is_clients_own(sender, &bundle) {
+                return Err(Code::Denied.because("a client may send only its own requests, to one machine at a time"));
+            }
+            bundle.head.stamp = conversion.apply(bundle.head.stamp.get()).into();
+            match bundle.targets {
+                [target] if target.station == self.me => self.receive(now, &bundle, target, inbox),
+                _ if is_client(self.me) => {}
+                targets => {
+                    self.forward(&bundle);
+                    if let Some(target) = targets.iter().find(|target| target.station == self.me) {
+                        self.receive(now, &bundle, target, inbox);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_clients_own(&self, client: StationId, bundle: &Bundle) -> bool {
+        let is_plain = matches!(bundle.targets, [target] if target.way == self.me && !is_client(target.station.get()));
+        is_plain && bundle.head.from == client && bundle.class == Class::Requests && bundle.head.hops_left <= HOPS_MAX
+    }
+
+    fn receive(&mut self, now: Micros, bundle: &Bundle, target: &Target, inbox: &mut impl Inbox) {
+        let (peer, class) = (bundle.head.from.get(), bundle.class);
+        if is_client(peer) && self.channels.len() >= CHANNELS_MAX && !self.keys.contains_key(&(peer, class)) {
+            return;
+        }
+        let key = self.key(now, peer, class);
+        let channel = &mut self.channels[key];
+        self.early_bytes -= channel.early_bytes();
+        if is_client(peer) {
+            channel.ways[target.path()] = Some(target.way.get());
+        }
+        if channel.handle_target(now, target) {
+            self.router.counters.resets += 1;
+            inbox.handle_reset(peer, class);
+        }
+        let is_numbered = target.flags & Target::NUMBERED != 0;
+        if is_numbered {
+            let (stamp, may_hold) = (bundle.head.stamp.get(), self.early_bytes < ALL_EARLY_BYTES_MAX);
+            let deliver = |stamp, payload: &[u8]| inbox.handle_payload(peer, class, stamp, payload);
+            channel.handle_payload(target.seq.get(), stamp, bundle.payload, may_hold, deliver);
+        }
+        self.early_bytes += channel.early_bytes();
+        if channel.has_more_to_send() || channel.is_ack_due() {
+            self.mark_dirty(key);
+        }
+        if is_numbered {
+            self.watch(now, key);
+        }
+    }
+
+    fn forward(&mut self, bundle: &Bundle) {
+        let (me, router) = (self.me, &mut self.router);
+        let head = Head { hops_left: bundle.head.hops_left.saturating_sub(1), ..bundle.head };
+        let mut next_link = |target: &Target| {
+            let link = match target.machine() {
+                _ if head.hops_left == 0 => None,
+                machine if machine == me => router.link_to(target.station.get()),
+                machine => router.link_towards(machine, target.path()),
+            };
+            router.counters.bundles_forwarded += u64::from(link.is_some());
+            router.counters.bundles_dropped += u64::from(link.is_none());
+            link
+        };
+        if let [target] = bundle.targets {
+            if let Some(link) = next_link(target) {
+                self.router.push(link, head, bundle.targets, bundle.payload);
+            }
+            return;
+        }
+        let others = bundle.targets.iter().filter(|target| target.station != me);
+        let mut onward: Vec<_> = others.filter_map(|target| Some((next_link(target)?, *target))).collect();
+        onward.sort_by_key(|(link, _)| *link);
+        for branch in onward.chunk_by(|a, b| a.0 == b.0) {
+            let targets: Vec<_> = branch.iter().map(|(_, target)| *target).collect();
+            self.router.push(branch[0].0, head, &targets, bundle.payload);
+        }
+    }
+
+    fn starts(&mut self, now: Micros, key: usize) -> Starts {
+        let (me, router, channel) = (self.me, &mut self.router, &self.channels[key]);
+        let (peer, is_wide) = (channel.peer, channel.is_wide(now));
+        let ways =
+            if is_client(me) { router.first_hops(peer).map_or([None; 2], |it| it.map(Some)) } else { channel.ways };
+        let has_client = is_client(me) || is_client(peer);
+        let direct = router.link_to(peer).map(|link| {
+            let way = if is_client(me) { peer } else { me };
+            (link, u8::from(ways[1] == Some(way)), way)
+        });
+        if direct.is_some() && !is_wide {
+            return [direct, None, None];
+        }
+        let [first, second] = [channel.path, 1 - channel.path].map(|path| {
+            let link = match ways[path] {
+                _ if !has_client => router.link_towards(peer, path),
+                None => None,
+                Some(way) if is_client(me) => router.link_to(way),
+                Some(way) if way == me => router.link_to(peer),
+                Some(way) => router.link_towards(way, path),
+            };
+            link.map(|link| (link, path as u8, ways[path].unwrap_or(0)))
+        });
+        let is_distinct = first.map(|(link, _, way)| (link, way)) != second.map(|(link, _, way)| (link, way));
+        let needs_both = self.paths == Paths::Both || is_wide || !channel.is_timed() || first.is_none();
+        let detour = match is_wide {
+            true if has_client => direct.filter(|_| ![first, second].contains(&direct)),
+            true => router.any_link().map(|link| (link, u8::from(router.random.bool()), 0)),
+            false => None,
+        };
+        [first, second.filter(|_| is_distinct && needs_both), detour]
+    }
+
+    fn send_from(&mut self, now: Micros, key: usize, inbox: &mut impl Inbox) {
+        if self.channels[key].kept_bytes() > KEPT_BYTES_MAX {
+            self.give_up(key, inbox);
+        }
+        let starts = self.starts(now, key);
+        let channel = &mut self.channels[key];
+        channel.is_dirty = false;
+        channel.seal();
+        let (from, class) = (self.me.into(), channel.class as u8);
+        while let Some((target, sealed)) = channel.poll_bundle(now) {
+            let stamp = sealed.map_or(0, |sealed| sealed.stamp).into();
+            let head = Head { payload_bytes: 0.into(), targets: 0.into(), class, hops_left: HOPS_MAX, from, stamp };
+            for (link, path, way) in starts.into_iter().flatten() {
+                let target = Target { path, way: way.into(), ..target };
+                self.router.counters.bundles_sent += 1;
+                match sealed {
+                    Some(it) if it.is_shared => {
+                        self.shared.push(SharedCopy { payload: it.payload.clone(), head, link, target })
+                    }
+                    _ => self.router.push(link, head, &[target], sealed.map_or(&[], |sealed| &sealed.payload)),
+                }
+            }
+        }
+        if !channel.is_drained() {
+            self.watch(now, key);
+        }
+    }
+
+    /// Puts each shared payload once on each link.
+    fn send_shared(&mut self) {
+        // Ranked by first appearance and not by address, so that a simulated run repeats.
+        let mut ranks = Map::<*const u8, usize>::default();
+        for copy in &self.shared {
+            let next = ranks.len();
+            ranks.entry(copy.payload.as_ptr()).or_insert(next);
+        }
+        self.shared.sort_by_cached_key(|copy| (ranks[&copy.payload.as_ptr()], copy.link));
+        for copies in self.shared.chunk_by(|a, b| a.link == b.link && Arc::ptr_eq(&a.payload, &b.payload)) {
+            let targets: Vec<_> = copies.iter().map(|copy| copy.target).collect();
+            self.router.push(copies[0].link, copies[0].head, &targets, &copies[0].payload);
+        }
+        self.shared.clear();
+    }
+
+    fn give_up(&mut self, key: usize, inbox: &mut impl Inbox) {
+        let channel = &mut self.channels[key];
+        if channel.give_up() {
+            self.router.counters.resets += 1;
+            inbox.handle_reset(channel.peer, channel.class);
+        }
+        // The peer learns of the loss from any later bundle, so there must be one, unless it has left for good.
+        if is_client(channel.peer) || self.router.knows(channel.peer) {
+            channel.put_empty();
+        }
+    }
+
+    fn check_channels(&mut self, now: Micros, inbox: &mut impl Inbox) {
+        let (interval, patience_min) = self.timing();
+        self.next_check = now + interval;
+        let mut watched = std::mem::take(&mut self.watched);
+        let kept_bytes = |key: &usize| self.channels[*key].kept_bytes();
+        let is_crowded = watched.iter().map(kept_bytes).sum::<usize>() > ALL_KEPT_BYTES_MAX;
+        let largest = if is_crowded { watched.iter().copied().max_by_key(kept_bytes) } else { None };
+        watched.retain(|&key| {
+            match if largest == Some(key) { Check::GiveUp } else { self.channels[key].check(now, patience_min) } {
+                Check::Idle => self.channels[key].is_watched = false,
+                Check::Waiting => {}
+                Check::Send => self.mark_dirty(key),
+                Check::TimedOut => {
+                    self.router.counters.timeouts += 1;
+                    self.mark_dirty(key);
+                }
+                Check::GiveUp => {
+                    self.give_up(key, inbox);
+                    self.mark_dirty(key);
+                }
+            }
+            self.channels[key].is_watched
+        });
+        self.watched = watched;
+    }
+
+    pub fn has_output(&self, group: Group) -> bool {
+        !self.dirty[group as usize].is_empty() || self.router.has_listed(group)
+    }
+
+    pub fn step(&mut self, now: Micros, wires: &mut impl Wires, inbox: &mut impl Inbox) {
+        self.router.check(now, wires);
+        if now >= self.next_check && !self.watched.is_empty() {
+            self.check_channels(now, inbox);
+        }
+        for group in Group::ALL {
+            if self.has_output(group) && now >= self.router.next_round(group) {
+                let mut dirty = std::mem::take(&mut self.dirty[group as usize]);
+                dirty.drain(..).for_each(|key| self.send_from(now, key, inbox));
+                self.dirty[group as usize] = dirty;
+                self.send_shared();
+                self.router.write_round(now, group, wires);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Micros {
+        let rounds =
+            Group::ALL.into_iter().filter(|group| self.has_output(*group)).map(|it| self.router.next_round(it));
+        let check = if self.watched.is_empty() { Micros::MAX } else { self.next_check };
+        rounds.fold(check.min(self.router.next_check()), Micros::min)
+    }
+}

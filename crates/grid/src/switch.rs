@@ -1,0 +1,196 @@
+//! A machine's station. It takes its nodes' frames to other stations, hands them theirs, and forwards for everyone.
+
+use crate::port::{Command, Delivery, read_all};
+use crate::ports::{Notice, Ports};
+use crate::record::Record;
+use crate::router::Group;
+use crate::station::Station;
+use crate::topology::Topology;
+use crate::{Class, Counters, LinkId, NodeWires, Opening, Settings, StationId, Wires, is_client, machine_id};
+use lanternfall_model::{Error, Micros, NodeId, SECOND, ShardMap, wire};
+use std::sync::Arc;
+
+/// A client that is still there is heard from three times as often.
+pub(crate) const CLIENT_SILENCE_MAX: Micros = 30 * SECOND;
+/// A multicast frame of this size travels once on each link. A smaller one costs less as a copy in each machine's bundle.
+const SHARED_BYTES_MIN: usize = 512;
+
+pub struct Switch {
+    station: Station,
+    ports: Ports,
+    map: Arc<ShardMap>,
+    next_client_check: Micros,
+    audience: Vec<(StationId, NodeId)>,
+}
+
+impl Switch {
+    /// `address` is the one that the map gives this machine's nodes. `seed` must differ at every start.
+    pub fn new(address: &str, seed: u64, settings: Settings) -> Switch {
+        Switch {
+            station: Station::new(machine_id(address), seed, &settings),
+            ports: Ports::new(settings.gather),
+            map: Arc::default(),
+            next_client_check: 0,
+            audience: Vec::new(),
+        }
+    }
+
+    pub fn id(&self) -> StationId {
+        self.station.me
+    }
+
+    /// The newest that any of its nodes has had. Its version is 0 until the first.
+    pub fn map(&self) -> &Arc<ShardMap> {
+        &self.map
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.station.router.counters
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.station.router.link_count()
+    }
+
+    /// An old map is ignored.
+    pub fn set_map(&mut self, now: Micros, map: Arc<ShardMap>) {
+        if map.version > self.map.version {
+            let topology = Topology::of(&map);
+            for machine in &topology.machines {
+                machine.nodes.iter().for_each(|node| self.ports.note_home(*node, machine.id));
+            }
+            self.station.router.set_neighbours(now, topology.neighbours(self.id(), &map));
+            self.map = map;
+        }
+    }
+
+    /// The driver has checked who `peer` is.
+    pub fn link_opened(&mut self, now: Micros, link: LinkId, peer: StationId, opening: Opening) {
+        self.station.router.link_opened(now, link, peer, opening);
+    }
+
+    pub fn link_closed(&mut self, now: Micros, link: LinkId) {
+        self.station.router.link_closed(now, link);
+    }
+
+    pub fn dial_failed(&mut self, now: Micros, machine: StationId) {
+        self.station.router.dial_failed(now, machine);
+    }
+
+    /// On an error, close the link.
+    pub fn handle_packet(&mut self, now: Micros, link: LinkId, packet: &[u8]) -> Result<(), Error> {
+        self.station.handle_packet(now, link, packet, &mut self.ports)
+    }
+
+    /// The node has connected, for the first time or again.
+    pub fn attach(&mut self, now: Micros, node: NodeId) {
+        self.ports.note_home(node, self.id());
+        self.ports.attach(node);
+        self.send_notices(now);
+    }
+
+    pub fn detach(&mut self, now: Micros, node: NodeId) {
+        self.ports.detach(node);
+        self.send_notices(now);
+    }
+
+    /// Takes a batch of [`Commands`](crate::Commands). On an error, detach the node.
+    pub fn handle_commands(&mut self, now: Micros, from: NodeId, batch: &[u8]) -> Result<(), Error> {
+        debug_assert!(self.ports.is_attached(from));
+        let mut stamp = 0;
+        for command in read_all(batch) {
+            match command? {
+                Command::Stamp(time) => stamp = time,
+                Command::Send { to, class, frame } => match self.ports.home(to) {
+                    Some(machine) if machine != self.id() => {
+                        self.station.channel(now, machine, class).put(stamp, &Record::Frame { from, to, frame });
+                    }
+                    _ => self.ports.push(to, class, &Delivery::Frame { from, sent_after: stamp, frame }),
+                },
+                Command::Multicast { to, class, frame } => self.multicast(now, stamp, from, &to, class, frame),
+                Command::SendToClient { client, frame } if self.ports.is_open(client, from) => {
+                    self.station.put(now, client, Class::Requests, &Record::ClientFrame { node: from, frame });
+                }
+                Command::SendToClient { .. } => {}
+                Command::CloseClient(client) => {
+                    self.ports.close_and_tell(client, from);
+                    self.send_notices(now);
+                }
+                Command::Map { version, .. } if version <= self.map.version => {}
+                Command::Map { map, .. } => self.set_map(now, wire::decode(map)?),
+            }
+        }
+        Ok(())
+    }
+
+    fn multicast(&mut self, now: Micros, stamp: Micros, from: NodeId, to: &[NodeId], class: Class, frame: &[u8]) {
+        self.audience.clear();
+        self.audience.extend(to.iter().filter_map(|node| Some((self.ports.home(*node)?, *node))));
+        self.audience.sort_unstable();
+        let record = Record::Multicast { from, frame };
+        let is_shared = frame.len() >= SHARED_BYTES_MIN && self.audience.len() > 1;
+        let shared: Option<Arc<[u8]>> = is_shared.then(|| wire::encode(&record).into());
+        let mut nodes = Vec::new();
+        for part in self.audience.chunk_by(|a, b| a.0 == b.0) {
+            nodes.clear();
+            nodes.extend(part.iter().map(|(_, node)| *node));
+            if part[0].0 == self.station.me {
+                let delivery = Delivery::Frame { from, sent_after: stamp, frame };
+                nodes.iter().for_each(|node| self.ports.push(*node, class, &delivery));
+                continue;
+            }
+            let channel = self.station.channel(now, part[0].0, class);
+            channel.put(stamp, &Record::Audience(nodes[..].into()));
+            match &shared {
+                Some(payload) => channel.put_shared(stamp, payload.clone()),
+                None => channel.put(stamp, &record),
+            }
+        }
+    }
+
+    fn send_notices(&mut self, now: Micros) {
+        for notice in std::mem::take(&mut self.ports.notices) {
+            match notice {
+                Notice::NodeReset(node) => {
+                    let channels: Vec<_> = self.station.channels().map(|it| (it.peer, it.class)).collect();
+                    for (peer, class) in channels {
+                        self.station.put(now, peer, class, &Record::Reset(node));
+                    }
+                }
+                Notice::ToClient(client, record) => self.station.put(now, client, Class::Requests, &record),
+                Notice::ClientLeft(client) => self.remove_client(client),
+            }
+        }
+    }
+
+    fn remove_client(&mut self, client: StationId) {
+        self.ports.remove_client(client);
+        self.station.forget(client, Class::Requests);
+    }
+
+    fn remove_silent_clients(&mut self, now: Micros) {
+        self.next_client_check = now + CLIENT_SILENCE_MAX / 10;
+        let silent = self.station.channels().filter(|it| is_client(it.peer) && now > it.heard_at + CLIENT_SILENCE_MAX);
+        silent.map(|channel| channel.peer).collect::<Vec<_>>().into_iter().for_each(|it| self.remove_client(it));
+    }
+
+    pub fn step(&mut self, now: Micros, wires: &mut (impl Wires + NodeWires)) {
+        if now >= self.next_client_check {
+            self.remove_silent_clients(now);
+        }
+        self.ports.write_round(now, wires);
+        self.send_notices(now);
+        self.station.step(now, wires, &mut self.ports);
+    }
+
+    /// When `step` is next needed if nothing arrives.
+    pub fn deadline(&self) -> Micros {
+        self.station.deadline().min(self.ports.deadline()).min(self.next_client_check)
+    }
+
+    /// Nothing that arrives before this time can leave for a node or a machine before it, so a driver may sleep until
+    /// then, or until the deadline if that is sooner, and spare itself a wake-up for each packet.
+    pub fn resting_until(&self) -> Micros {
+        self.ports.next_round().min(self.station.router.next_round(Group::Machines))
+    }
+}

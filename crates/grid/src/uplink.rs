@@ -1,0 +1,270 @@
+//! A client's station. It keeps links to two machines, and reaches every node through them.
+
+use crate::port::read_all;
+use crate::ports::credit_for;
+use crate::record::{CREDIT_BYTES, Record};
+use crate::router::Group;
+use crate::station::{Inbox, Station};
+use crate::switch::CLIENT_SILENCE_MAX;
+use crate::topology::{Machine, Neighbours, Topology};
+use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires};
+use lanternfall_model::{Error, Map, Micros, NodeId, Set, ShardMap};
+use std::collections::VecDeque;
+
+/// What may wait for one node's credit. Past it, that node is reset.
+const WAITING_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Debug, PartialEq)]
+pub enum Arrival {
+    Frame {
+        from: NodeId,
+        frame: Vec<u8>,
+    },
+    /// Frames to or from this node have been lost, and it no longer knows the client.
+    Reset(NodeId),
+}
+
+/// Between this client and one node.
+#[derive(Default)]
+struct Talk {
+    machine: StationId,
+    used_credit: usize,
+    waiting: VecDeque<Vec<u8>>,
+    waiting_bytes: usize,
+}
+
+#[derive(Default)]
+struct Talks {
+    by_node: Map<NodeId, Talk>,
+    /// The machines that have this client's credentials.
+    greeted: Set<StationId>,
+    credited: Vec<NodeId>,
+    arrivals: VecDeque<Arrival>,
+}
+
+pub struct Uplink {
+    station: Station,
+    credentials: Vec<u8>,
+    topology: Topology,
+    homes: Map<NodeId, StationId>,
+    /// The machine on each path.
+    ways: [StationId; 2],
+    is_pinned: bool,
+    talks: Talks,
+    next_heartbeat: Micros,
+}
+
+impl Uplink {
+    /// `id` comes from the machine `first`, whose link the driver reports next. A pinned client uses no other machine.
+    /// Each node is handed `credentials` before this client's frames. `seed` must differ at every start.
+    pub fn new(
+        id: StationId,
+        first: StationId,
+        is_pinned: bool,
+        credentials: Vec<u8>,
+        seed: u64,
+        settings: Settings,
+    ) -> Uplink {
+        Uplink {
+            station: Station::new(id, seed, &settings),
+            credentials,
+            topology: Topology::of(&ShardMap::default()),
+            homes: Map::default(),
+            ways: [first; 2],
+            is_pinned,
+            talks: Talks::default(),
+            next_heartbeat: 0,
+        }
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.station.router.counters
+    }
+
+    /// The machines that it links to, or is trying to.
+    pub fn ways(&self) -> [StationId; 2] {
+        self.ways
+    }
+
+    /// Call it before the first `send`, and with each newer map.
+    pub fn set_map(&mut self, now: Micros, map: &ShardMap) {
+        self.topology = Topology::of(map);
+        for machine in &self.topology.machines {
+            self.homes.extend(machine.nodes.iter().map(|node| (*node, machine.id)));
+        }
+        let is_unfit = [self.topology.machine(self.ways[0]).is_none(), self.ways[0] == self.ways[1]];
+        for path in [0, 1] {
+            if is_unfit[path] || self.topology.machine(self.ways[path]).is_none() {
+                self.replace_way(now, path);
+            }
+        }
+        self.set_neighbours(now);
+    }
+
+    /// Paths from machines that share no row or column share no machine either.
+    fn replace_way(&mut self, now: Micros, path: usize) {
+        let other = self.topology.machine(self.ways[1 - path]).map_or([usize::MAX; 3], |machine| machine.place);
+        let random = &mut self.station.router.random;
+        let fitness = |machine: &&Machine| {
+            let is_apart = [machine.place[0] != other[0], machine.place[1..] != other[1..]];
+            (!self.ways.contains(&machine.id), is_apart.into_iter().filter(|it| *it).count(), random.u32(..))
+        };
+        if let Some(machine) = self.topology.machines.iter().max_by_key(fitness).filter(|_| !self.is_pinned) {
+            self.ways[path] = machine.id;
+            self.next_heartbeat = now;
+        }
+    }
+
+    fn set_neighbours(&mut self, now: Micros) {
+        let ways = self.ways.iter().filter_map(|way| self.topology.machine(*way));
+        let neighbours = Neighbours {
+            wanted: ways.map(|machine| (machine.id, machine.address.clone())).collect(),
+            first_hops: self.topology.machines.iter().map(|machine| (machine.id, self.ways)).collect(),
+        };
+        self.station.router.set_neighbours(now, neighbours);
+    }
+
+    pub fn link_opened(&mut self, now: Micros, link: LinkId, machine: StationId) {
+        self.station.router.link_opened(now, link, machine, Opening::Dialled);
+        self.next_heartbeat = now;
+    }
+
+    pub fn link_closed(&mut self, now: Micros, link: LinkId) {
+        self.station.router.link_closed(now, link);
+    }
+
+    /// Tries another machine in its place.
+    pub fn dial_failed(&mut self, now: Micros, machine: StationId) {
+        self.station.router.dial_failed(now, machine);
+        if let Some(path) = self.ways.iter().position(|way| *way == machine).filter(|_| !self.is_pinned) {
+            self.replace_way(now, path);
+            self.set_neighbours(now);
+            self.station.router.put_off_dial(now, self.ways[path]);
+        }
+    }
+
+    /// On an error, close the link.
+    pub fn handle_packet(&mut self, now: Micros, link: LinkId, packet: &[u8]) -> Result<(), Error> {
+        self.station.handle_packet(now, link, packet, &mut self.talks)
+    }
+
+    pub fn poll_arrival(&mut self) -> Option<Arrival> {
+        self.talks.arrivals.pop_front()
+    }
+
+    /// A frame for a node that no map has named is dropped.
+    pub fn send(&mut self, now: Micros, node: NodeId, frame: &[u8]) {
+        let Some(&machine) = self.homes.get(&node) else { return };
+        let talk = self.talks.by_node.entry(node).or_default();
+        talk.machine = machine;
+        if talk.waiting.is_empty() && talk.used_credit < CREDIT_BYTES {
+            talk.used_credit += credit_for(frame);
+            self.put(now, machine, &Record::ClientFrame { node, frame });
+        } else if talk.waiting_bytes < WAITING_BYTES_MAX {
+            talk.waiting_bytes += frame.len();
+            talk.waiting.push_back(frame.to_vec());
+        } else {
+            self.talks.reset(node);
+            self.put(now, machine, &Record::Reset(node));
+        }
+    }
+
+    fn put(&mut self, now: Micros, machine: StationId, record: &Record) {
+        let channel = self.station.channel(now, machine, Class::Requests);
+        if self.talks.greeted.insert(machine) {
+            channel.widen(now);
+            channel.put(now, &Record::Credentials(&self.credentials));
+        }
+        channel.put(now, record);
+    }
+
+    fn send_waiting(&mut self, now: Micros, node: NodeId) {
+        while let Some(talk) = self.talks.by_node.get_mut(&node).filter(|talk| talk.used_credit < CREDIT_BYTES)
+            && let Some(frame) = talk.waiting.pop_front()
+        {
+            talk.waiting_bytes -= frame.len();
+            talk.used_credit += credit_for(&frame);
+            let machine = talk.machine;
+            self.put(now, machine, &Record::ClientFrame { node, frame: &frame });
+        }
+    }
+
+    fn machines_in_use(&self) -> Vec<StationId> {
+        self.station.channels().map(|channel| channel.peer).collect()
+    }
+
+    /// Lets every node forget this client at once. No acknowledgement comes, so step until `has_output` is false.
+    pub fn say_goodbye(&mut self, now: Micros) {
+        for machine in self.machines_in_use() {
+            self.station.put(now, machine, Class::Requests, &Record::Goodbye);
+        }
+    }
+
+    /// Whether anything waits for the next round of packets.
+    pub fn has_output(&self) -> bool {
+        self.station.has_output(Group::Machines)
+    }
+
+    /// When the next packets may leave. Frames that are made just then travel as soon as any made earlier.
+    pub fn next_round(&self) -> Micros {
+        self.station.router.next_round(Group::Machines)
+    }
+
+    pub fn step(&mut self, now: Micros, wires: &mut impl Wires) {
+        while let Some(node) = self.talks.credited.pop() {
+            self.send_waiting(now, node);
+        }
+        // It goes on both paths, so each machine also learns the ways back.
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now + CLIENT_SILENCE_MAX / 3;
+            for machine in self.machines_in_use().into_iter().filter(|it| self.topology.machine(*it).is_some()) {
+                let channel = self.station.channel(now, machine, Class::Requests);
+                channel.widen(now);
+                channel.put_empty();
+            }
+        }
+        self.station.step(now, wires, &mut self.talks);
+    }
+
+    /// When `step` is next needed if nothing arrives or is sent.
+    pub fn deadline(&self) -> Micros {
+        if self.talks.credited.is_empty() { self.station.deadline().min(self.next_heartbeat) } else { 0 }
+    }
+}
+
+impl Talks {
+    fn reset(&mut self, node: NodeId) {
+        if self.by_node.remove(&node).is_some() {
+            self.arrivals.push_back(Arrival::Reset(node));
+        }
+    }
+}
+
+impl Inbox for Talks {
+    fn handle_payload(&mut self, machine: StationId, class: Class, _: Micros, payload: &[u8]) {
+        for record in read_all(payload) {
+            match record {
+                Ok(Record::ClientFrame { node, frame }) => {
+                    self.by_node.entry(node).or_default().machine = machine;
+                    self.arrivals.push_back(Arrival::Frame { from: node, frame: frame.to_vec() });
+                }
+                Ok(Record::Credit { node, bytes }) => {
+                    if let Some(talk) = self.by_node.get_mut(&node) {
+                        talk.used_credit = talk.used_credit.saturating_sub(bytes);
+                        self.credited.push(node);
+                    }
+                }
+                Ok(Record::Reset(node)) => self.reset(node),
+                Ok(_) | Err(_) => self.handle_reset(machine, class),
+            }
+        }
+    }
+
+    fn handle_reset(&mut self, machine: StationId, _: Class) {
+        self.greeted.remove(&machine);
+        let mut nodes: Vec<_> =
+            self.by_node.iter().filter(|(_, it)| it.machine == machine).map(|(id, _)| *id).collect();
+        nodes.sort_unstable();
+        nodes.into_iter().for_each(|node| self.reset(node));
+    }
+}
