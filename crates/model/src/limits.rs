@@ -25,20 +25,14 @@ pub const ACTIONS_PER_TURN: usize = 1_000;
 pub const ACTION_BYTES_PER_TURN: usize = 1 << 20;
 pub const LOG_LINES_PER_TURN: usize = 100;
 pub const LOG_LINE_BYTES: usize = 2_000;
-/// Undelivered sends, writes and calls of one creator from one shard to another, and their size to all shards.
-pub const QUEUED_MESSAGES: usize = 20_000;
-pub const QUEUED_MESSAGE_BYTES: usize = 32 << 20;
 /// Suspended handlers of one creator in one shard.
 pub const SUSPENDED_HANDLERS: usize = 100_000;
 /// One creator's objects, timers, watches and scripts in one shard.
 pub const CREATOR_BYTES: usize = 64 << 20;
 pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
 pub const WATCHED_PER_CREATOR: usize = 10_000;
-/// Remembered idempotency keys of one token holder in one shard.
-pub const KEYS_PER_HOLDER: usize = 1_000_000;
+/// The outcomes that one token holder's keys keep in one shard.
 pub const KEY_OUTCOME_BYTES_PER_HOLDER: usize = 128 << 20;
-/// Requests of one session to one shard whose answers the client has not reported as heard.
-pub const UNHEARD_REQUESTS: usize = 200_000;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
 pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
 pub const LIST_PAGE: usize = 1_000;
@@ -53,3 +47,72 @@ pub const TIMEOUT_MS: u32 = 60_000;
 pub const RESEND_WINDOW_MS: u64 = 10 * 60 * 1_000;
 pub const MADE_KEY_LIFE_MS: u64 = 3 * 60 * 1_000;
 pub const CALLER_KEY_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;
+
+/// How much a node's queues, windows and buffers hold. Filling one may delay or refuse work, and never changes an answer.
+///
+/// Servers use the default. The simulator draws small ones, so that a few hundred requests fill them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacities {
+    /// Past this much that is not yet saved, an owner takes no more work.
+    pub unsaved_bytes: usize,
+    /// A log entry is closed once it is this large.
+    pub entry_bytes: usize,
+    /// So is a frame, so that a lost one costs little and none outgrows a transport.
+    pub frame_bytes: usize,
+    /// A small request can have a large answer, so an owner sends about this much of them, and of first views, in a step.
+    pub step_bytes: usize,
+    /// Timers, waits and trades of each kind that come due in one step. More wait for the next.
+    pub due_per_step: usize,
+    /// One creator's waiting work in a shard, and the answers and messages that wait for the shard's log.
+    pub queue_length: usize,
+    /// What a queue takes, however long that makes it wait, while its shard catches up after a takeover.
+    pub backlog_length: usize,
+    /// One creator's requests that wait for another creator's objects in a shard.
+    pub guest_line: usize,
+    /// Requests that wait for one object to start, and the size of all that wait for one creator's.
+    pub parked_per_object: usize,
+    pub parked_bytes: usize,
+    /// Undelivered sends, writes and calls of one creator from one shard to another, and their size to all shards.
+    pub queued_messages: usize,
+    pub queued_message_bytes: usize,
+    /// How many of them may be on their way at once.
+    pub letter_window: usize,
+    /// Checking a trade reads all of its object's holds, so more than this wait their turn. Gifts wait from half as
+    /// many, so that they cannot keep purchases out.
+    pub holds_per_object: usize,
+    /// Requests that wait for undecided trades in a shard.
+    pub settling_requests: usize,
+    /// Messages that a backup's freeze puts off. Further ones are dropped, and their senders repeat them.
+    pub deferred_messages: usize,
+    /// Remembered idempotency keys of one token holder in one shard.
+    pub keys_per_holder: usize,
+    /// Requests of one session to one shard whose answers it has not reported as heard, and the memory that they pin.
+    pub unheard_requests: usize,
+    pub unheard_bytes: usize,
+}
+
+impl Default for Capacities {
+    fn default() -> Capacities {
+        Capacities {
+            unsaved_bytes: 16 << 20,
+            entry_bytes: 512 << 10,
+            frame_bytes: 128 << 10,
+            step_bytes: 1 << 20,
+            due_per_step: 5_000,
+            queue_length: 200_000,
+            backlog_length: 25_000,
+            guest_line: 8_192,
+            parked_per_object: 10_000,
+            parked_bytes: 32 << 20,
+            queued_messages: 20_000,
+            queued_message_bytes: 32 << 20,
+            letter_window: 4_096,
+            holds_per_object: 1_024,
+            settling_requests: 100_000,
+            deferred_messages: 200_000,
+            keys_per_holder: 1_000_000,
+            unheard_requests: 200_000,
+            unheard_bytes: 64 << 20,
+        }
+    }
+}

@@ -76,6 +76,7 @@ pub fn run(config: Config) -> Result<()> {
         boot: getrandom::u64()?,
         founding: first_map,
         snapshot_after_bytes: config.snapshot_after_bytes,
+        capacities: Default::default(),
         watchdog: Some(clock::stopwatch),
     };
     let core = Node::open(core_config, &mut folder, started);

@@ -2,6 +2,7 @@
 
 use crate::Ledger;
 use lanternfall_log::GroupStatus;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Name, NodeId, ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub struct Config {
     /// The map that the cluster was founded with, whose version is 1. A node that joined later may give any map.
     pub founding: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
+    pub capacities: Capacities,
     /// See `Engine::new`.
     pub watchdog: Option<fn() -> u64>,
 }

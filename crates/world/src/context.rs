@@ -2,12 +2,10 @@
 
 use crate::replica::Replicas;
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
 use std::collections::VecDeque;
-
-/// A frame is closed once it is this large, so that one lost frame costs little and none outgrows a transport.
-pub const FRAME_BYTES: usize = 128 << 10;
 
 pub struct Context {
     pub link: Link,
@@ -38,6 +36,7 @@ pub struct Link {
     pub unix_ms: u64,
     pub random: fastrand::Rng,
     pub routes: Routes,
+    pub capacities: Capacities,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
     pub to_self: Vec<PeerMessage>,
@@ -46,13 +45,14 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(me: NodeId, boot: u64, routes: Routes, now: Micros) -> Link {
+    pub fn new(me: NodeId, boot: u64, routes: Routes, capacities: Capacities, now: Micros) -> Link {
         Link {
             me,
             now,
             unix_ms: 0,
             random: fastrand::Rng::with_seed(boot),
             routes,
+            capacities,
             counters: Counters::default(),
             outputs: VecDeque::new(),
             to_self: Vec::new(),
@@ -68,7 +68,7 @@ impl Link {
         self.counters.messages_sent += 1;
         let frame = self.peer_frames.entry(to).or_insert_with(|| Vec::with_capacity(1024));
         wire::put(frame, &message);
-        if frame.len() >= FRAME_BYTES {
+        if frame.len() >= self.capacities.frame_bytes {
             self.counters.frames_sent += 1;
             self.outputs.push_back(Output::Peer { to, frame: std::mem::take(frame) });
         }
@@ -97,7 +97,7 @@ impl Link {
     pub fn send_to_client(&mut self, to: ClientId, message: &ToClient) {
         let frame = self.client_frames.entry(to).or_insert_with(|| Vec::with_capacity(1024));
         wire::put(frame, message);
-        if frame.len() >= FRAME_BYTES {
+        if frame.len() >= self.capacities.frame_bytes {
             self.outputs.push_back(Output::Client { to, frame: std::mem::take(frame) });
         }
     }

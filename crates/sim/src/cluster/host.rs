@@ -137,7 +137,8 @@ impl Cluster {
             boot: self.rng.u64(1..),
             founding: self.setup.map.clone(),
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
-            watchdog: None,
+            capacities: self.setup.capacities,
+            watchdog: self.setup.watchdog,
         };
         let now = self.now;
         let host = self.host_mut(id);

@@ -21,6 +21,7 @@ pub use requests::{create_op, event_op};
 use client::{Client, Connection};
 use fastrand::Rng;
 use lanternfall_log::Lane;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::LogLine;
@@ -36,6 +37,9 @@ pub struct Setup {
     pub begins_at: Micros,
     pub map: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
+    pub capacities: Capacities,
+    /// What the cores take for real time. Without it they only count their work.
+    pub watchdog: Option<fn() -> Micros>,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
@@ -64,6 +68,8 @@ impl Setup {
             begins_at: 0,
             map: Arc::new(map),
             snapshot_after_bytes: 64 << 10,
+            capacities: Capacities::default(),
+            watchdog: None,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,

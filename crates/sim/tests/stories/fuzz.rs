@@ -242,7 +242,14 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
             disk.remove(name).unwrap();
             disk.write_at(name, 0, &mutated(rng, bytes.clone())).unwrap();
             let founding = cluster.setup.map.clone();
-            let config = Config { node: 1, boot: 1, founding, snapshot_after_bytes: 32 << 10, watchdog: None };
+            let config = Config {
+                node: 1,
+                boot: 1,
+                founding,
+                snapshot_after_bytes: 32 << 10,
+                capacities: Default::default(),
+                watchdog: None,
+            };
             Node::open(config, &mut disk, 0).unwrap().step();
         }
         // Past the checksum, which is where a file's own header ends.

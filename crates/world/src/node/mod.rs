@@ -62,7 +62,7 @@ impl Node {
             time_shares: TimeShares::default(),
             placement: Default::default(),
             cx: Context {
-                link: Link::new(config.node, config.boot, Routes::new(map.clone()), now),
+                link: Link::new(config.node, config.boot, Routes::new(map.clone()), config.capacities, now),
                 replicas: Replicas::default(),
                 usage: Usage::default(),
                 abandoned: Vec::new(),

@@ -7,7 +7,7 @@
 use super::Owner;
 use super::gate::Gated;
 use super::queue::{Caller, Job};
-use super::sessions::{Address, Mark, NEVER, Taken, UNHEARD_BYTES, was_shed};
+use super::sessions::{Address, Mark, NEVER, Taken, was_shed};
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::{ClientId, Letters, PeerMessage};
@@ -93,7 +93,7 @@ impl Owner {
             let is_send = letter.waiter.is_none();
             // No one could be told that a send was refused, so it stays in its outbox until there is room.
             let asker = Some(&letter.sender.creator);
-            if self.sessions.is_clogged(id, seq)
+            if self.sessions.is_clogged(id, seq, self.capacities.unheard_bytes)
                 || (is_send && self.check_room_for(&letter.to, asker, cx.link.now).is_err())
             {
                 break;
@@ -134,7 +134,7 @@ impl Owner {
             return false;
         }
         // With no room for the answer, the only safe one is none.
-        if session.answers.len() >= limits::UNHEARD_REQUESTS {
+        if session.answers.len() >= self.capacities.unheard_requests {
             return true;
         }
         let room = if is_new { self.check_room_for(object, holder.as_creator(), cx.link.now) } else { Err(was_shed()) };
@@ -153,7 +153,8 @@ impl Owner {
     fn admit(&mut self, id: u64, seq: u64, object: Option<&Name>) -> Option<Origin> {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         let position = session.position(seq);
-        let is_full = session.outcomes.len() >= limits::UNHEARD_REQUESTS || session.outcome_bytes > UNHEARD_BYTES;
+        let is_full = session.outcomes.len() >= self.capacities.unheard_requests
+            || session.outcome_bytes > self.capacities.unheard_bytes;
         // With no room to remember a refusal, the only safe answer is none.
         if position.is_err() && is_full && session.expires_ms != NEVER {
             return None;

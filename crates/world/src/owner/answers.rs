@@ -6,10 +6,10 @@
 //! the session goes on to change or read the same object: otherwise the request would run again, after that later one.
 
 use super::Owner;
-use super::gate::{Gated, STEP_BYTES};
+use super::gate::Gated;
 use super::sessions::{Address, Mark, NEVER, was_shed};
 use crate::PeerMessage;
-use crate::context::{Context, FRAME_BYTES};
+use crate::context::Context;
 use crate::ledger::{Effect, Origin, outcome_bytes};
 use lanternfall_model::Code;
 use lanternfall_model::protocol::{Outcome, Reply, ToClient};
@@ -98,9 +98,9 @@ impl Owner {
     /// The sessions take turns, a frame at a time.
     pub(super) fn send_answers(&mut self, cx: &mut Context) {
         let (shard, reign, clock_ms, mut sent) = (self.shard, self.reign, self.clock_ms, 0);
-        while let Some(id) = self.sessions.answering.pop_front_if(|_| sent < STEP_BYTES) {
+        while let Some(id) = self.sessions.answering.pop_front_if(|_| sent < self.capacities.step_bytes) {
             let Some(session) = self.sessions.by_id.get_mut(&id) else { continue };
-            let frame_end = sent + FRAME_BYTES;
+            let frame_end = sent + self.capacities.frame_bytes;
             let fitting = session.answers.iter().take_while(|(_, outcome)| {
                 let has_room = sent < frame_end;
                 sent += if has_room { outcome_bytes(outcome) } else { 0 };

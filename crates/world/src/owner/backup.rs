@@ -18,8 +18,6 @@ use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, MS, Map, Micros, Name, SECOND};
 use std::sync::Arc;
 
-/// Past this, messages are dropped. Their senders repeat them.
-const DEFERRED_MESSAGES: usize = 200_000;
 /// A capture pins the memory of whatever changes after it.
 const CAPTURES: usize = 2;
 const CAPTURE_IDLE: Micros = 60 * SECOND;
@@ -55,7 +53,7 @@ impl Owner {
     pub fn unless_frozen(&mut self, cx: &mut Context, step: impl FnOnce(&mut Owner, &mut Context) + 'static) {
         if self.backups.freeze.is_none() {
             step(self, cx);
-        } else if self.backups.deferred.len() < DEFERRED_MESSAGES {
+        } else if self.backups.deferred.len() < self.capacities.deferred_messages {
             self.backups.deferred.push(Box::new(step));
         }
     }
@@ -67,7 +65,7 @@ impl Owner {
         if self.backups.freeze.is_none() {
             for step in std::mem::take(&mut self.backups.deferred) {
                 step(self, cx);
-                self.close_entry(super::ENTRY_BYTES);
+                self.close_entry(self.capacities.entry_bytes);
             }
         }
     }

@@ -11,9 +11,6 @@ use lanternfall_model::{Micros, Name, Packed, ShardId};
 use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
-/// A small request can have a large answer, so a step sends about this much of them, and of first views.
-pub const STEP_BYTES: usize = 1 << 20;
-
 pub enum Gated {
     Answer { session: u64, seq: u64, outcome: Outcome },
     ToShard(ShardId, PeerMessage),

@@ -7,7 +7,6 @@ use super::queue::{Caller, Job};
 use lanternfall_model::{Map, Name};
 use std::collections::VecDeque;
 
-const LINE_LENGTH: usize = 8_192;
 const HOSTS_AT_ONCE: usize = 8;
 
 #[derive(Default)]
@@ -38,8 +37,8 @@ impl Guests {
         self.turns.is_empty()
     }
 
-    pub fn has_room(&self, guest: &Name) -> bool {
-        self.lines.get(guest).is_none_or(|line| line.len() < LINE_LENGTH)
+    pub fn has_room(&self, guest: &Name, line_length: usize) -> bool {
+        self.lines.get(guest).is_none_or(|line| line.len() < line_length)
     }
 
     pub fn has_line(&self, guest: &Name) -> bool {

@@ -9,11 +9,6 @@ use crate::ledger::Effect;
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::{Code, Error, Items, Name, limits};
 
-/// Checking a trade reads all of its object's holds, so more than this wait their turn.
-const HOLDS_PER_OBJECT: usize = 1_024;
-/// Gifts wait sooner, so that they cannot keep purchases out.
-const HOLDS_BY_GIFT: usize = 512;
-
 impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
     /// An error means that no verdict would help.
@@ -63,7 +58,8 @@ impl Owner {
         if holds.iter().any(|hold| hold.trade == trade) {
             return;
         }
-        let is_crowded = holds.len() >= if wanted { HOLDS_PER_OBJECT } else { HOLDS_BY_GIFT } || self.is_log_full();
+        let is_crowded =
+            holds.len() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 } || self.is_log_full();
         let to = cx.link.routes.shard_of(&coordinator);
         let creator = || self.ahead.objects.get(&id).map(|object| &self.ahead.kind_of(object).creator);
         let is_ready = match offered_by {

@@ -83,7 +83,7 @@ impl Owner {
             Key::Made { born_ms, .. } => born_ms.saturating_sub(self.clock_ms) + limits::MADE_KEY_LIFE_MS,
         };
         let used = self.ahead.key_use.get(&holder).copied().unwrap_or_default();
-        if used.keys >= limits::KEYS_PER_HOLDER || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
+        if used.keys >= self.capacities.keys_per_holder || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
             return Err(Code::Overloaded.because("this token's quota of idempotency keys is full; none was forgotten"));
         }
         Ok(Claim::New(KeyClaim { hash, holder, slot: slot_of(&job.object), fingerprint, life_ms }))

@@ -45,12 +45,10 @@ use crate::ledger::{Effect, EntryHeader, Ledger, Object};
 use crate::replica::shortest;
 use crate::{Gauges, OwnedShard, PeerMessage};
 use bytes::Bytes;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot, wire};
 use std::sync::Arc;
 
-/// Past this much that is not yet saved, the owner takes no more work.
-const UNSAVED_BYTES: usize = 16 << 20;
-const ENTRY_BYTES: usize = 512 << 10;
 /// How often the clock is logged while timers wait, which bounds how late a whole-cluster restart makes them.
 const CLOCK_INTERVAL_MS: u64 = 1_000;
 /// And otherwise. A restart sets the clock back by this much at most, so the stamps that clients hold stay usable.
@@ -64,6 +62,7 @@ pub struct Owner {
     pub reign: Reign,
     pub saved: Ledger,
     ahead: Ledger,
+    capacities: Capacities,
     /// When the reign began, and what the shard's clock read then.
     since: Micros,
     clock_ms_since: u64,
@@ -107,6 +106,7 @@ impl Owner {
             ahead: saved.to_ahead(),
             sessions: sessions::Sessions::restore(&saved),
             saved,
+            capacities: cx.link.capacities,
             since: cx.link.now,
             clock_ms_since: clock_ms,
             clock_ms,
@@ -193,7 +193,7 @@ impl Owner {
     }
 
     fn is_log_full(&self) -> bool {
-        self.unsaved_bytes + self.entry.len() > UNSAVED_BYTES
+        self.unsaved_bytes + self.entry.len() > self.capacities.unsaved_bytes
     }
 
     /// The entries to propose, in order.

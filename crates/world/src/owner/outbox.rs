@@ -6,11 +6,11 @@
 
 use super::Owner;
 use super::gate::Gated;
-use crate::context::{Context, FRAME_BYTES, Link};
+use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect};
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, limits, wire};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, wire};
 use lanternfall_script::Answered;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,8 +20,6 @@ const PROBE_AFTER: Micros = 100 * MS;
 const RESEND_AFTER: Micros = 300 * MS;
 /// Gaps come in runs, and one resend mends them all.
 const REWIND_INTERVAL: Micros = 50 * MS;
-/// Letters of one channel that may be on their way at once.
-const WINDOW: usize = 4_096;
 /// An empty channel reports what it has heard this many times, since a report can be lost.
 const LAST_REPORTS: u8 = 3;
 
@@ -60,8 +58,9 @@ impl Outbox {
     pub fn check_room(&self, creator: &Name, to: &str, link: &Link) -> Result<(), Error> {
         let Some(&(session, bytes)) = self.creators.get(creator) else { return Ok(()) };
         let channel = self.channels.get(&(session, link.routes.shard_of(to)));
-        if bytes >= limits::QUEUED_MESSAGE_BYTES
-            || channel.is_some_and(|channel| channel.sent.len() + channel.unsent.len() >= limits::QUEUED_MESSAGES)
+        if bytes >= link.capacities.queued_message_bytes
+            || channel
+                .is_some_and(|channel| channel.sent.len() + channel.unsent.len() >= link.capacities.queued_messages)
         {
             return Err(Code::Overloaded.because("too many of this creator's sends, writes and calls are undelivered"));
         }
@@ -251,8 +250,10 @@ impl Owner {
         }
         batch.after = channel.sent.last().copied().unwrap_or(0);
         let mut bytes = 0;
-        while let Some(number) =
-            (channel.sent.len() < WINDOW && bytes < FRAME_BYTES).then(|| channel.unsent.pop_first()).flatten()
+        while let Some(number) = (channel.sent.len() < self.capacities.letter_window
+            && bytes < self.capacities.frame_bytes)
+            .then(|| channel.unsent.pop_first())
+            .flatten()
         {
             bytes += size_of(letter_at(number));
             channel.sent.insert(number);

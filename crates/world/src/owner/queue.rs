@@ -12,6 +12,7 @@ use super::rounds::Rounds;
 use crate::Sender;
 use crate::context::Context;
 use crate::ledger::{Object, Origin, Plans};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, wire};
 use lanternfall_script::{Engine, Ticket};
@@ -26,14 +27,9 @@ const OVERHEAD: u64 = 700;
 /// A queue is long if it has this many works, or if its usual works would take this long, beside its rivals'.
 const LONG_QUEUE: usize = 256;
 const LONG_WORK: u64 = 250_000_000;
-const QUEUE_LENGTH: usize = 200_000;
 /// What was loaded into the processor's cache for a request has left it again by then.
 const COLD_AFTER: Micros = 5 * MS;
 const WARMED_WORKS: usize = 32;
-/// What a queue takes, however long that makes it wait, while its shard catches up after a takeover.
-const BACKLOG_LENGTH: usize = 25_000;
-const PARKED_PER_OBJECT: usize = 10_000;
-const PARKED_BYTES: usize = 32 << 20;
 /// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
 const QUEUED_WATCHES: usize = 150_000;
 /// Each spawn queues an `_init`, which may spawn in turn.
@@ -117,11 +113,11 @@ impl Queue {
 
     /// `rivals` is how many queues share the core with it, itself included.
     #[inline]
-    fn has_room(&mut self, rivals: usize, now: Micros) -> bool {
+    fn has_room(&mut self, rivals: usize, most: usize, now: Micros) -> bool {
         let Some((oldest, _)) = self.works.front() else { return true };
         let length = self.works.len();
         let is_long = length >= LONG_QUEUE || (length * rivals) as u64 * self.spent > LONG_WORK * self.served.max(1);
-        length < QUEUE_LENGTH && self.pressure.has_room(*oldest, length, is_long, now)
+        length < most && self.pressure.has_room(*oldest, length, is_long, now)
     }
 
     fn end_turn(&mut self, spent: u64, has_more: bool) {
@@ -215,10 +211,16 @@ impl Queues {
 
     /// `asker` is the creator who asks, if any.
     #[inline]
-    fn check_room(&mut self, position: usize, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
+    fn check_room(
+        &mut self,
+        position: usize,
+        asker: Option<&Name>,
+        most: &Capacities,
+        now: Micros,
+    ) -> Result<(), Error> {
         let (queue, rivals) = (&mut self.all[position], self.rounds.len(false).max(1));
-        let has_room = queue.guest(asker).map(|guest| queue.guests.has_room(guest));
-        if !has_room.unwrap_or_else(|| queue.has_room(rivals, now)) {
+        let has_room = queue.guest(asker).map(|guest| queue.guests.has_room(guest, most.guest_line));
+        if !has_room.unwrap_or_else(|| queue.has_room(rivals, most.queue_length, now)) {
             return self.refuse(const { Name::new_static("creator queue is full") }, now);
         }
         let is_light = queue.is_light;
@@ -308,19 +310,25 @@ impl Owner {
         asker: Option<&Name>,
         now: Micros,
     ) -> Result<(), Error> {
-        if self.is_log_full() || self.gate.len() > QUEUE_LENGTH {
+        if self.is_log_full() || self.gate.len() > self.capacities.queue_length {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
         // Only a request can start a dormant object.
-        if self.queues.is_parked(id) && self.queues.parked[id].len() >= PARKED_PER_OBJECT && !self.is_dormant(id) {
+        if self.queues.is_parked(id)
+            && self.queues.parked[id].len() >= self.capacities.parked_per_object
+            && !self.is_dormant(id)
+        {
             return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
         let Some(position) = position else { return Ok(()) };
         let queue = &self.queues.all[position];
-        if self.is_catching_up(now) && queue.guest(asker).is_none() && queue.works.len() < BACKLOG_LENGTH {
+        if self.is_catching_up(now)
+            && queue.guest(asker).is_none()
+            && queue.works.len() < self.capacities.backlog_length
+        {
             return Ok(());
         }
-        self.queues.check_room(position, asker, now)
+        self.queues.check_room(position, asker, &self.capacities, now)
     }
 
     /// The same for the queue of the object's creator.
@@ -338,7 +346,7 @@ impl Owner {
         if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
             let (position, parked) = self.queues.parked_bytes.entry(name.clone()).or_insert((serving, 0));
             let (queue, bytes) = (&mut self.queues.all[*position], size_of::<Work>() + wire::encode(&job.op).len());
-            if queue.parked_bytes + bytes > PARKED_BYTES {
+            if queue.parked_bytes + bytes > self.capacities.parked_bytes {
                 return self.refuse_for_load(job, "too much is waiting for this creator's objects to start", cx);
             }
             (queue.parked_bytes, *parked) = (queue.parked_bytes + bytes, *parked + bytes);
@@ -453,7 +461,7 @@ impl Owner {
             let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
             queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);
             self.end_turns();
-            self.close_entry(super::ENTRY_BYTES);
+            self.close_entry(self.capacities.entry_bytes);
         }
         (spent, true)
     }

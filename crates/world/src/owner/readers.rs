@@ -4,7 +4,6 @@
 //! been told, because the gate opens only after an entry is applied to it.
 
 use super::Owner;
-use super::gate::STEP_BYTES;
 use super::queue::{Caller, Job};
 use super::requests::no_such_object;
 use crate::context::{Context, Link};
@@ -17,7 +16,6 @@ use std::collections::VecDeque;
 
 /// Its sender has asked again by then.
 const FETCH_LIFE: Micros = 400 * MS;
-const SETTLING: usize = 100_000;
 
 struct Followed {
     clients: Vec<(ClientId, Principal)>,
@@ -180,7 +178,7 @@ impl Owner {
             }
         }
         let mut bytes = 0;
-        while let Some((client, holder, id)) = joined.pop_front_if(|_| bytes < STEP_BYTES) {
+        while let Some((client, holder, id)) = joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
             let view = saved.view(&id);
             bytes += view.bytes();
             view.send_to(client, &holder, link);
@@ -199,7 +197,7 @@ impl Owner {
 
     /// Does the request once the transfers that are undecided now have their verdicts.
     pub(super) fn wait_until_settled(&mut self, job: Job, cx: &mut Context) {
-        if self.readers.settling_count >= SETTLING {
+        if self.readers.settling_count >= self.capacities.settling_requests {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
         self.open_line(&job);

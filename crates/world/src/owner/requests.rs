@@ -72,7 +72,7 @@ impl Owner {
             None => {
                 let (handler, _) = self.execute(job, cx);
                 assert!(handler.is_none(), "only an object that exists has handlers");
-                self.close_entry(super::ENTRY_BYTES);
+                self.close_entry(self.capacities.entry_bytes);
             }
         }
     }

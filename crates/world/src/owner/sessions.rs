@@ -12,8 +12,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The expiry of a session of letters.
 pub const NEVER: u64 = u64::MAX;
-/// The memory that one client may pin in a shard by not reporting what it has heard.
-pub const UNHEARD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub enum Address {
@@ -199,9 +197,9 @@ impl Sessions {
     }
 
     /// Whether the session's oldest letter is stuck, and so much has piled up behind it that later ones must wait.
-    pub fn is_clogged(&self, id: u64, seq: u64) -> bool {
+    pub fn is_clogged(&self, id: u64, seq: u64, unheard_bytes: usize) -> bool {
         let session = &self.by_id[&id];
-        let is_full = session.outcome_bytes + 48 * session.outcomes.len() > UNHEARD_BYTES;
+        let is_full = session.outcome_bytes + 48 * session.outcomes.len() > unheard_bytes;
         is_full && session.heard > 0 && session.position(seq) == Err(session.outcomes.len())
     }
 

@@ -9,9 +9,6 @@ use lanternfall_model::{Name, Packed};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
 
-/// How many are queued in one step. More than that wait for the next.
-const BURST: usize = 5_000;
-
 /// An alarm for each timer that is not yet queued: when, whose and which.
 ///
 /// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
@@ -81,7 +78,7 @@ impl Owner {
     }
 
     pub(super) fn fire_timers(&mut self, cx: &Context) {
-        for _ in 0..BURST {
+        for _ in 0..self.capacities.due_per_step {
             if self.timers.next_ms().is_none_or(|due_ms| due_ms > self.clock_ms) {
                 return;
             }

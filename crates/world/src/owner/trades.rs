@@ -22,8 +22,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 const RESEND_AFTER: Micros = 150 * MS;
 const PAUSE_MAX: Micros = 40 * MS;
-/// How many trades look again, and how many messages are repeated, in one step.
-const BURST: usize = 4_000;
 
 /// Counts of zero cost nothing to name, and would be read again with every hold on the other side.
 #[inline]
@@ -385,12 +383,12 @@ impl Owner {
 
     pub(super) fn retry_trades(&mut self, cx: &mut Context) {
         let now = cx.link.now;
-        let mut burst = 0..BURST;
+        let mut burst = 0..self.capacities.due_per_step;
         while self.trades.paused.first().is_some_and(|(due, _)| *due <= now) && burst.next().is_some() {
             let (_, number) = self.trades.paused.pop_first().expect("just seen");
             self.retry(number, cx);
         }
-        let mut burst = 0..BURST;
+        let mut burst = 0..self.capacities.due_per_step;
         while !burst.is_empty()
             && let Some((_, to, resend)) = self.trades.resends.pop_front_if(|(due, ..)| *due <= now)
         {

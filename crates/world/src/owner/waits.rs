@@ -13,9 +13,6 @@ use std::collections::hash_map::Entry;
 /// Queued in place of a ticket, for a handler that must run its first turn again.
 pub const START_AGAIN: Ticket = Ticket::MAX;
 
-/// How many waits end in one step. More than that wait for the next.
-const BURST: usize = 5_000;
-
 /// The object, its life and the lock's name.
 pub type LockKey = (Name, u32, Name);
 
@@ -111,7 +108,7 @@ impl Owner {
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
-        for _ in 0..BURST {
+        for _ in 0..self.capacities.due_per_step {
             let due = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms);
             let Some(&(_, id, ticket)) = due else { return };
             self.handlers.deadlines.pop_first();

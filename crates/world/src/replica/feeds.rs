@@ -4,7 +4,7 @@
 //! other. Watermarks go out only straight after every marked topic has.
 
 use super::{Replicas, shortest};
-use crate::context::{FRAME_BYTES, Link};
+use crate::context::Link;
 use crate::table::Table;
 use crate::{Feed, Mark, News, Pace, PeerMessage, Source, Subscribe, View};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, SECOND, ShardId};
@@ -101,7 +101,7 @@ impl Stream {
         let mut rest = std::mem::take(&mut self.news).into_iter();
         loop {
             let (mut news, mut bytes) = (Vec::new(), 0);
-            while let Some(mut next) = (bytes < FRAME_BYTES).then(|| rest.next()).flatten() {
+            while let Some(mut next) = (bytes < link.capacities.frame_bytes).then(|| rest.next()).flatten() {
                 bytes += 64;
                 if let News::View { view, age, .. } = &mut next {
                     *age = age.map(|vouched| link.now.saturating_sub(vouched));
