@@ -14,7 +14,7 @@ use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Items, Map, Name, Packed, Value};
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// Moving the progress bar for every object would make the lanes contend.
 const PROGRESS_STEP: u64 = 1_024;
@@ -41,7 +41,7 @@ impl Census {
     }
 
     fn count(&mut self, id: &str, state: &Packed, items: &Items, progress: &ProgressBar) {
-        let hasher = self.items.hasher().clone();
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
         self.digest = self.digest.wrapping_add(hasher.hash_one((id, items.0.bytes())));
         for (item, count) in items.iter() {
             *self.items.entry(item.to_vec()).or_default() += i128::from(count);

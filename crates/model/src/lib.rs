@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod error;
+mod hashing;
 mod id;
 mod items;
 mod json;
@@ -14,16 +15,13 @@ mod routes;
 pub mod wire;
 
 pub use error::{Code, Error};
+pub use hashing::{Map, Seeded, Set, repeat_hashes_from};
 pub use id::*;
 pub use items::{Items, Offer};
 pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
 pub use name::Name;
 pub use packed::{Packed, Value};
 pub use routes::{Route, Routes};
-
-/// Hash maps with a fixed seed, so that a simulated run repeats exactly.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
-pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 
 /// A reading of one machine's monotonic clock, or a span of it, in microseconds.
 pub type Micros = u64;

@@ -12,7 +12,7 @@ use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag};
 use fastrand::Rng;
 use lanternfall_client::Peek;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
-use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of};
+use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of, repeat_hashes_from};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -37,6 +37,7 @@ struct Run<'a> {
 }
 
 pub fn run_seed(seed: u64, options: Options) -> Report {
+    repeat_hashes_from(seed);
     let mut rng = Rng::with_seed(seed);
     let scenario = Scenario::draw(seed, options.nodes, &mut rng);
     let plan = workload::generate(&scenario, &mut rng.fork());

@@ -7,8 +7,8 @@
 //! whole table in one step after all. Such writes go to an *overlay* instead, and each pays a little towards a copy.
 //! A snapshot usually lets go of its clone before most parts are paid for.
 
-use foldhash::fast::FixedState;
 use hashbrown::{HashTable, hash_table::Entry};
+use lanternfall_model::Seeded;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use std::hash::{BuildHasher, Hash};
 use std::{fmt, sync::Arc};
@@ -23,6 +23,7 @@ const COPIES_PER_WRITE: usize = 16;
 #[derive(Clone)]
 pub struct Table<K, V> {
     parts: Box<[Part<K, V>; PARTS]>,
+    hasher: Seeded,
     len: usize,
     /// How many entries may be copied now.
     credit: usize,
@@ -45,8 +46,8 @@ enum Writable<'a, K, V> {
 
 pub trait Key: Hash + Eq + Clone {
     #[inline]
-    fn hashed(&self) -> u64 {
-        FixedState::default().hash_one(self)
+    fn hashed(&self, hasher: &Seeded) -> u64 {
+        hasher.hash_one(self)
     }
 }
 
@@ -56,8 +57,8 @@ impl Key for crate::TradeId {}
 
 impl Key for lanternfall_model::Name {
     #[inline]
-    fn hashed(&self) -> u64 {
-        self.quick_hash(&FixedState::default())
+    fn hashed(&self, hasher: &Seeded) -> u64 {
+        self.quick_hash(hasher)
     }
 }
 
@@ -77,47 +78,48 @@ impl<K: Key, V: Clone> Part<K, V> {
     }
 
     #[inline]
-    fn writable(&mut self, hash: u64, key: &K, credit: &mut usize) -> Writable<'_, K, V> {
+    fn writable(&mut self, hash: u64, key: &K, hasher: &Seeded, credit: &mut usize) -> Writable<'_, K, V> {
         if Arc::strong_count(&self.base) > 1 {
             *credit += COPIES_PER_WRITE;
             match credit.checked_sub(self.base.len()) {
                 Some(left) => *credit = left,
-                None => return Writable::Overlay(self.place_in_overlay(hash, key)),
+                None => return Writable::Overlay(self.place_in_overlay(hash, key, hasher)),
             }
         }
-        Writable::Base(self.own())
+        Writable::Base(self.own(hasher))
     }
 
     #[cold]
-    fn place_in_overlay(&mut self, hash: u64, key: &K) -> &mut Option<V> {
+    fn place_in_overlay(&mut self, hash: u64, key: &K, hasher: &Seeded) -> &mut Option<V> {
         let is_key = |found: &K| found == key;
-        let place = self.overlay.get_or_insert_default().entry(hash, |it| is_key(&it.0), |it| it.0.hashed());
+        let place = self.overlay.get_or_insert_default().entry(hash, |it| is_key(&it.0), |it| it.0.hashed(hasher));
         let from_base = || (key.clone(), self.base.find(hash, |it| is_key(&it.0)).map(|(_, value)| value.clone()));
         &mut place.or_insert_with(from_base).into_mut().1
     }
 
     /// All the entries in one table, which is copied if it is shared.
     #[inline]
-    fn own(&mut self) -> &mut HashTable<(K, V)> {
+    fn own(&mut self, hasher: &Seeded) -> &mut HashTable<(K, V)> {
         let base = Arc::make_mut(&mut self.base);
         if let Some(overlay) = self.overlay.take() {
-            merge(base, *overlay);
+            merge(base, *overlay, hasher);
         }
         base
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+    fn iter(&self, hasher: &Seeded) -> impl Iterator<Item = (&K, &V)> {
         let overlay = self.overlay.as_deref();
-        let is_hidden = move |key: &K| overlay.is_some_and(|it| it.find(key.hashed(), |it| it.0 == *key).is_some());
+        let is_hidden =
+            move |key: &K| overlay.is_some_and(|it| it.find(key.hashed(hasher), |it| it.0 == *key).is_some());
         let older = self.base.iter().filter(move |(key, _)| !is_hidden(key)).map(|(key, value)| (key, value));
         older.chain(overlay.into_iter().flatten().filter_map(|(key, value)| Some((key, value.as_ref()?))))
     }
 }
 
 #[cold]
-fn merge<K: Key, V>(base: &mut HashTable<(K, V)>, overlay: Overlay<K, V>) {
+fn merge<K: Key, V>(base: &mut HashTable<(K, V)>, overlay: Overlay<K, V>, hasher: &Seeded) {
     for (key, value) in overlay {
-        match (base.entry(key.hashed(), |(found, _)| *found == key, |(found, _)| found.hashed()), value) {
+        match (base.entry(key.hashed(hasher), |(found, _)| *found == key, |(found, _)| found.hashed(hasher)), value) {
             (entry, Some(value)) => drop(entry.insert((key, value))),
             (Entry::Occupied(entry), None) => drop(entry.remove()),
             (Entry::Vacant(_), None) => {}
@@ -136,14 +138,14 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
-        let hash = key.hashed();
+        let hash = key.hashed(&self.hasher);
         self.parts[part_of(hash)].get(hash, key)
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let hash = key.hashed();
-        match self.parts[part_of(hash)].writable(hash, key, &mut self.credit) {
+        let hash = key.hashed(&self.hasher);
+        match self.parts[part_of(hash)].writable(hash, key, &self.hasher, &mut self.credit) {
             Writable::Base(base) => base.find_mut(hash, |(found, _)| found == key).map(|(_, value)| value),
             Writable::Overlay(value) => value.as_mut(),
         }
@@ -151,14 +153,14 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     #[inline]
     pub fn get_or_insert_with(&mut self, key: &K, make: impl FnOnce() -> V) -> &mut V {
-        let hash = key.hashed();
+        let hash = key.hashed(&self.hasher);
         let make = || {
             self.len += 1;
             make()
         };
-        match self.parts[part_of(hash)].writable(hash, key, &mut self.credit) {
+        match self.parts[part_of(hash)].writable(hash, key, &self.hasher, &mut self.credit) {
             Writable::Base(base) => {
-                let entry = base.entry(hash, |(found, _)| found == key, |(found, _)| found.hashed());
+                let entry = base.entry(hash, |(found, _)| found == key, |(found, _)| found.hashed(&self.hasher));
                 &mut entry.or_insert_with(|| (key.clone(), make())).into_mut().1
             }
             Writable::Overlay(value) => value.get_or_insert_with(make),
@@ -167,11 +169,12 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     #[inline]
     pub fn insert(&mut self, key: K, value: V) {
-        let hash = key.hashed();
-        match self.parts[part_of(hash)].writable(hash, &key, &mut self.credit) {
+        let hash = key.hashed(&self.hasher);
+        match self.parts[part_of(hash)].writable(hash, &key, &self.hasher, &mut self.credit) {
             Writable::Base(base) => {
                 let before = base.len();
-                base.entry(hash, |(found, _)| *found == key, |(found, _)| found.hashed()).insert((key, value));
+                base.entry(hash, |(found, _)| *found == key, |(found, _)| found.hashed(&self.hasher))
+                    .insert((key, value));
                 self.len += base.len() - before;
             }
             Writable::Overlay(old) => self.len += usize::from(old.replace(value).is_none()),
@@ -180,8 +183,8 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     #[inline]
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let hash = key.hashed();
-        let value = match self.parts[part_of(hash)].writable(hash, key, &mut self.credit) {
+        let hash = key.hashed(&self.hasher);
+        let value = match self.parts[part_of(hash)].writable(hash, key, &self.hasher, &mut self.credit) {
             Writable::Base(base) => base.find_entry(hash, |(found, _)| found == key).ok()?.remove().0.1,
             Writable::Overlay(value) => value.take()?,
         };
@@ -202,7 +205,7 @@ impl<K: Key, V: Clone> Table<K, V> {
         }
         let (mut hashes, mut sum) = ([0; 32], 0);
         loop {
-            let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed()).count();
+            let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed(&self.hasher)).count();
             for &hash in &hashes[..count] {
                 if let Some((key, value)) = self.parts[part_of(hash)].base.find(hash, |_| true) {
                     sum ^= key.as_ref().len() as u64 ^ touch(value);
@@ -217,11 +220,11 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     /// The order differs between copies of a shard, so no effect may depend on it.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.parts.iter().flat_map(|part| part.iter())
+        self.parts.iter().flat_map(|part| part.iter(&self.hasher))
     }
 
     pub fn iter_part(&self, part: usize) -> impl Iterator<Item = (&K, &V)> {
-        self.parts[part % PARTS].iter()
+        self.parts[part % PARTS].iter(&self.hasher)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&K, &mut V) -> bool) {
@@ -229,12 +232,12 @@ impl<K: Key, V: Clone> Table<K, V> {
     }
 
     pub fn retain_part(&mut self, part: usize, mut keep: impl FnMut(&K, &mut V) -> bool) {
-        let part = self.parts[part % PARTS].own();
+        let part = self.parts[part % PARTS].own(&self.hasher);
         let before = part.len();
         part.retain(|(key, value)| keep(key, value));
         self.len -= before - part.len();
         if part.len() < part.capacity() / 4 {
-            part.shrink_to_fit(|(key, _)| key.hashed());
+            part.shrink_to_fit(|(key, _)| key.hashed(&self.hasher));
         }
     }
 }
@@ -243,7 +246,7 @@ impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
         let empty = Arc::new(HashTable::new());
         let part = |_| Part { base: empty.clone(), overlay: None };
-        Table { parts: Box::new(std::array::from_fn(part)), len: 0, credit: 0 }
+        Table { parts: Box::new(std::array::from_fn(part)), hasher: Seeded::default(), len: 0, credit: 0 }
     }
 }
 
@@ -316,6 +319,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn keys_chosen_to_crowd_one_table_spread_over_another() {
+        let (mut known, mut other) = (Table::default(), Table::default());
+        (0..64_000_u64).for_each(|key| known.insert(key, ()));
+        known.iter_part(0).for_each(|(key, ())| other.insert(*key, ()));
+        assert!((0..PARTS).all(|part| other.iter_part(part).count() < other.len() / 4));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! `Marks` prevents. Or an answer may be overtaken on its way by a newer view, which `Overlaps` then shows instead.
 
 use lanternfall_model::protocol::{ObjectView, Outcome, Reply};
-use lanternfall_model::{Code, MS, Map, Micros, Name};
+use lanternfall_model::{Code, MS, Map, Micros, Name, Seeded};
 use std::hash::BuildHasher;
 
 const MARKS: usize = 1 << 15;
@@ -34,14 +34,14 @@ struct Mark {
 /// A replica holds all that was seen longer ago than its age. So a mark may be overwritten, as long as the slot
 /// remembers when: a peek whose bound reaches back to that moment asks the owner instead.
 #[derive(Default)]
-pub struct Marks(Vec<Mark>);
+pub struct Marks(Vec<Mark>, Seeded);
 
 impl Marks {
     fn slot(&mut self, id: &str) -> (&mut Mark, u64) {
         if self.0.is_empty() {
             self.0.resize(MARKS, Mark::default());
         }
-        let hash = <Map<(), ()>>::default().hasher().hash_one(id);
+        let hash = self.1.hash_one(id);
         (&mut self.0[hash as usize % MARKS], hash)
     }
 

@@ -22,7 +22,7 @@ use client::{Client, Connection};
 use fastrand::Rng;
 use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap};
+use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
 use lanternfall_world::LogLine;
 use std::collections::BTreeMap;
@@ -158,6 +158,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node of the map, and client 0 as the operator. No time has passed.
     pub fn new(setup: Setup) -> Cluster {
+        repeat_hashes_from(setup.seed);
         let mut cluster = Cluster {
             network: Network::default(),
             requests: Vec::new(),
@@ -291,6 +292,8 @@ impl Cluster {
             return false;
         };
         self.now = next.key().0;
+        // Tables that are made at different moments iterate in different orders, as they do on real servers.
+        repeat_hashes_from(self.setup.seed ^ next.key().1.rotate_left(32));
         match next.remove() {
             Event::Arrive(packet) => self.arrive(packet),
             Event::Wake(Address::Node(node)) => self.step_node(node),
