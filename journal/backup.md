@@ -11,7 +11,7 @@ negative count.
 | An epoch on every trade message, with a clone at the first message of a new epoch | No pause | A field and a check on the hottest path, and epochs that must survive failovers and splits |
 | **Put off three kinds of message until each shard has cloned** | Nothing is logged, and a failure only means a new try | Trades wait for two rounds of requests |
 
-Only the third was built. `crates/model/src/backup.rs` has the argument.
+Only the third was built. `crates/model/src/backup/mod.rs` has the argument.
 
 The first plan was to hold back the coordinator's two log effects, the verdict and its confirmation. That fails if a
 shard thaws as soon as it has cloned: a thawed coordinator commits, and a participant that has not cloned yet applies
@@ -64,5 +64,29 @@ because the shard had the handler's code but not yet the script's; the simulator
 with 10,000 sends waiting refused, as overload, the very request that would have started it.
 
 **Not solved.** One change of owner while the clones are being read starts the whole backup again. That is rare with a
-few nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it. A
-handler of over 440 KiB does not fit in a request, and is left out and counted.
+few nodes, and would be usual with 2,000. Logging the capture, so that every member keeps the clone, would mend it.
+
+## Leaving nothing out
+
+A handler of over 440 KiB did not fit in a restore's request, so the backup left it out, counted it, and exited 0. An
+escrow that had read nine 55 KB objects and taken a buyer's coins was such a handler, and the restored buyer had neither
+coins nor goods. We then went through the ledger field by field, and through the file's encoding, for others of the kind.
+
+| Lost or changed | Now |
+|---|---|
+| Large handlers | Any request of a restore may go in pieces, so there is no size limit left to meet |
+| Writes and calls on their way. Their handlers were told `timeout`, and an escrow that delivers by a call never delivered | They are posted again and answered |
+| Transfer history | It is kept, with a row for each hold that the backup settles |
+| A revocation that the taker's own map had yet to hear of | The list comes from the directory's capture |
+| In a half-restored cluster, a dormant object was saved as one whose `_init` was still to run | The backup fails |
+
+We also suspected that JSON would change the last digit of fractions. It changed none of 200, since the gateway turns on
+`serde_json`'s `float_roundtrip` for the whole program. A test now holds that.
+
+**Pieces are not logged.** Logging them needs a table in the ledger, and so a new snapshot format, for something that lives
+a few milliseconds. A new owner refuses the rest, and the restore sends that request again from its first piece.
+
+**Joining a call's two ends** was rejected above because letter numbers change. An idempotency key does it with no new
+mechanism. The backup gives every write and call a key. Its receiver is restored with that key, on the saved outcome or on
+the handler that is still running, and the letter that is posted again finds it as any retry would. The key includes the
+backup's random number, since sessions and letter numbers recur in a restored world that is backed up in turn.

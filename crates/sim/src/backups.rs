@@ -22,9 +22,9 @@ pub struct Taken {
 }
 
 impl Taken {
-    /// How many handlers and sends it caught under way.
+    /// How many handlers and letters it caught under way.
     pub fn unfinished(&self) -> usize {
-        self.pages.iter().map(|page| page.handlers.len() + page.sends.len()).sum()
+        self.pages.iter().map(|page| page.handlers.len() + page.letters.len()).sum()
     }
 
     pub fn total(&self, item: &str) -> u64 {

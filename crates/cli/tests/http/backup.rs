@@ -167,3 +167,62 @@ async fn a_restore_brings_back_suspended_handlers_undelivered_sends_and_keys() {
     let start = new.ok(1, "GET", "/v1/objects/near:start", "");
     assert_eq!((&start["state"]["runs"], &start["items"]), (&json!(1), &json!({ "coins": 5 })));
 }
+
+const ESCROW: &str = r#"
+local escrow = {}
+function escrow.buy(self, event)
+    local ids = {}
+    for n = 1, 15 do ids[n] = `catalogue{n}` end
+    local pages = world.read_all(ids)
+    world.trade({ with = event.avatar, take = { coins = 10 } })
+    self.state.shares = {}
+    for n = 1, 200 do self.state.shares[n] = n / 997 * 1.1 ^ n end
+    repeat world.sleep(200) until self.state.go
+    world.trade({ with = event.avatar, give = { sword = 1 } })
+    return #pages
+end
+function escrow.are_shares_exact(self)
+    for n = 1, 200 do
+        if self.state.shares[n] ~= n / 997 * 1.1 ^ n then return false end
+    end
+    return true
+end
+return escrow
+"#;
+
+#[test]
+fn a_restore_brings_back_large_handlers_history_and_every_digit() {
+    let old = world::start();
+    old.ok(1, "PUT", "/v1/scripts/escrow", ESCROW);
+    let pages = (1..=15).map(|n| json!({ "id": format!("catalogue{n}"), "state": { "text": "x".repeat(60_000) } }));
+    old.ok(1, "POST", "/v1/objects", pages.map(|line| format!("{line}\n")).collect::<String>());
+    old.ok(1, "PUT", "/v1/objects/eve", json!({ "items": { "coins": 10 } }));
+    old.ok(1, "PUT", "/v1/objects/fair:shop", json!({ "script": "escrow", "items": { "sword": 1 } }));
+    let purchase = json!({ "avatar": "eve", "offer": { "give": { "coins": 10 } } });
+    Visitor::operator(&old, 1).send("POST /v1/objects/fair:shop/events/buy?timeout_ms=100", purchase);
+    let history = |cluster: &Cluster| cluster.ok(1, "GET", "/v1/objects/eve/transfers", "");
+    let paid = wait_for("the payment", || Some(history(&old)).filter(|rows| rows.to_string().contains("coins")));
+    let file = old.dir().join("world.jsonl");
+    assert_eq!(succeed(command("backup", &old, &file))["suspended_handlers"], 1);
+
+    let new = Cluster::start(4);
+    succeed(command("restore", &new, &file));
+    assert_eq!(history(&new), paid);
+    assert_eq!(new.ok(1, "POST", "/v1/objects/fair:shop/events/are_shares_exact", "")["result"], true);
+    new.ok(1, "PATCH", "/v1/objects/fair:shop", json!({ "set": { "go": true } }));
+    let has_sword = || new.ok(1, "GET", "/v1/objects/eve", "")["items"] == json!({ "sword": 1 });
+    wait_for("the sword", || has_sword().then_some(()));
+}
+
+/// It has a send on its way to an object that has yet to start, and a handler whose call the file lacks.
+#[test]
+fn a_backup_of_the_first_release_restores() {
+    let new = Cluster::start(4);
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/http/backup-0.1.0.jsonl");
+    succeed(command("restore", &new, &file));
+    new.ok(1, "PATCH", "/v1/objects/far:end", json!({ "set": { "go": true } }));
+    let get = |id: &str| new.ok(1, "GET", &format!("/v1/objects/{id}"), "");
+    wait_for("the send", || (get("far:end")["state"]["heard"] == "sent").then_some(()));
+    wait_for("the handler", || (get("near:start")["state"]["ended"] == "timeout").then_some(()));
+    assert_eq!(get("near:start")["items"], json!({ "coins": 3 }));
+}

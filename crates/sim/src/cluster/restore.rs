@@ -3,9 +3,10 @@
 use super::{Cluster, Crash};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, Page, Plans, Script, address_of, rounds_of, shard_addresses};
+use lanternfall_model::backup::{Backup, Mail, Page, Plans, Round, Script};
+use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, Name, OPERATOR, Principal, Role, SECOND, Set, script_object_id};
+use lanternfall_model::{Error, OPERATOR, Principal, Role, SECOND, Set, script_object_id};
 
 impl Cluster {
     /// Each stage goes in any order. Somewhere among them an owner loses power, and stays down.
@@ -18,7 +19,9 @@ impl Cluster {
         }
         let crash_at = rng.usize(..requests.len());
         for (at, (id, request)) in requests.into_iter().enumerate() {
-            self.call(&id, Op::Backup(Box::new(request)))?;
+            for piece in pieces_of(request) {
+                self.call(&id, Op::Backup(Box::new(piece)))?;
+            }
             if let Some(owner) = self.owner_of(&id).filter(|_| at == crash_at) {
                 self.crash(owner, Crash::PowerLoss);
                 self.run_for(SECOND);
@@ -35,10 +38,13 @@ impl Cluster {
         self.wait(request).map(drop)
     }
 
-    fn stages(&self, pages: &[Page]) -> Vec<Vec<(Name, Backup)>> {
+    fn stages(&self, pages: &[Page]) -> Vec<Round> {
         let shards = shard_addresses(&self.map);
-        let sends: Vec<_> = pages.iter().flat_map(|page| &page.sends).map(|(_, send)| send.clone()).collect();
-        let mut dormant: Set<Name> = sends.iter().map(|send| send.from.clone()).collect();
+        let (mut mail, mut dormant) = (Mail::default(), Set::default());
+        for letter in pages.iter().flat_map(|page| &page.letters) {
+            dormant.insert(letter.from.clone());
+            mail.add(letter.clone());
+        }
         dormant.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
         let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for page in pages.iter().cloned() {
@@ -52,12 +58,15 @@ impl Cluster {
             for key in page.keys {
                 objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));
             }
+            objects.extend(page.answers.into_iter().filter_map(|answer| mail.restore_answer(answer)));
             for handler in page.handlers {
                 let code = page.sources.iter().find(|source| source.hash == handler.code);
                 let code = code.expect("a page holds its handlers' code").clone();
-                handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code }));
+                let caller = handler.caller.and_then(|letter| mail.newly_keyed(letter));
+                handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code, caller }));
             }
         }
-        [objects, handlers].into_iter().chain(rounds_of(sends)).chain([starts]).collect()
+        let history = history_rounds(pages.iter().flat_map(|page| page.transfers.clone()).collect(), &self.map);
+        [objects, handlers].into_iter().chain(history).chain(mail.rounds()).chain([starts]).collect()
     }
 }

@@ -64,6 +64,21 @@ function busy.call_until_heard(self: any, event: any)
     until is_heard
 end
 
+-- Neither the write nor the call has a key, and a timeout would end the handler.
+function busy.ask(self: any, event: any)
+    for _ = 1, 20 do
+        world.write(event.args, { add = { n = 100 } })
+        local count = world.call(event.args, "add_slowly")
+        self.state.trail ..= `{count} `
+    end
+end
+
+function busy.add_slowly(self: any)
+    self.state.n += 1
+    world.sleep(math.random(150))
+    return self.state.n
+end
+
 function busy.watch_later(self: any, event: any)
     self.state.n = 1
     world.sleep(1000)

@@ -4,10 +4,10 @@ use crate::backup::ask;
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::backup::{Backup, FREEZE_MS, Page, Settlement, shard_addresses};
-use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Transfer};
-use lanternfall_model::{Items, MS, SECOND};
-use lanternfall_sim::cluster::{Cluster, RequestId, Setup, event_op};
+use lanternfall_model::backup::{self, Backup, FREEZE_MS, Object, Page, Settlement, pieces_of, shard_addresses};
+use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Transfer, TransferRecord};
+use lanternfall_model::{Code, Items, MS, Packed, SECOND};
+use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -73,7 +73,7 @@ fn every_send_arrives_once_and_in_order_across_a_restore() {
         }
         old.run_for(20 * MS);
         let pages = back_up(&mut old, &mut random);
-        sends += pages.iter().map(|page| page.sends.len()).sum::<usize>();
+        sends += pages.iter().map(|page| page.letters.len()).sum::<usize>();
         handlers += pages.iter().map(|page| page.handlers.len()).sum::<usize>();
         let mut new = restore(&pages, &mut random);
         new.run_for(3 * SECOND);
@@ -124,7 +124,7 @@ fn restored_handlers_keep_their_locks_their_code_and_their_keys() {
         assert_eq!(new.field("till", "trail"), "first in, first out, second in, second out, ");
         assert_eq!(new.field("slow", "trail"), "init, event");
         assert_eq!(new.field("callee", "trail"), "callee in, callee out, ");
-        assert_eq!(new.field("caller", "trail"), "timeout, old code");
+        assert_eq!(new.field("caller", "trail"), "old code");
     }
 }
 
@@ -177,4 +177,82 @@ fn a_crowd_of_sends_does_not_keep_its_dormant_receiver_from_starting() {
     let mut new = restore(&back_up(&mut old, &mut random), &mut random);
     new.run_for(10 * SECOND);
     assert_eq!(new.field("slow", "n"), 20_000);
+}
+
+#[test]
+fn every_write_and_call_applies_once_and_is_answered_across_a_restore() {
+    let (mut letters, mut answers, mut callees) = (0, 0, 0);
+    for seed in 0..25 {
+        let ids = ["a", "b", "c", "d", "e", "f"];
+        let (mut old, mut random) = (world(seed, &ids), Rng::with_seed(seed));
+        for (at, id) in ids.iter().enumerate() {
+            old.begin_event(id, "ask", json!(ids[(at + 1) % ids.len()]));
+        }
+        old.run_for(20 * MS);
+        let pages = back_up(&mut old, &mut random);
+        letters += pages.iter().map(|page| page.letters.len()).sum::<usize>();
+        answers += pages.iter().map(|page| page.answers.len()).sum::<usize>();
+        callees += pages.iter().flat_map(|page| &page.handlers).filter(|handler| handler.caller.is_some()).count();
+        let mut new = restore(&pages, &mut random);
+        new.run_for(5 * SECOND);
+        let all: String = (1..=20).map(|number| format!("{} ", 101 * number)).collect();
+        ids.iter().for_each(|id| assert_eq!(new.field(id, "trail"), all, "seed {seed}, object {id}"));
+    }
+    assert!(letters.min(answers).min(callees) > 10, "too little was under way: {letters}, {answers}, {callees}");
+}
+
+#[test]
+fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
+    let mut settled = 0;
+    for seed in 0..10 {
+        let ids = ["a", "b", "c", "d", "e"];
+        let (mut old, mut random) = (world(seed, &ids), Rng::with_seed(seed));
+        old.hold(|message| matches!(message, PeerMessage::Commit { hold, .. } if hold % 2 == 0));
+        for turn in 0..30 {
+            old.begin_event(ids[turn % 5], "lend", json!(ids[(turn + 1 + turn / 10) % 5]));
+            old.run_for(random.u64(..MS));
+        }
+        let pages = back_up(&mut old, &mut random);
+        for row in pages.iter().flat_map(|page| &page.rows) {
+            let Ok(Reply::Transfers(live)) = old.call(&row.id, Op::Transfers { limit: 100 }) else { panic!() };
+            let saved = pages.iter().flat_map(|page| &page.transfers).filter(|transfer| transfer.id == row.id);
+            settled += saved.count().saturating_sub(live.len());
+        }
+        let mut new = restore(&pages, &mut random);
+        new.run_for(3 * SECOND);
+        for id in ids {
+            let Ok(Reply::Transfers(rows)) = new.call(id, Op::Transfers { limit: 100 }) else { panic!() };
+            let given = rows.iter().filter(|row| !row.gave.is_empty()).count();
+            assert_eq!((rows.len(), given), (24, 12), "seed {seed}, object {id}");
+            assert!(rows.is_sorted_by(|newer, older| newer.version >= older.version));
+        }
+    }
+    assert!(settled > 0, "no transfer was under way");
+}
+
+#[test]
+fn a_world_that_is_half_restored_cannot_be_backed_up() {
+    let mut cluster = world(1, &[]);
+    let object = Object { creator: "cleo".into(), script: None, state: Packed::NIL, items: Items::NONE, version: 1 };
+    ask(&mut cluster, &"half".into(), Backup::RestoreObject { object, is_dormant: true }).unwrap();
+    for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
+        ask(&mut cluster, &"half".into(), request).unwrap();
+    }
+    let refusal = ask(&mut cluster, &"half".into(), Backup::Page { take: 1, at: 0 }).unwrap_err();
+    assert_eq!(refusal.message, "a restore has not finished with half");
+}
+
+#[test]
+fn a_new_owner_refuses_the_rest_of_a_request_in_pieces() {
+    let (mut cluster, id) = (world(1, &[]), "a".into());
+    let (with, gave, got) = ("b".into(), Items::of([("coins", 1)]), Items::NONE);
+    let row = backup::Transfer { id: "a".into(), record: TransferRecord { with, gave, got, version: 1, unix_ms: 1 } };
+    let pieces = pieces_of(Backup::RestoreHistory(vec![row; 20_000]));
+    ask(&mut cluster, &id, pieces[0].clone()).unwrap();
+    cluster.crash(cluster.owner_of(&id).unwrap(), Crash::PowerLoss);
+    cluster.run_for(SECOND);
+    assert_eq!(ask(&mut cluster, &id, pieces[1].clone()).unwrap_err().code, Code::Refused);
+    pieces.into_iter().for_each(|piece| drop(ask(&mut cluster, &id, piece).unwrap()));
+    let pages = back_up(&mut cluster, &mut Rng::with_seed(1));
+    assert_eq!(pages.iter().map(|page| page.transfers.len()).sum::<usize>(), 20_000);
 }

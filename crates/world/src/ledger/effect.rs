@@ -3,6 +3,7 @@
 use super::*;
 use bytes::Bytes;
 use lanternfall_model::Packed;
+use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::{Outcome, Reply};
 
 /// Opens a log entry. The entry's effects follow, and are saved all together or not at all.
@@ -125,6 +126,8 @@ pub enum Effect {
     SkipTo {
         revision: u64,
     },
+    /// Transfers from a backup.
+    History(Vec<Transfer>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -317,6 +320,8 @@ impl Ledger {
             Effect::MapVersion(version) => self.map_version = version,
             Effect::Split { .. } => {}
             Effect::SkipTo { revision: least } => self.revision = revision.max(least),
+            Effect::History(_) if self.is_ahead => {}
+            Effect::History(transfers) => transfers.iter().for_each(|transfer| self.history.restore(transfer)),
         }
         Some(())
     }

@@ -3,6 +3,7 @@
 //! They are appended to one ring for the whole shard, and found by scanning it. A list for each object would cost
 //! every purchase a cache miss on each of eight copies.
 
+use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
 use lanternfall_model::{Items, Packed, wire};
 use serde::{Deserialize, Serialize};
@@ -21,36 +22,57 @@ pub struct History {
 /// The object, the other side, what it gave and got, its version, and the time.
 type Row<'a> = (&'a [u8], &'a str, &'a [u8], &'a [u8], u64, u64);
 
+fn rows_in(mut chunk: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || wire::take(&mut chunk).ok())
+}
+
+fn record_of((_, with, gave, got, version, unix_ms): Row) -> TransferRecord {
+    let (gave, got) = (Items(Packed::from_bytes(gave)), Items(Packed::from_bytes(got)));
+    TransferRecord { with: with.into(), gave, got, version, unix_ms }
+}
+
 impl History {
     pub fn push(&mut self, id: &str, with: &str, gave: &Items, got: &Items, version: u64, unix_ms: u64) {
         wire::put(&mut self.newest, &(id, with, gave, got, version, unix_ms));
-        if self.newest.len() >= CHUNK_BYTES {
+        if self.seal_if_full() {
+            // Two at a time, so that a ring which a restore overfilled goes back to its size.
+            self.full.drain(..self.full.len().saturating_sub(CHUNKS).min(2));
+        }
+    }
+
+    /// Drops nothing to make room, since a shard may inherit from several.
+    pub fn restore(&mut self, Transfer { id, record }: &Transfer) {
+        let TransferRecord { with, gave, got, version, unix_ms } = record;
+        wire::put(&mut self.newest, &(id, with, gave, got, version, unix_ms));
+        self.seal_if_full();
+    }
+
+    fn seal_if_full(&mut self) -> bool {
+        let is_full = self.newest.len() >= CHUNK_BYTES;
+        if is_full {
             self.full.push_back(self.newest.as_slice().into());
             self.newest.clear();
-            if self.full.len() > CHUNKS {
-                self.full.pop_front();
-            }
         }
+        is_full
     }
 
     pub fn bytes(&self) -> usize {
         self.full.iter().map(|chunk| chunk.len()).sum::<usize>() + self.newest.len()
     }
 
+    fn chunks(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.full.iter().map(|chunk| &**chunk).chain([self.newest.as_slice()])
+    }
+
+    /// Every row, oldest first, in runs that are cheap to skip.
+    pub fn runs(&self) -> impl Iterator<Item = impl Iterator<Item = Transfer>> {
+        let transfer = |row: Row| Transfer { id: String::from_utf8_lossy(row.0).into(), record: record_of(row) };
+        self.chunks().map(move |chunk| rows_in(chunk).map(transfer))
+    }
+
     /// Newest first.
     pub fn of(&self, id: &str, limit: usize) -> Vec<TransferRecord> {
-        let chunks = [self.newest.as_slice()].into_iter().chain(self.full.iter().rev().map(|chunk| &**chunk));
-        let found = chunks.flat_map(|mut chunk| {
-            let rows = std::iter::from_fn(|| wire::take::<Row>(&mut chunk).ok());
-            rows.filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>().into_iter().rev()
-        });
-        let record = |(_, with, gave, got, version, unix_ms): Row| TransferRecord {
-            with: with.into(),
-            gave: Items(Packed::from_bytes(gave)),
-            got: Items(Packed::from_bytes(got)),
-            version,
-            unix_ms,
-        };
-        found.take(limit).map(record).collect()
+        let own_in = |chunk| rows_in(chunk).filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>();
+        self.chunks().rev().flat_map(|chunk| own_in(chunk).into_iter().rev()).take(limit).map(record_of).collect()
     }
 }

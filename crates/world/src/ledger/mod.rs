@@ -52,7 +52,7 @@ pub struct Ledger {
     pub(crate) sessions: Table<u64, SavedSession>,
     pub(crate) keys: Table<u128, SavedKey>,
     pub(crate) key_use: Map<u64, KeyUse>,
-    history: History,
+    pub(crate) history: History,
     #[serde(skip)]
     sizes: Map<Name, usize>,
     /// The copy that runs ahead skips what only a new owner or a query of saved state needs.

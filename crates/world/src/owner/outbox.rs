@@ -181,6 +181,10 @@ impl Owner {
             }
             return self.remove_letter(number, cx);
         };
+        // A restore has yet to wake the handler. The letter will go again, and get the same receipt.
+        if self.backups.dormant.contains_key(&letter.sender.object) {
+            return;
+        }
         let (version, answer) = match outcome {
             Ok(Reply::Result { result, version }) => (Some(version), Ok(Answered::Value(result))),
             Ok(Reply::Version(version)) => (Some(version), Ok(Answered::Value(Packed::number(version as f64)))),

@@ -6,20 +6,21 @@
 use super::Owner;
 use super::queue::{Job, Work};
 use super::requests::no_such_object;
+use super::restore_letters::{UNLINKED, check_letter};
 use super::waits::START_AGAIN;
 use crate::context::Context;
 use crate::ledger::{Awaited, Effect, INIT_TIMER, KeyClaim, Origin, Progress, SavedHandler, Start, Timer};
 use crate::ledger::{FORMAT, TurnRecord, Watch};
-use crate::{Letter, Sender};
 use bytes::Bytes;
 use lanternfall_model::backup::{self, Backup};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Items, Name, Packed, Set, check_id, check_name, limits, wire};
+use lanternfall_model::{Code, Error, Items, Name, Packed, Set, Slot, check_id, check_name, limits, slot_of, wire};
 use lanternfall_script::{Invocation, Script};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_128;
 
-const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
+pub const DORMANT_UNTIL_MS: u64 = limits::COUNT_END;
 
 /// A suspended handler with nothing in it that names a shard, a session or a place in a log.
 #[derive(Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub struct HandlerFrame {
     is_init: bool,
     key: Option<Box<KeyClaim>>,
     notes: Bytes,
-    /// Its waits are due this long after its object starts.
+    /// Its waits are due this long after its object starts, and name letters by their numbers in the backup.
     progress: Progress,
 }
 
@@ -37,8 +38,9 @@ impl HandlerFrame {
     pub fn encode(SavedHandler { start, notes, progress }: &SavedHandler, clock_ms: u64) -> Vec<u8> {
         let mut progress = progress.clone();
         for wait in &mut progress.waits {
-            // A write or a call times out, as it would in an outage.
-            wait.due_ms = if wait.letter.take().is_some() { 0 } else { wait.due_ms.saturating_sub(clock_ms) };
+            // A letter sets out again, and needs time for that.
+            let least = wait.letter.map_or(0, |_| limits::DEFAULT_TIMEOUT_MS.into());
+            wait.due_ms = wait.due_ms.saturating_sub(clock_ms).max(least);
         }
         let Start { event, depth, is_init, origin, .. } = Start::clone(start);
         let (key, notes) = (origin.and_then(|origin| origin.key), notes.concat().into());
@@ -47,11 +49,12 @@ impl HandlerFrame {
 
     fn decode(bytes: &[u8]) -> Result<HandlerFrame, Error> {
         require(bytes.first() == Some(&FORMAT), "a handler was saved by another version")?;
-        let frame: HandlerFrame = wire::decode(&bytes[1..])?;
+        let mut frame: HandlerFrame = wire::decode(&bytes[1..])?;
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
         let mut tickets = Set::from_iter([START_AGAIN]);
-        for wait in &frame.progress.waits {
-            require(tickets.insert(wait.ticket) && wait.letter.is_none(), "a handler's waits are damaged")?;
+        for wait in &mut frame.progress.waits {
+            require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
+            wait.letter = wait.letter.map(|number| number | UNLINKED);
             if let Awaited::Trade { with, give, take, .. } = &wait.on {
                 check_id(with).and(give.check("give")).and(take.check("take"))?;
             }
@@ -71,9 +74,15 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
             require(object.version < limits::COUNT_END / 2, "the version is too large")
         }
         Backup::RestoreKey(key) => require(key.life_ms <= limits::COUNT_END, "a key lives too long"),
-        Backup::RestoreSends(sends) => sends.iter().try_for_each(|send| {
-            check_name("creator", &send.from_creator).and(check_name("handler", &send.name))?;
-            check_id(&send.to).and(send.args.check("a send's args"))
+        Backup::RestoreLetters(letters) => letters.iter().try_for_each(check_letter),
+        Backup::RestoreAnswer { letter, outcome } => {
+            let is_receipt = matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_)) | Err(_));
+            require(is_receipt, "a write or a call cannot have this outcome").and(check_letter(letter))
+        }
+        Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), check_letter),
+        Backup::RestoreHistory(transfers) => transfers.iter().try_for_each(|backup::Transfer { id, record }| {
+            check_id(id).and(check_id(&record.with)).and(record.gave.check("gave")).and(record.got.check("got"))?;
+            require(record.version < limits::COUNT_END / 2, "the version is too large")
         }),
         Backup::RestoreTimer(timer) => {
             let is_period = |ms| (limits::TIMER_PERIOD_MS_MIN..=limits::COUNT_END).contains(&ms);
@@ -89,21 +98,23 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
     }
 }
 
-fn require(holds: bool, fault: &str) -> Result<(), Error> {
+pub fn require(holds: bool, fault: &str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Code::Invalid.because(fault)) }
 }
 
 impl Owner {
-    pub(super) fn perform_restore(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn perform_restore(&mut self, mut job: Job, cx: &mut Context) {
         let (Op::Backup(request), id) = (&job.op, &job.object) else { unreachable!("the caller matched it") };
         let outcome = match &**request {
             Backup::RestoreObject { object, is_dormant } => self.restore_object(id, object, *is_dormant, cx),
             Backup::RestoreKey(key) => self.restore_key(key.clone(), cx),
-            Backup::RestoreHandler { frame, code } => match self.ahead.scripts.get(&code.hash).cloned() {
-                Some(script) => self.restore_suspended(id, frame, script, cx),
+            Backup::RestoreAnswer { letter, outcome } => self.restore_answer(letter, outcome, cx),
+            Backup::RestoreHistory(transfers) => self.restore_history(transfers, cx),
+            Backup::RestoreHandler { code, .. } => match self.ahead.scripts.get(&code.hash).cloned() {
+                Some(script) => self.restore_suspended(id, request, script, cx),
                 None => return self.begin_compile(job, cx),
             },
-            Backup::RestoreSends(sends) => Ok(self.restore_sends(id, sends, cx)),
+            Backup::RestoreLetters(letters) => self.restore_letters(id, letters, cx),
             Backup::RestoreTimer(timer) => self.restore_timer(id, timer.clone(), cx),
             Backup::Start { awaits_init, watches } => match self.dormant_kind(id) {
                 // A watcher must have its code, and a handler may become one.
@@ -115,9 +126,53 @@ impl Owner {
                 }
                 kind => kind.map(|kind| self.wake_restored(id, kind, *awaits_init, watches, cx)),
             },
+            &Backup::Piece { hash, at, is_last, ref bytes } => match self.add_piece(hash, at, is_last, bytes, cx) {
+                Ok(Some(whole)) => {
+                    job.op = Op::Backup(Box::new(whole));
+                    return self.perform_backup(job, cx);
+                }
+                taken => taken.map(|_| Reply::Version(0)),
+            },
             _ => unreachable!("the caller does these"),
         };
         self.answer_logged(job.origin, outcome, cx);
+    }
+
+    /// Returns the request once it is whole. Pieces are not logged, so a new owner refuses the rest of them.
+    fn add_piece(
+        &mut self,
+        hash: u128,
+        at: usize,
+        is_last: bool,
+        bytes: &[u8],
+        cx: &Context,
+    ) -> Result<Option<Backup>, Error> {
+        let mut whole = self.backups.pieces.remove(&hash).filter(|_| at > 0).unwrap_or_default().0;
+        if whole.len() != at {
+            return Err(Code::Refused.because("an earlier piece of this request is missing"));
+        }
+        whole.extend_from_slice(bytes);
+        if !is_last {
+            self.backups.pieces.insert(hash, (whole, cx.link.now));
+            return Ok(None);
+        }
+        require(xxh3_128(&whole) == hash, "the pieces do not make up their request")?;
+        let request = wire::decode(&whole)?;
+        require(!matches!(request, Backup::Piece { .. }), "a piece cannot come in pieces")?;
+        check_request(&request).map(|()| Some(request))
+    }
+
+    fn restore_history(&mut self, transfers: &[backup::Transfer], cx: &Context) -> Outcome {
+        transfers.iter().try_for_each(|transfer| self.check_not_split(slot_of(&transfer.id)))?;
+        // An object that is gone may be made again, and its versions must then be later than these.
+        let revision = transfers.iter().map(|transfer| transfer.record.version).max().unwrap_or(0);
+        self.record(Effect::SkipTo { revision }, cx);
+        self.record(Effect::History(transfers.to_vec()), cx);
+        Ok(Reply::Version(0))
+    }
+
+    fn check_not_split(&self, slot: Slot) -> Result<(), Error> {
+        if self.ahead.has_slot(slot) { Ok(()) } else { Err(Code::Conflict.because("a shard split during the restore")) }
     }
 
     fn restore_object(&mut self, id: &Name, object: &backup::Object, is_dormant: bool, cx: &mut Context) -> Outcome {
@@ -158,9 +213,7 @@ impl Owner {
 
     fn restore_key(&mut self, key: backup::Key, cx: &Context) -> Outcome {
         let backup::Key { hash, holder, slot, fingerprint, life_ms, outcome } = key;
-        if !self.ahead.has_slot(slot) {
-            return Err(Code::Conflict.because("a shard split during the restore"));
-        }
+        self.check_not_split(slot)?;
         require(self.ahead.keys.get(&hash).is_none(), "a key is there twice")?;
         self.save_key(KeyClaim { hash, holder, slot, fingerprint, life_ms }, &outcome, cx);
         Ok(Reply::Version(0))
@@ -169,14 +222,18 @@ impl Owner {
     pub(super) fn restore_suspended(
         &mut self,
         id: &Name,
-        frame: &[u8],
+        request: &Backup,
         code: Arc<Script>,
         cx: &mut Context,
     ) -> Outcome {
-        let HandlerFrame { event, depth, is_init, key, notes, progress } = HandlerFrame::decode(frame)?;
+        let Backup::RestoreHandler { frame, caller, .. } = request else { unreachable!("the caller matched it") };
+        let HandlerFrame { event, depth, is_init, mut key, notes, progress } = HandlerFrame::decode(frame)?;
         let (kind, life) = (self.dormant_kind(id)?, self.life_of(id).expect("it is dormant"));
         let has_script = self.ahead.kinds[kind as usize].script.is_some();
         require(has_script && event.object == *id, "this object cannot take the handler")?;
+        if let Some(letter) = caller {
+            key = Some(Box::new(self.claim_for(letter)?));
+        }
         // Its caller's session is gone, so only a resend with its key can hear the outcome.
         let origin = key.map(|key| Origin { session: 0, seq: 0, key: Some(key), place: 0 });
         let start = Arc::new(Start { event, life, kind, script: code.hash, origin, depth, is_init });
@@ -198,13 +255,9 @@ impl Owner {
         }
     }
 
-    fn restore_sends(&mut self, id: &Name, sends: &[backup::Send], cx: &Context) -> Reply {
-        for backup::Send { from_creator: creator, to, name, args, .. } in sends.iter().cloned() {
-            let (session, sender) = (self.letter_session(&creator), Sender { object: id.clone(), creator, depth: 0 });
-            let op = Op::Event { name, args, avatar: None, offer: None };
-            self.post(Letter { session, sender, to, op, key: None, waiter: None }, cx);
-        }
-        Reply::Version(0)
+    pub(super) fn log_progress(&mut self, handler: u64, cx: &Context) {
+        let progress = self.handlers.by_id[&handler].progress.clone();
+        self.record(Effect::Suspend(Box::new(TurnRecord { handler, start: None, notes: Bytes::new(), progress })), cx);
     }
 
     fn wake_restored(
@@ -220,9 +273,11 @@ impl Owner {
         for handler in self.backups.dormant.remove(id).unwrap_or_default() {
             let dormant = self.handlers.by_id.get_mut(&handler).expect("nothing ends a dormant handler");
             is_in_init |= dormant.start.is_init;
-            dormant.progress.waits.iter_mut().for_each(|wait| wait.due_ms = wait.due_ms.saturating_add(self.clock_ms));
-            let turn = TurnRecord { handler, start: None, notes: Bytes::new(), progress: dormant.progress.clone() };
-            self.record(Effect::Suspend(Box::new(turn)), cx);
+            for wait in &mut dormant.progress.waits {
+                wait.due_ms = wait.due_ms.saturating_add(self.clock_ms);
+                wait.letter.take_if(|number| *number & UNLINKED != 0);
+            }
+            self.log_progress(handler, cx);
             self.restore_waits(handler, cx);
         }
         if awaits_init {

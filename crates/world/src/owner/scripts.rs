@@ -346,9 +346,7 @@ impl Owner {
         let creator = self.scripts.compiling.remove(&number).expect("the caller checked");
         let job = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::pop_front).expect("it was compiling");
         let outcome = script.and_then(|script| match &job.op {
-            Op::Backup(request) if let Backup::RestoreHandler { frame, .. } = &**request => {
-                self.restore_suspended(&job.object, frame, Arc::new(script), cx)
-            }
+            Op::Backup(request) => self.restore_suspended(&job.object, request, Arc::new(script), cx),
             _ => self.deploy(&job.object, &creator, &script, cx),
         });
         self.answer_logged(job.origin, outcome, cx);

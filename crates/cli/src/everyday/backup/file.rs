@@ -1,7 +1,8 @@
 //! A backup on disk: JSON Lines, from a header to a summary with a checksum of all that came before it.
 
 use anyhow::{Context, bail};
-use lanternfall_model::{Name, backup};
+use lanternfall_model::backup::{self, Body, LetterId};
+use lanternfall_model::{Name, Packed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,7 +12,8 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::Xxh3;
 
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
+const OLDEST_FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -29,13 +31,26 @@ pub enum Line {
         plans: Option<backup::Plans>,
     },
     Key(backup::Key),
-    Send(backup::Send),
+    Letter(backup::Letter),
+    /// Only in format 2, and read as a `Letter`.
+    Send {
+        from: Name,
+        from_creator: Name,
+        number: u64,
+        to: Name,
+        name: Name,
+        args: Packed,
+    },
+    Answer(backup::Answer),
+    Transfer(backup::Transfer),
     Source(backup::Source),
     Handler {
         object: Name,
         code: u128,
         #[serde(with = "hex")]
         frame: Vec<u8>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        caller: Option<LetterId>,
     },
     End {
         summary: Summary,
@@ -43,18 +58,30 @@ pub enum Line {
     },
 }
 
+impl Line {
+    fn upgraded(self) -> Line {
+        let Line::Send { from, from_creator, number, to, name, args } = self else { return self };
+        let (id, body) = (LetterId { session: 0, number }, Body::Send { name, args });
+        Line::Letter(backup::Letter { id, from, from_creator, depth: 0, to, body, key: None, is_key_new: false })
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Summary {
     pub objects: u64,
     pub scripts: u64,
     pub keys: u64,
     pub undelivered_sends: u64,
+    pub unanswered_writes_and_calls: u64,
     pub suspended_handlers: u64,
+    pub transfers: u64,
     /// Each item's total.
     pub items: BTreeMap<String, u128>,
     /// From the first freeze to the last capture.
     pub trades_paused_ms: u64,
-    /// Those past `backup::HANDLER_BYTES`.
+    /// Only a file of format 2 can lack any.
+    #[serde(skip_serializing)]
     pub suspended_handlers_left_out: u64,
 }
 
@@ -63,7 +90,11 @@ impl Summary {
         match line {
             Line::Script(_) => self.scripts += 1,
             Line::Key(_) => self.keys += 1,
-            Line::Send(_) => self.undelivered_sends += 1,
+            Line::Letter(backup::Letter { body: Body::Send { .. }, .. }) | Line::Send { .. } => {
+                self.undelivered_sends += 1
+            }
+            Line::Letter(_) => self.unanswered_writes_and_calls += 1,
+            Line::Transfer(_) => self.transfers += 1,
             Line::Handler { .. } => self.suspended_handlers += 1,
             Line::Object { contents, .. } => {
                 self.objects += 1;
@@ -71,22 +102,17 @@ impl Summary {
                     *self.items.entry(String::from_utf8_lossy(item).into()).or_default() += u128::from(count);
                 }
             }
-            Line::LanternfallBackup { .. } | Line::Source(_) | Line::End { .. } => {}
+            Line::LanternfallBackup { .. } | Line::Answer(_) | Line::Source(_) | Line::End { .. } => {}
         }
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Summary { objects, scripts, keys, undelivered_sends: sends, suspended_handlers: handlers, .. } = self;
-        write!(
-            f,
-            "{objects} objects, {scripts} scripts, {keys} keys, {sends} sends and {handlers} suspended handlers"
-        )?;
-        match self.suspended_handlers_left_out {
-            0 => Ok(()),
-            count => write!(f, "; {count} more handlers were too large, and are left out"),
-        }
+        let Summary { objects, scripts, keys, transfers, suspended_handlers: handlers, .. } = self;
+        let messages = self.undelivered_sends + self.unanswered_writes_and_calls;
+        write!(f, "{objects} objects, {scripts} scripts, {keys} keys, {transfers} rows of history, ")?;
+        write!(f, "{messages} messages and {handlers} suspended handlers")
     }
 }
 
@@ -147,9 +173,9 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
         let line = serde_json::from_str(text);
         match (&line, std::mem::replace(&mut has_begun, true)) {
             _ if has_ended => bail!("line {number} comes after the backup's end"),
-            (Ok(Line::LanternfallBackup { format: FORMAT, .. }), false) => {}
+            (Ok(Line::LanternfallBackup { format: OLDEST_FORMAT..=FORMAT, .. }), false) => {}
             (Ok(Line::LanternfallBackup { format, .. }), false) => {
-                bail!("the backup has format {format}, and this version reads format {FORMAT}")
+                bail!("the backup has format {format}, and this version reads formats {OLDEST_FORMAT} to {FORMAT}")
             }
             (_, false) => bail!("the file is not one that `lanternfall backup` wrote"),
             (Ok(Line::End { checksum, .. }), _) if *checksum != format!("{:016x}", hash.digest()) => {
@@ -158,7 +184,7 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
             (line, _) => has_ended = matches!(line, Ok(Line::End { .. })),
         }
         hash.update(text.as_bytes());
-        return line.map(Some).with_context(|| format!("line {number} of the backup is damaged"));
+        return line.map(Line::upgraded).map(Some).with_context(|| format!("line {number} of the backup is damaged"));
     };
     Ok(std::iter::from_fn(move || next().transpose()))
 }
@@ -166,7 +192,7 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lanternfall_model::{Items, Packed};
+    use lanternfall_model::Items;
 
     #[test]
     fn no_change_to_a_byte_before_the_end_line_goes_unnoticed() {

@@ -5,14 +5,19 @@ use super::{call, count, progress};
 use crate::everyday::Common;
 use anyhow::Context;
 use indicatif::ProgressBar;
-use lanternfall_client::{Call, Client};
-use lanternfall_model::backup::{Backup, Plans, Script, Send, Source, address_of, rounds_of, shard_addresses};
+use lanternfall_client::{Call, Client, Pipeline};
+use lanternfall_model::backup::{Backup, Mail, Plans, Script, Source, Transfer};
+use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, Map, Name, OPERATOR, Principal, Role, Set, limits, script_object_id};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+/// In requests, of which a piece counts as many.
 const IN_FLIGHT: usize = 4_000;
+const PIECE_WEIGHT: usize = 50;
+/// For the pieces before a request's last. If one fails, so does the last.
+const UNHEEDED: u64 = u64::MAX;
 /// A restore cannot be resumed, so it waits out a failover whatever the deadline that was asked for.
 const TIMEOUT_MS: u32 = limits::TIMEOUT_MS;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
@@ -37,7 +42,8 @@ struct Outline {
     revocations: Vec<u64>,
     scripts: Vec<Script>,
     sources: Map<u128, Source>,
-    sends: Vec<Send>,
+    mail: Mail,
+    transfers: Vec<Transfer>,
     timers: usize,
     /// The objects that have anything to run.
     dormant: Set<Name>,
@@ -55,11 +61,12 @@ impl Outline {
                     outline.timers += plans.timers.len();
                     outline.dormant.insert(id);
                 }
-                Line::Object { .. } | Line::Key(_) => {}
-                Line::Send(send) => {
-                    outline.dormant.insert(send.from.clone());
-                    outline.sends.push(send);
+                Line::Object { .. } | Line::Key(_) | Line::Answer(_) | Line::Send { .. } => {}
+                Line::Letter(letter) => {
+                    outline.dormant.insert(letter.from.clone());
+                    outline.mail.add(letter);
                 }
+                Line::Transfer(transfer) => outline.transfers.push(transfer),
                 Line::Source(source) => drop(outline.sources.insert(source.hash, source)),
                 Line::Handler { object, code, .. } => {
                     anyhow::ensure!(outline.sources.contains_key(&code), "a handler of {object} has no source");
@@ -84,7 +91,8 @@ fn calls_of(
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let Outline { revocations, scripts, sources, sends, timers, dormant, summary } = Outline::read(&args.file)?;
+    let Outline { revocations, scripts, sources, mail, transfers, timers, dormant, summary } =
+        Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
@@ -93,22 +101,24 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let revoked = revocations.iter().map(|token| Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(*token)))));
-    let (first, rounds): (Vec<Call>, _) = (revoked.chain(previous).collect(), rounds_of(sends));
+    let (first, map): (Vec<Call>, _) = (revoked.chain(previous).collect(), client.map());
+    let rounds: Vec<_> = history_rounds(transfers, &map).into_iter().chain(mail.rounds()).collect();
     let others = first.len() + dormant.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
     let progress =
         progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
-    let map = client.map();
     let shards = shard_addresses(&map);
     let objects_and_keys = |line| match line {
         Line::Object { id, contents: object, .. } => {
             vec![(id.clone(), Backup::RestoreObject { object, is_dormant: dormant.contains(&id) })]
         }
         Line::Key(key) => vec![(address_of(key.slot, &shards, &map).clone(), Backup::RestoreKey(key))],
+        Line::Answer(answer) => mail.restore_answer(answer).into_iter().collect(),
         _ => Vec::new(),
     };
     let handlers_and_timers = |line| match line {
-        Line::Handler { object, code, frame } if let Some(code) = sources.get(&code) => {
-            vec![(object, Backup::RestoreHandler { frame, code: code.clone() })]
+        Line::Handler { object, code, frame, caller } if let Some(code) = sources.get(&code) => {
+            let caller = caller.and_then(|letter| mail.newly_keyed(letter));
+            vec![(object, Backup::RestoreHandler { frame, code: code.clone(), caller })]
         }
         Line::Object { id, plans: Some(plans), .. } => {
             plans.timers.into_iter().map(|timer| (id.clone(), Backup::RestoreTimer(timer))).collect()
@@ -128,14 +138,41 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         send_all(&client, calls_of(&args.file, objects_and_keys)?, &progress).await?;
         send_all(&client, calls_of(&args.file, handlers_and_timers)?, &progress).await?;
         for round in rounds {
-            send_all(&client, round.into_iter().map(|(id, sends)| Ok(call(&id, sends, TIMEOUT_MS))), &progress).await?;
+            send_all(&client, round.into_iter().map(|(id, batch)| Ok(call(&id, batch, TIMEOUT_MS))), &progress).await?;
         }
         send_all(&client, calls_of(&args.file, starts)?, &progress).await
     };
     stages.await.context("the restore stopped part of the way; run it again on a new, empty cluster")?;
     progress.finish_and_clear();
+    if let count @ 1.. = summary.suspended_handlers_left_out {
+        eprintln!("warning: the version that wrote this backup left out {count} large suspended handlers");
+    }
     common.answer(&summary, format!("restored {summary}"));
     Ok(())
+}
+
+/// A call, as one request or as its pieces.
+struct Pieces(Vec<Call>);
+
+impl Pieces {
+    fn of(whole: Call) -> Pieces {
+        Pieces(match whole.op {
+            Op::Backup(request) => {
+                pieces_of(*request).into_iter().map(|piece| call(&whole.object, piece, TIMEOUT_MS)).collect()
+            }
+            _ => vec![whole.timeout_ms(TIMEOUT_MS)],
+        })
+    }
+
+    fn weight(&self) -> usize {
+        1 + (self.0.len() - 1) * PIECE_WEIGHT
+    }
+
+    fn submit(&self, tag: u64, pipeline: &mut Pipeline) {
+        for (left, piece) in (0..self.0.len()).rev().zip(&self.0) {
+            pipeline.submit(if left == 0 { tag } else { UNHEEDED }, piece.clone());
+        }
+    }
 }
 
 /// Makes all the calls, in any order, and repeats for a while those that were not done for load.
@@ -145,27 +182,29 @@ async fn send_all(
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
     let (mut calls, mut pipeline) = ((0..).zip(calls), client.pipeline());
-    let (mut sent, mut outcomes) = (Map::default(), Vec::new());
+    let (mut sent, mut weight, mut outcomes) = (Map::default(), 0, Vec::new());
     let mut last_progress = Instant::now();
     loop {
-        for (tag, call) in calls.by_ref().take(IN_FLIGHT - sent.len()) {
-            let call = call?.timeout_ms(TIMEOUT_MS);
-            sent.insert(tag, call.clone());
-            pipeline.submit(tag, call);
+        while let Some((tag, call)) = (weight < IN_FLIGHT).then(|| calls.next()).flatten() {
+            let pieces = Pieces::of(call?);
+            pieces.submit(tag, &mut pipeline);
+            weight += pieces.weight();
+            sent.insert(tag, pieces);
         }
         if sent.is_empty() {
             return Ok(());
         }
         pipeline.drain(&mut outcomes).await;
+        outcomes.retain(|(tag, _)| *tag != UNHEEDED);
         let is_patient = last_progress.elapsed().as_millis() < TIMEOUT_MS.into();
         let (before, answered) = (sent.len(), outcomes.len());
         for (tag, outcome) in outcomes.drain(..) {
             match outcome {
-                Ok(_) => drop(sent.remove(&tag)),
+                Ok(_) => weight -= sent.remove(&tag).expect("it was sent").weight(),
                 Err(error) if is_patient && matches!(error.code, Code::Overloaded | Code::Refused) => {
-                    pipeline.submit(tag, sent[&tag].clone());
+                    sent[&tag].submit(tag, &mut pipeline);
                 }
-                Err(error) => return Err(error).with_context(|| sent[&tag].object.clone()),
+                Err(error) => return Err(error).with_context(|| sent[&tag].0[0].object.clone()),
             }
         }
         let done = before - sent.len();

@@ -10,6 +10,7 @@ use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Set};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const TRIES: u32 = 8;
@@ -19,8 +20,8 @@ const FREEZE_STEP_MS: u32 = 250;
 const PAGES_IN_FLIGHT: usize = 16;
 
 #[derive(clap::Args)]
-#[command(after_help = "Kept: objects, items, scripts, timers, watches, suspended handlers, undelivered sends,
-idempotency keys and revocations. Not kept: transfer history and logs.")]
+#[command(after_help = "It holds objects, items, scripts, timers, watches, suspended handlers, scripts' messages that
+are on their way, transfer history, idempotency keys and revocations.")]
 pub struct Args {
     /// Where to write it. An existing file is replaced only by a complete backup
     file: PathBuf,
@@ -35,13 +36,17 @@ struct Attempt<'a> {
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
-    let mut tries = 0;
+    let (mut tries, mut interrupted) = (0, std::pin::pin!(tokio::signal::ctrl_c()));
     let summary = loop {
         tries += 1;
         count(&client, timeout_ms).await?;
         let take = getrandom::u64().expect("the system has randomness");
         let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms };
-        let failure = match attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)).await {
+        let saved = tokio::select! {
+            saved = attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)) => saved,
+            _ = &mut interrupted => Err(anyhow::anyhow!("interrupted")),
+        };
+        let failure = match saved {
             Ok(summary) => break summary,
             Err(failure) => failure,
         };
@@ -59,13 +64,18 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn lines_of(Page { scripts, rows, keys, sends, handlers, sources, .. }: Page) -> impl Iterator<Item = Line> {
+fn lines_of(page: Page) -> impl Iterator<Item = Line> {
+    let Page { scripts, rows, keys, letters, answers, transfers, handlers, sources, unix_ms: _, next: _, bytes: _ } =
+        page;
+    let handler = |Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
     (scripts.into_iter().map(Line::Script))
         .chain(rows.into_iter().map(|Row { id, object, plans, .. }| Line::Object { id, contents: object, plans }))
         .chain(keys.into_iter().map(Line::Key))
-        .chain(sends.into_iter().map(|(_, send)| Line::Send(send)))
+        .chain(letters.into_iter().map(Line::Letter))
+        .chain(answers.into_iter().map(Line::Answer))
+        .chain(transfers.into_iter().map(Line::Transfer))
         .chain(sources.into_iter().map(Line::Source))
-        .chain(handlers.into_iter().map(|Handler { object, code, frame }| Line::Handler { object, code, frame }))
+        .chain(handlers.into_iter().map(handler))
 }
 
 impl Attempt<'_> {
@@ -82,7 +92,8 @@ impl Attempt<'_> {
         let started = Instant::now();
         let captures = self.capture(freeze_ms).await?;
         writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
-        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), self.client.map().revoked.clone());
+        let map = captures.iter().find_map(|it| it.map.clone()).map_or_else(|| self.client.map(), Arc::new);
+        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), map.revoked.clone());
         writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens })?;
         let total = captures.iter().map(|it| it.objects).sum();
         let (settlement, mut sources) = (Settlement::of(captures), Set::default());
@@ -100,7 +111,6 @@ impl Attempt<'_> {
             waiting.extend(page.next.map(|at| (shard, at)));
             settlement.settle(&mut page);
             page.sources.retain(|source| sources.insert(source.hash));
-            writer.summary.suspended_handlers_left_out += page.handlers_left_out;
             lines_of(*page).try_for_each(|line| writer.write(&line))?;
             progress.set_position(writer.summary.objects + writer.summary.scripts);
         }

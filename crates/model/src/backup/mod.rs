@@ -9,17 +9,21 @@
 //! `Letters`, outcome (receiver), `Receipts`, out of the outbox, and only then is the outcome dropped. A send in an
 //! outbox is therefore undelivered exactly if no capture has its outcome.
 //!
+//! A write or a call has a handler to answer, so a restore posts it again even if it had arrived, under an idempotency
+//! key. Its receiver gets that key beforehand, with the outcome or with the handler that is still working on it.
+//!
 //! A restore makes the objects first. One with anything to run is *dormant*, and takes no event until its handlers,
-//! sends, timers and watches are all back. So nothing runs in a world that lacks a part.
+//! letters, timers and watches are all back. So nothing runs in a world that lacks a part.
 
-use crate::protocol::Outcome;
-use crate::{Items, Map, Name, Packed, Set, ShardMap, Slot, format_name, slot_of};
+mod restoring;
+
+pub use restoring::{Mail, Round, history_rounds, pieces_of};
+
+use crate::protocol::{Outcome, TransferRecord, Write};
+use crate::{Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
 
 pub const FREEZE_MS: u32 = 1_000;
-/// A larger suspended handler would not fit in a request beside its source, and is left out.
-pub const HANDLER_BYTES: usize = 440 << 10;
-const SENDS_BYTES: usize = 256 << 10;
 
 /// Only operators may ask. `take` is a random number that names one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,14 +42,20 @@ pub enum Backup {
     RestoreObject { object: Object, is_dormant: bool },
     /// The request's object is any in the key's shard.
     RestoreKey(Key),
-    /// Gives a dormant object one of its suspended handlers.
-    RestoreHandler { frame: Vec<u8>, code: Source },
+    /// Gives the letter's receiver, which is the request's object, the outcome under the letter's key.
+    RestoreAnswer { letter: Box<Letter>, outcome: Outcome },
+    /// Adds these to the shard's history, oldest first.
+    RestoreHistory(Vec<Transfer>),
+    /// Gives a dormant object one of its suspended handlers. Its outcome will go under the key of `caller`.
+    RestoreHandler { frame: Vec<u8>, code: Source, caller: Option<Box<Letter>> },
     /// Gives a dormant object one of its timers.
     RestoreTimer(Timer),
     /// Posts these in order, from the request's object, which may be gone. This comes after every handler and key.
-    RestoreSends(Vec<Send>),
+    RestoreLetters(Vec<Letter>),
     /// Wakes a dormant object, and starts its watches. This comes last.
     Start { awaits_init: bool, watches: Vec<Watch> },
+    /// Part of a request whose encoding has this hash. If an earlier part is missing it is `refused`: send all again.
+    Piece { hash: u128, at: usize, is_last: bool, bytes: Vec<u8> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,9 +64,11 @@ pub struct Captured {
     pub last_slot: Slot,
     /// The holds that are committed: each participant, and its hold's number.
     pub verdicts: Vec<(Name, u64)>,
-    /// The letters that have an outcome here: each one's session and number.
-    pub received: Vec<(u64, u64)>,
+    /// The letters that have an outcome here.
+    pub received: Vec<LetterId>,
     pub objects: u64,
+    /// From the directory's shard. A client's own map may lack the latest revocation.
+    pub map: Option<ShardMap>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,12 +76,15 @@ pub struct Page {
     pub scripts: Vec<Script>,
     pub rows: Vec<Row>,
     pub keys: Vec<Key>,
-    /// Each with its letter's session.
-    pub sends: Vec<(u64, Send)>,
+    pub letters: Vec<Letter>,
+    pub answers: Vec<Answer>,
+    /// Oldest first. A shard's come before its rows, whose holds may add later ones.
+    pub transfers: Vec<Transfer>,
     pub handlers: Vec<Handler>,
     /// The code of `handlers`.
     pub sources: Vec<Source>,
-    pub handlers_left_out: u64,
+    /// The time of the shard's latest change.
+    pub unix_ms: u64,
     pub next: Option<u64>,
     pub bytes: usize,
 }
@@ -103,6 +118,7 @@ pub struct Object {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hold {
     pub number: u64,
+    pub coordinator: Name,
     pub debit: Items,
     pub credit: Items,
 }
@@ -142,15 +158,49 @@ pub struct Key {
     pub outcome: Outcome,
 }
 
+/// What a letter was known by in the world that was backed up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LetterId {
+    pub session: u64,
+    /// Orders one object's letters.
+    pub number: u64,
+}
+
+/// A script's send, write or call that was on its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Send {
+pub struct Letter {
+    pub id: LetterId,
     pub from: Name,
     pub from_creator: Name,
-    /// Orders one object's sends.
-    pub number: u64,
+    pub depth: u8,
     pub to: Name,
-    pub name: Name,
-    pub args: Packed,
+    pub body: Body,
+    /// Every write and call has one.
+    pub key: Option<Name>,
+    /// The script gave no key, so the backup made one.
+    pub is_key_new: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Body {
+    Send { name: Name, args: Packed },
+    Call { name: Name, args: Packed, offer: Option<Offer> },
+    Write(Write),
+}
+
+/// The outcome of a write or a call, which its sender may not have heard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub letter: LetterId,
+    pub outcome: Outcome,
+}
+
+/// A row of an object's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub id: Name,
+    pub record: TransferRecord,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,6 +210,8 @@ pub struct Handler {
     pub code: u128,
     /// Its event, notes and waits, which only an owner can read.
     pub frame: Vec<u8>,
+    /// The call that it will answer.
+    pub caller: Option<LetterId>,
 }
 
 /// The code that a handler began with. Its script may have been deployed again since.
@@ -174,7 +226,7 @@ pub struct Source {
 #[derive(Default)]
 pub struct Settlement {
     verdicts: Set<(Name, u64)>,
-    received: Set<(u64, u64)>,
+    received: Set<LetterId>,
 }
 
 impl Settlement {
@@ -197,28 +249,13 @@ impl Settlement {
             for hold in holds.drain(..).filter(|hold| self.is_committed(id, hold)) {
                 object.items = object.items.minus(&hold.debit).plus(&hold.credit);
                 object.version = object.version.max(hold.number);
+                let Hold { coordinator: with, debit: gave, credit: got, .. } = hold;
+                let record = TransferRecord { with, gave, got, version: object.version, unix_ms: page.unix_ms };
+                page.transfers.push(Transfer { id: id.clone(), record });
             }
         }
-        page.sends.retain(|(session, send)| !self.received.contains(&(*session, send.number)));
+        page.letters.retain(|letter| letter.key.is_some() || !self.received.contains(&letter.id));
     }
-}
-
-/// The requests that restore these sends. Each round must be answered before the next begins, to keep their order.
-pub fn rounds_of(mut sends: Vec<Send>) -> Vec<Vec<(Name, Backup)>> {
-    sends.sort_by_key(|send| send.number);
-    let mut batches: Map<(usize, Name), Vec<Send>> = Map::default();
-    let mut bytes_before: Map<Name, usize> = Map::default();
-    for send in sends {
-        let bytes = bytes_before.entry(send.from.clone()).or_default();
-        let round = *bytes / SENDS_BYTES;
-        *bytes += 512 + send.args.bytes().len();
-        batches.entry((round, send.from.clone())).or_default().push(send);
-    }
-    let mut rounds = vec![Vec::new(); batches.keys().map(|(round, _)| round + 1).max().unwrap_or(0)];
-    for ((round, from), sends) in batches {
-        rounds[round].push((from, Backup::RestoreSends(sends)));
-    }
-    rounds
 }
 
 /// One id in each shard, in order of slot. Requests are routed by their object, so these address whole shards.

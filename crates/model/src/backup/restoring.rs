@@ -1,0 +1,84 @@
+//! How a restore shapes its requests.
+
+use super::{Answer, Backup, Letter, LetterId, Transfer, address_of, shard_addresses};
+use crate::{Map, Name, ShardMap, slot_of, wire};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_128;
+
+const PIECE_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 128 << 10;
+
+/// Requests that may go in any order. Each round must be answered before the next begins.
+pub type Round = Vec<(Name, Backup)>;
+
+/// The request itself if it is small. Otherwise its pieces, which go in order, and of which the last gets its outcome.
+pub fn pieces_of(request: Backup) -> Vec<Backup> {
+    let whole = wire::encode(&request);
+    if whole.len() <= PIECE_BYTES {
+        return vec![request];
+    }
+    let hash = xxh3_128(&whole);
+    let piece = |(at, bytes): (usize, &[u8])| Backup::Piece {
+        hash,
+        at,
+        is_last: at + bytes.len() == whole.len(),
+        bytes: bytes.to_vec(),
+    };
+    (0..).step_by(PIECE_BYTES).zip(whole.chunks(PIECE_BYTES)).map(piece).collect()
+}
+
+/// Batches the rows for each address, in their order.
+fn rounds_of<T: Serialize>(rows: Vec<T>, address: impl Fn(&T) -> Name, request: fn(Vec<T>) -> Backup) -> Vec<Round> {
+    let mut batches: Map<(usize, Name), Vec<T>> = Map::default();
+    let mut bytes_before: Map<Name, usize> = Map::default();
+    for row in rows {
+        let address = address(&row);
+        let bytes = bytes_before.entry(address.clone()).or_default();
+        let round = *bytes / BATCH_BYTES;
+        *bytes += wire::encode(&row).len();
+        batches.entry((round, address)).or_default().push(row);
+    }
+    let mut rounds = vec![Vec::new(); batches.keys().map(|(round, _)| round + 1).max().unwrap_or(0)];
+    for ((round, address), rows) in batches {
+        rounds[round].push((address, request(rows)));
+    }
+    rounds
+}
+
+/// `transfers` has each object's oldest first.
+pub fn history_rounds(transfers: Vec<Transfer>, map: &ShardMap) -> Vec<Round> {
+    let shards = shard_addresses(map);
+    rounds_of(transfers, |transfer| address_of(slot_of(&transfer.id), &shards, map).clone(), Backup::RestoreHistory)
+}
+
+/// A backup's letters, and what became of those that had arrived.
+#[derive(Default)]
+pub struct Mail {
+    letters: Vec<Letter>,
+    /// Where the letters are whose keys were made by the backup, and so are news to their receivers.
+    newly_keyed: Map<LetterId, usize>,
+}
+
+impl Mail {
+    pub fn add(&mut self, letter: Letter) {
+        if letter.is_key_new {
+            self.newly_keyed.insert(letter.id, self.letters.len());
+        }
+        self.letters.push(letter);
+    }
+
+    /// The letter, if its receiver must be told its key.
+    pub fn newly_keyed(&self, id: LetterId) -> Option<Box<Letter>> {
+        self.newly_keyed.get(&id).map(|at| Box::new(self.letters[*at].clone()))
+    }
+
+    pub fn restore_answer(&self, Answer { letter, outcome }: Answer) -> Option<(Name, Backup)> {
+        self.newly_keyed(letter).map(|letter| (letter.to.clone(), Backup::RestoreAnswer { letter, outcome }))
+    }
+
+    pub fn rounds(&self) -> Vec<Round> {
+        let mut letters = self.letters.clone();
+        letters.sort_by_key(|letter| letter.id.number);
+        rounds_of(letters, |letter| letter.from.clone(), Backup::RestoreLetters)
+    }
+}

@@ -1,0 +1,202 @@
+//! Turns a captured ledger into a backup's pages.
+
+use super::requests::no_such_object;
+use super::restore::{DORMANT_UNTIL_MS, HandlerFrame};
+use super::scripts::{CURRENT, PREVIOUS, stored};
+use crate::Letter;
+use crate::directory::MAP_ID;
+use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, SavedSession};
+use crate::ledger::{Timer, Verdict, Watch, outcome_bytes};
+use crate::table::{Key, PARTS, Table};
+use lanternfall_model::backup::{self, Answer, Body, LetterId, Page, Row};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, Name, format_name, slot_of, wire};
+use std::sync::Arc;
+
+const PAGE_BYTES: usize = 256 << 10;
+const TABLES: u64 = 7;
+
+/// `at` is a part of one of the tables, and a position in it.
+pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
+    let Ledger { objects, keys, verdicts, outbox, sessions, handlers, unix_ms, .. } = ledger;
+    let mut export = Export { ledger, take, page: Page { unix_ms: *unix_ms, ..Page::default() } };
+    for part in at >> 32..TABLES * PARTS as u64 {
+        let from = at.max(part << 32);
+        match part / PARTS as u64 {
+            0 if part == 0 => export.history(from),
+            0 => {}
+            1 => export.part(objects, from, Export::object),
+            2 => export.part(keys, from, Export::key),
+            3 => export.part(verdicts, from, |export, _, verdict| export.transfer(verdict)),
+            4 => export.part(outbox, from, Export::letter),
+            5 => export.part(sessions, from, Export::answers),
+            _ => export.part(handlers, from, |export, _, handler| export.handler(handler)),
+        }
+        if export.page.next.is_some() {
+            break;
+        }
+    }
+    let is_dormant = |row: &&Row| {
+        let mut timers = ledger.plans.get(&row.id).into_iter().flat_map(|plans| &plans.timers);
+        timers.any(|timer| timer.name == INIT_TIMER && timer.due_ms == DORMANT_UNTIL_MS)
+    };
+    match export.page.rows.iter().find(is_dormant) {
+        Some(row) => Err(Code::Invalid.because(format!("a restore has not finished with {}", row.id))),
+        None => Ok(export.page),
+    }
+}
+
+/// Fills one page from a capture.
+struct Export<'a> {
+    ledger: &'a Ledger,
+    take: u64,
+    page: Page,
+}
+
+fn text(source: &[u8]) -> String {
+    String::from_utf8_lossy(source).into_owned()
+}
+
+impl Export<'_> {
+    fn rows<T>(&mut self, rows: impl Iterator<Item = T>, from: u64, add: impl Fn(&mut Self, T)) {
+        for (position, row) in (from..).zip(rows.skip(from as u32 as usize)) {
+            if self.page.bytes >= PAGE_BYTES {
+                self.page.next = Some(position);
+                return;
+            }
+            self.page.bytes += 64;
+            add(self, row);
+        }
+    }
+
+    fn part<K: Key, V: Clone>(&mut self, table: &Table<K, V>, from: u64, add: impl Fn(&mut Self, &K, &V)) {
+        self.rows(table.iter_part((from >> 32) as usize), from, |export, (key, value)| add(export, key, value));
+    }
+
+    /// Both halves of a split keep the earlier history, and each gives its own objects'.
+    fn history(&mut self, from: u64) {
+        self.rows(self.ledger.history.runs(), from, |Export { ledger, page, .. }, run| {
+            for transfer in run.filter(|transfer| ledger.has_slot(slot_of(&transfer.id))) {
+                page.bytes += wire::encode(&transfer).len();
+                page.transfers.push(transfer);
+            }
+        });
+    }
+
+    fn object(&mut self, id: &Name, object: &Object) {
+        let Export { ledger, page, .. } = self;
+        let kind = ledger.kind_of(object);
+        page.bytes += id.len() + object.state.bytes().len() + object.items.0.bytes().len();
+        if id.starts_with('$') {
+            let script = |field| stored(&object.state, field);
+            let current = (*id != MAP_ID).then(|| script(CURRENT)).flatten();
+            return page.scripts.extend(current.map(|current| backup::Script {
+                creator: kind.creator.clone(),
+                source: text(&current.source),
+                name: current.name,
+                previous: script(PREVIOUS).map(|previous| text(&previous.source)),
+            }));
+        }
+        let timer = |Timer { name, due_ms, every_ms, args, .. }| {
+            page.bytes += 64 + args.bytes().len();
+            backup::Timer { name, in_ms: u64::saturating_sub(due_ms, ledger.clock_ms), every_ms, args }
+        };
+        let watch =
+            |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch { target, handler, max_age_ms, gap_ms };
+        let plans = ledger.plans.get(id).cloned().map(|plans| backup::Plans {
+            awaits_init: plans.timers.iter().any(|timer| timer.name == INIT_TIMER),
+            timers: plans.timers.into_iter().filter(|timer| timer.name != INIT_TIMER).map(timer).collect(),
+            watches: plans.watches.into_iter().map(watch).collect(),
+        });
+        let hold =
+            |Hold { number, coordinator, debit, credit, .. }| backup::Hold { number, coordinator, debit, credit };
+        page.rows.push(Row {
+            id: id.clone(),
+            object: backup::Object {
+                creator: kind.creator.clone(),
+                script: kind.script.clone(),
+                state: object.state.clone(),
+                items: object.items.clone(),
+                version: object.version,
+            },
+            plans,
+            holds: ledger.holds_on(id).iter().cloned().map(hold).collect(),
+        });
+    }
+
+    fn key(&mut self, hash: &u128, key: &SavedKey) {
+        let SavedKey { holder, slot, fingerprint, expires_ms, outcome } = key.clone();
+        let life_ms = expires_ms.saturating_sub(self.ledger.clock_ms);
+        self.claimed(KeyClaim { hash: *hash, holder, slot, fingerprint, life_ms }, outcome);
+    }
+
+    fn claimed(&mut self, KeyClaim { hash, holder, slot, fingerprint, life_ms }: KeyClaim, outcome: Outcome) {
+        self.page.bytes += outcome_bytes(&outcome);
+        self.page.keys.push(backup::Key { hash, holder, slot, fingerprint, life_ms, outcome });
+    }
+
+    /// A transfer with a verdict is whole in the backup, so its key must be there too.
+    fn transfer(&mut self, verdict: &Verdict) {
+        if let Some(claim) = verdict.transfer.as_ref().and_then(|origin| origin.key.clone()) {
+            self.claimed(*claim, Ok(Reply::Transferred { from_version: verdict.version, to_version: verdict.hold }));
+        }
+    }
+
+    fn letter(&mut self, number: &u64, letter: &Arc<Letter>) {
+        let Letter { session, sender, to, op, key, waiter } = Letter::clone(letter);
+        self.page.bytes += wire::encode(letter).len();
+        let body = match op {
+            Op::Event { name, args, .. } if waiter.is_none() => Body::Send { name, args },
+            Op::Event { name, args, offer, .. } => Body::Call { name, args, offer },
+            Op::Write(write) => Body::Write(write),
+            _ => unreachable!("scripts only write, call and send"),
+        };
+        let is_key_new = waiter.is_some() && key.is_none();
+        self.page.letters.push(backup::Letter {
+            id: LetterId { session, number: *number },
+            from: sender.object,
+            from_creator: sender.creator,
+            depth: sender.depth,
+            to,
+            body,
+            key: if is_key_new { Some(format_name!("backup {:x} {number}", self.take)) } else { key },
+            is_key_new,
+        });
+    }
+
+    fn answers(&mut self, id: &u64, session: &SavedSession) {
+        // Version 0 is the receipt of a send, which no one waits for.
+        let awaited = session.outcomes.iter().filter(|(_, outcome)| *outcome != Ok(Reply::Version(0)));
+        for (number, outcome) in awaited.filter(|_| session.sender.is_some()) {
+            self.answer(LetterId { session: *id, number: *number }, outcome.clone());
+        }
+    }
+
+    fn answer(&mut self, letter: LetterId, outcome: Outcome) {
+        self.page.bytes += outcome_bytes(&outcome);
+        self.page.answers.push(Answer { letter, outcome });
+    }
+
+    fn handler(&mut self, saved: &SavedHandler) {
+        let (Export { ledger, page, .. }, start) = (&mut *self, &saved.start);
+        let (object, origin) = (start.event.object.clone(), start.origin.as_ref());
+        let from_script = origin.filter(|_| start.event.from.is_some());
+        let caller = from_script.map(|origin| LetterId { session: origin.session, number: origin.seq });
+        // Its next turn would end it with this error.
+        if ledger.objects.get(&object).is_none_or(|object| object.life != start.life) {
+            if let Some(claim) = origin.and_then(|origin| origin.key.clone()) {
+                self.claimed(*claim, Err(no_such_object(&object)));
+            }
+            return caller.into_iter().for_each(|caller| self.answer(caller, Err(no_such_object(&object))));
+        }
+        if page.sources.iter().all(|source| source.hash != start.script) {
+            let script = ledger.scripts.get(&start.script).expect("a handler's code is kept");
+            page.bytes += script.source.len();
+            let (hash, name) = (script.hash, script.name.clone());
+            page.sources.push(backup::Source { hash, name, text: text(&script.source) });
+        }
+        let frame = HandlerFrame::encode(saved, ledger.clock_ms);
+        page.bytes += frame.len();
+        page.handlers.push(backup::Handler { object, code: start.script, frame, caller });
+    }
+}
