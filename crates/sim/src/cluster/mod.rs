@@ -21,7 +21,8 @@ pub use requests::{create_op, event_op};
 use client::{Client, Connection};
 use fastrand::Rng;
 use lanternfall_log::Lane;
-use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
 use lanternfall_world::LogLine;
 use std::collections::BTreeMap;
@@ -36,6 +37,9 @@ pub struct Setup {
     pub begins_at: Micros,
     pub map: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
+    pub capacities: Capacities,
+    /// What the cores take for real time. Without it they only count their work.
+    pub watchdog: Option<fn() -> Micros>,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
@@ -64,6 +68,8 @@ impl Setup {
             begins_at: 0,
             map: Arc::new(map),
             snapshot_after_bytes: 64 << 10,
+            capacities: Capacities::default(),
+            watchdog: None,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,
@@ -152,6 +158,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node of the map, and client 0 as the operator. No time has passed.
     pub fn new(setup: Setup) -> Cluster {
+        repeat_hashes_from(setup.seed);
         let mut cluster = Cluster {
             network: Network::default(),
             requests: Vec::new(),
@@ -285,6 +292,8 @@ impl Cluster {
             return false;
         };
         self.now = next.key().0;
+        // Tables that are made at different moments iterate in different orders, as they do on real servers.
+        repeat_hashes_from(self.setup.seed ^ next.key().1.rotate_left(32));
         match next.remove() {
             Event::Arrive(packet) => self.arrive(packet),
             Event::Wake(Address::Node(node)) => self.step_node(node),
