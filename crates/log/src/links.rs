@@ -114,6 +114,7 @@ impl Links {
                 }
             }
             let mut items = std::mem::take(&mut link.items);
+            items.extract_if(.., |item| item.is_bulk()).for_each(|chunk| pack(link.their_challenge, vec![chunk]));
             while let Some(count) = fill(&items) {
                 let rest = items.split_off(count);
                 pack(link.their_challenge, std::mem::replace(&mut items, rest));

@@ -18,6 +18,13 @@ pub struct Message {
     pub(crate) items: Vec<Item>,
 }
 
+impl Message {
+    /// Whether it carries pieces of snapshots, and so nothing else. Other messages may overtake it.
+    pub fn is_bulk(&self) -> bool {
+        self.items.first().is_some_and(Item::is_bulk)
+    }
+}
+
 /// How fit a node is to be handed a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
@@ -34,6 +41,12 @@ pub struct Item {
     pub from: Seat,
     pub to: Seat,
     pub body: Body,
+}
+
+impl Item {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Body::Chunk(_))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

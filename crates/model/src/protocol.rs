@@ -46,6 +46,8 @@ pub enum ToNode {
         min_version: u64,
         timeout_ms: u32,
     },
+    /// Asks for a `NewOwner` whenever this node hears of one, until the connection closes.
+    WantNews,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +90,13 @@ pub enum ToClient {
     Peeked {
         number: u64,
         outcome: Outcome,
+    },
+    /// `node` has taken the shard over. The map's version is the sender's.
+    NewOwner {
+        shard: ShardId,
+        node: NodeId,
+        reign: Reign,
+        map_version: u64,
     },
 }
 

@@ -107,11 +107,10 @@ impl EventLoop {
     fn write_outputs(&mut self, now: Micros) -> io::Result<()> {
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Peer { to, frame } => match &mut self.distance {
-                    Some(distance) => distance.hold(to, frame),
-                    None => self.network.send_to_peer(to, frame),
-                },
+                Output::Peer { to, frame, .. } => self.send_to_peer(to, frame),
+                Output::Peers { to, frame, .. } => to.into_iter().for_each(|to| self.send_to_peer(to, frame.clone())),
                 Output::Client { to, frame } => self.network.send_to_client(to, &frame),
+                Output::CloseClient(_) => {}
                 Output::Disk(job) => self.lanes.submit(job),
                 Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
                 Output::Log(line) => self.logs.push(line),
@@ -124,6 +123,13 @@ impl EventLoop {
         }
         self.network.flush(now);
         Ok(())
+    }
+
+    fn send_to_peer(&mut self, to: NodeId, frame: Vec<u8>) {
+        match &mut self.distance {
+            Some(distance) => distance.hold(to, frame),
+            None => self.network.send_to_peer(to, frame),
+        }
     }
 
     fn adopt_map(&mut self, map: Arc<ShardMap>) {

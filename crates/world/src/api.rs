@@ -1,6 +1,7 @@
 //! What passes between the core and its driver.
 
 use crate::Ledger;
+use lanternfall_grid::{Class, Commands, StationId};
 use lanternfall_log::GroupStatus;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Name, NodeId, ShardId, ShardMap};
@@ -10,8 +11,8 @@ use std::sync::Arc;
 pub type DiskJob = lanternfall_log::DiskJob<Box<Ledger>>;
 pub type DiskDone = lanternfall_log::DiskDone<Box<Ledger>>;
 
-/// Names a client's connection. The driver never reuses one.
-pub type ClientId = u64;
+/// A client that was closed may be opened again under the same id.
+pub type ClientId = StationId;
 
 #[derive(Clone)]
 pub struct Config {
@@ -26,17 +27,24 @@ pub struct Config {
     pub watchdog: Option<fn() -> u64>,
 }
 
+/// The driver keeps the order of frames, and stamps them with the time that it gave their step. Ages rest on both.
 pub enum Output {
-    /// A transport may drop a frame that it has no room for.
     Peer {
         to: NodeId,
+        class: Class,
         frame: Vec<u8>,
     },
-    /// A transport with no room for a frame closes the connection.
+    /// One frame for many nodes, which are in order of id and do not include this one.
+    Peers {
+        to: Vec<NodeId>,
+        class: Class,
+        frame: Vec<u8>,
+    },
     Client {
         to: ClientId,
         frame: Vec<u8>,
     },
+    CloseClient(ClientId),
     Disk(DiskJob),
     /// Run `lanternfall_script::compile` away from the core, and answer with `handle_compiled`.
     Compile {
@@ -49,6 +57,25 @@ pub enum Output {
     Note(String),
     /// The shard map has changed.
     Map(Arc<ShardMap>),
+}
+
+impl Output {
+    /// Adds to `commands` what the switch must do, and returns what is left for the driver.
+    #[inline]
+    pub fn pass_to(self, commands: &mut Commands) -> Option<Output> {
+        match &self {
+            Output::Peer { to, class, frame } => commands.send(*to, *class, frame),
+            Output::Peers { to, class, frame } => commands.multicast(to, *class, frame),
+            Output::Client { to, frame } => commands.send_to_client(*to, frame),
+            Output::CloseClient(client) => commands.close_client(*client),
+            Output::Map(map) => {
+                commands.set_map(map);
+                return Some(self);
+            }
+            _ => return Some(self),
+        }
+        None
+    }
 }
 
 /// A line for a creator's log.

@@ -1,7 +1,9 @@
 //! What all of a node's shards share: the time, the routes, the replicas and the way out.
 
+use crate::frames::Frames;
 use crate::replica::Replicas;
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
+use lanternfall_grid::Class;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
@@ -40,8 +42,15 @@ pub struct Link {
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
     pub to_self: Vec<PeerMessage>,
-    peer_frames: Map<NodeId, Vec<u8>>,
-    client_frames: Map<ClientId, Vec<u8>>,
+    peer_frames: Frames<(NodeId, Class)>,
+    multicasts: Vec<Multicast>,
+    client_frames: Frames<ClientId>,
+}
+
+struct Multicast {
+    to: Vec<NodeId>,
+    class: Class,
+    frame: Vec<u8>,
 }
 
 impl Link {
@@ -56,8 +65,9 @@ impl Link {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             to_self: Vec::new(),
-            peer_frames: Map::default(),
-            client_frames: Map::default(),
+            peer_frames: Frames::default(),
+            multicasts: Vec::new(),
+            client_frames: Frames::default(),
         }
     }
 
@@ -65,12 +75,37 @@ impl Link {
         if to == self.me {
             return self.to_self.push(message);
         }
+        self.put(to, message.class(), |frame| wire::put(frame, &message));
+    }
+
+    #[inline]
+    fn put(&mut self, to: NodeId, class: Class, write: impl FnOnce(&mut Vec<u8>)) {
         self.counters.messages_sent += 1;
-        let frame = self.peer_frames.entry(to).or_insert_with(|| Vec::with_capacity(1024));
-        wire::put(frame, &message);
-        if frame.len() >= self.capacities.frame_bytes {
+        if let Some(frame) = self.peer_frames.put((to, class), self.capacities.frame_bytes, write) {
             self.counters.frames_sent += 1;
-            self.outputs.push_back(Output::Peer { to, frame: std::mem::take(frame) });
+            self.outputs.push_back(Output::Peer { to, class, frame });
+        }
+    }
+
+    /// Sends one copy for the grid to spread. A step's multicasts keep their order, and follow its other messages.
+    /// `to` is in order of id.
+    pub fn multicast(&mut self, to: &[NodeId], message: PeerMessage) {
+        let (class, own_place) = (message.class(), to.binary_search(&self.me));
+        let (below, above) = own_place.map_or((to, &[][..]), |at| (&to[..at], &to[at + 1..]));
+        if !below.is_empty() || !above.is_empty() {
+            let can_join = |last: &Multicast| {
+                last.class == class
+                    && last.frame.len() < self.capacities.frame_bytes
+                    && last.to.split_at_checked(below.len()) == Some((below, above))
+            };
+            if !self.multicasts.last().is_some_and(can_join) {
+                self.multicasts.push(Multicast { to: [below, above].concat(), class, frame: Vec::new() });
+            }
+            self.counters.messages_sent += 1;
+            wire::put(&mut self.multicasts.last_mut().expect("just seen or made").frame, &message);
+        }
+        if own_place.is_ok() {
+            self.to_self.push(message);
         }
     }
 
@@ -95,25 +130,23 @@ impl Link {
     }
 
     pub fn send_to_client(&mut self, to: ClientId, message: &ToClient) {
-        let frame = self.client_frames.entry(to).or_insert_with(|| Vec::with_capacity(1024));
-        wire::put(frame, message);
-        if frame.len() >= self.capacities.frame_bytes {
-            self.outputs.push_back(Output::Client { to, frame: std::mem::take(frame) });
+        if let Some(frame) = self.client_frames.put(to, self.capacities.frame_bytes, |frame| wire::put(frame, message))
+        {
+            self.outputs.push_back(Output::Client { to, frame });
         }
     }
 
     pub fn has_open_frames(&self) -> bool {
-        !self.peer_frames.is_empty() || !self.client_frames.is_empty()
+        !self.peer_frames.is_empty() || !self.multicasts.is_empty() || !self.client_frames.is_empty()
     }
 
     pub fn close_frames(&mut self) {
-        for (to, frame) in self.peer_frames.drain().filter(|(_, frame)| !frame.is_empty()) {
-            self.counters.frames_sent += 1;
-            self.outputs.push_back(Output::Peer { to, frame });
-        }
-        for (to, frame) in self.client_frames.drain().filter(|(_, frame)| !frame.is_empty()) {
-            self.outputs.push_back(Output::Client { to, frame });
-        }
+        let before = self.outputs.len();
+        self.outputs.extend(self.peer_frames.close().map(|((to, class), frame)| Output::Peer { to, class, frame }));
+        let multicasts = self.multicasts.drain(..);
+        self.outputs.extend(multicasts.map(|Multicast { to, class, frame }| Output::Peers { to, class, frame }));
+        self.counters.frames_sent += (self.outputs.len() - before) as u64;
+        self.outputs.extend(self.client_frames.close().map(|(to, frame)| Output::Client { to, frame }));
     }
 }
 

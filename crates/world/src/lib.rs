@@ -9,6 +9,7 @@
 mod api;
 mod context;
 mod directory;
+mod frames;
 mod ledger;
 mod message;
 mod node;

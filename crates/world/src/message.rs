@@ -1,5 +1,6 @@
 //! What nodes say to each other. Any message may be lost, repeated or overtaken.
 
+use lanternfall_grid::Class;
 use lanternfall_model::protocol::{Op, Outcome};
 use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot};
 use lanternfall_script::Ticket;
@@ -18,6 +19,11 @@ pub enum PeerMessage {
         shard: ShardId,
         reign: Reign,
         map_version: u64,
+    },
+    /// To every node: the sender has just begun this reign.
+    TookOver {
+        shard: ShardId,
+        reign: Reign,
     },
     /// The sender dropped a message for an object that it does not own.
     NotOwner {
@@ -96,6 +102,24 @@ pub enum PeerMessage {
         coordinator: Name,
         version: u64,
     },
+}
+
+impl PeerMessage {
+    /// What must not wait behind requests, and what requests must not wait behind.
+    #[inline]
+    pub fn class(&self) -> Class {
+        use PeerMessage::*;
+        match self {
+            Log(message) if message.is_bulk() => Class::Bulk,
+            Log(_) => Class::Log,
+            Map(_) => Class::Bulk,
+            Locate { .. } | Owner { .. } | TookOver { .. } | Subscribe(_) | Feed(_) => Class::Streams,
+            NotOwner { .. } | WantMap { .. } | HasMap { .. } | Report(_) | Reported => Class::Requests,
+            Fetch(_) | Fetched { .. } => Class::Requests,
+            Letters(_) | Receipts { .. } | LetterGap { .. } | Remind { .. } | Retired { .. } => Class::Requests,
+            Prepare(_) | Vote { .. } | Commit { .. } | Abort { .. } | Settled { .. } => Class::Requests,
+        }
+    }
 }
 
 /// An object's saved state, private fields included.

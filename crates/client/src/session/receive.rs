@@ -50,6 +50,7 @@ impl Session {
             }
             ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
             ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
+            ToClient::NewOwner { .. } => {}
             ToClient::Map(map) => self.handle_map(now, map),
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {

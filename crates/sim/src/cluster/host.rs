@@ -307,8 +307,14 @@ impl Cluster {
 
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
-            Output::Peer { to, frame } => self.send(Packet { from: node.into(), to: to.into(), frame, connection: 0 }),
+            Output::Peer { to, frame, .. } => {
+                self.send(Packet { from: node.into(), to: to.into(), frame, connection: 0 })
+            }
+            Output::Peers { to, class, frame } => {
+                to.into_iter().for_each(|to| self.carry_out(node, Output::Peer { to, class, frame: frame.clone() }))
+            }
             Output::Client { to, frame } => self.send_to_client(to, frame),
+            Output::CloseClient(_) => {}
             Output::Disk(job) => {
                 let lane = job.lane();
                 let queue = &mut self.process(node).expect("it has just stepped").lanes[lane as usize];

@@ -6,7 +6,7 @@ use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
 use lanternfall_model::{
-    Code, Error, MS, Map, Micros, Name, Principal, Role, SECOND, Set, ShardId, check_id, limits, wire,
+    Code, Error, MS, Map, Micros, Name, NodeId, Principal, Reign, Role, SECOND, Set, ShardId, check_id, limits, wire,
 };
 
 const PEEKS: usize = 100_000;
@@ -40,10 +40,16 @@ pub struct Clients {
     given_map: Set<ClientId>,
     /// When each connection last asked who owns a shard that this node backs.
     askers: Map<ShardId, Map<ClientId, Micros>>,
+    /// Those who want news of owners.
+    listeners: Set<ClientId>,
     next_check: Micros,
 }
 
 impl Clients {
+    pub fn is_open(&self, client: ClientId) -> bool {
+        self.holders.contains_key(&client)
+    }
+
     pub fn deadline(&self) -> Micros {
         if !self.put_off.is_empty() {
             return 0;
@@ -59,8 +65,14 @@ impl Node {
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.holders.remove(&client);
+        self.clients.listeners.remove(&client);
         self.clients.askers.values_mut().for_each(|askers| _ = askers.remove(&client));
         self.shards.owners.iter_mut().for_each(|owner| owner.handle_client_closed(client));
+    }
+
+    pub(super) fn forget_clients(&mut self) {
+        let clients: Vec<ClientId> = self.clients.holders.keys().copied().collect();
+        clients.into_iter().for_each(|client| self.handle_client_closed(client));
     }
 
     /// On an error, close the connection.
@@ -100,6 +112,7 @@ impl Node {
                 }
             }
             ToNode::Locate { shard } => self.locate(client, shard),
+            ToNode::WantNews => _ = self.clients.listeners.insert(client),
             ToNode::WantMap if !self.clients.given_map.insert(client) => {}
             ToNode::WantMap => self.cx.link.send_to_client(client, &ToClient::Map(self.map().clone())),
             ToNode::Follow { shard, reign, ids } => {
@@ -167,6 +180,11 @@ impl Node {
                 self.locate(client, shard);
             }
         }
+    }
+
+    pub(super) fn pass_news_on(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
+        let news = ToClient::NewOwner { shard, node, reign, map_version: self.map().version };
+        self.clients.listeners.iter().for_each(|client| self.cx.link.send_to_client(*client, &news));
     }
 
     fn redirect_client(&mut self, client: ClientId, shard: ShardId) {

@@ -1,6 +1,7 @@
 //! One node: its shards, and the order in which a step serves them.
 
 mod clients;
+mod deliveries;
 mod peers;
 mod placement;
 mod shards;
@@ -27,8 +28,6 @@ pub struct Node {
     clients: clients::Clients,
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
-    /// When each node last asked who owns a shard that this one backs.
-    askers: lanternfall_model::Map<(ShardId, lanternfall_model::NodeId), Micros>,
     inbox: Vec<PeerMessage>,
     time_shares: TimeShares,
     placement: placement::Placement,
@@ -57,7 +56,6 @@ impl Node {
             feeds: Feeds::default(),
             clients: Default::default(),
             redirected: Vec::new(),
-            askers: Default::default(),
             inbox: Vec::new(),
             time_shares: TimeShares::default(),
             placement: Default::default(),
@@ -187,8 +185,7 @@ impl Node {
         self.cx.link.counters.takeovers += 1;
         self.shards.terms.insert(shard, term);
         self.placement.next_check = 0;
-        self.learn_owner(shard, self.cx.link.me, reign);
-        self.answer_askers(shard, reign);
+        self.announce_reign(shard, reign);
         self.answer_asking_clients(shard);
     }
 

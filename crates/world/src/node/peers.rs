@@ -6,7 +6,7 @@ use crate::PeerMessage;
 use crate::context::Context;
 use crate::directory::MAP_ID;
 use crate::owner::Owner;
-use lanternfall_model::{Error, NodeId, Reign, SECOND, ShardId, wire};
+use lanternfall_model::{Error, NodeId, Reign, ShardId, wire};
 
 /// Messages are decoded this many at a time, so that their objects can be loaded together.
 const WARMED_MESSAGES: usize = 64;
@@ -37,14 +37,13 @@ impl Node {
                     self.cx.link.send(from, PeerMessage::Owner { shard, reign, map_version });
                 } else if !self.is_listed(shard, self.cx.link.me) || self.unlisted_owner(shard).is_some() {
                     self.redirect(from, shard);
-                } else {
-                    self.askers.insert((shard, from), now);
                 }
             }
             PeerMessage::Owner { shard, reign, map_version } => {
                 self.compare_maps(from, map_version);
                 self.learn_owner(shard, from, reign);
             }
+            PeerMessage::TookOver { shard, reign } => self.learn_owner(shard, from, reign),
             PeerMessage::NotOwner { shard, hint, map_version } => {
                 self.compare_maps(from, map_version);
                 match hint {
@@ -138,14 +137,11 @@ impl Node {
         }
     }
 
-    /// Tells those who lately asked who owns the shard that this node now does, so that they need not keep asking.
-    pub(super) fn answer_askers(&mut self, shard: ShardId, reign: Reign) {
-        let (map_version, link) = (self.map().version, &mut self.cx.link);
-        for ((_, asker), asked) in self.askers.extract_if(|(asked_of, _), _| *asked_of == shard) {
-            if link.now < asked + SECOND + link.crowd_interval() {
-                link.send(asker, PeerMessage::Owner { shard, reign, map_version });
-            }
-        }
+    /// Tells every node, so that none need ask who owns the shard now.
+    pub(super) fn announce_reign(&mut self, shard: ShardId, reign: Reign) {
+        self.learn_owner(shard, self.cx.link.me, reign);
+        let everyone: Vec<NodeId> = self.map().nodes.iter().map(|node| node.id).collect();
+        self.cx.link.multicast(&everyone, PeerMessage::TookOver { shard, reign });
     }
 
     /// `from` speaks for `id` in a trade. The reply goes by the route and awaits no answer, so nothing else would
@@ -188,6 +184,7 @@ impl Node {
         if self.cx.link.routes.learn(shard, node, reign) {
             self.time_shares.note_takeover(self.cx.link.now);
             self.report_to_new_director(shard);
+            self.pass_news_on(shard, node, reign);
             self.cx.replicas.reroute(shard, &mut self.cx.link);
             self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
         }
