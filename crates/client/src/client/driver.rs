@@ -212,7 +212,7 @@ impl Driver {
         let contact = self.contacts.entry(node).or_default();
         contact.backoff = if failure.is_some() { (2 * contact.backoff).clamp(BACKOFF_MIN, BACKOFF_MAX) } else { 0 };
         (contact.link, contact.next_dial) = (None, now + contact.backoff);
-        self.session.handle_disconnected(now, node);
+        self.session.handle_reset(now, |it| it == node);
         if let Some(error) = failure.filter(|error| error.code == Code::Denied && self.rejection.is_none()) {
             self.audiences.fail(&error);
             self.rejection = Some(error);
@@ -222,7 +222,9 @@ impl Driver {
     /// Says whether there were any.
     fn send_frames(&mut self, now: Micros) -> bool {
         let mut has_sent = false;
-        while let Some((node, frame)) = self.session.poll_frame() {
+        let mut frames = Vec::new();
+self.session.drain_frames(|node, frame| frames.push((node, frame.to_vec())));
+for (node, frame) in frames {
             has_sent = true;
             let contact = self.contacts.entry(node).or_default();
             if contact.link.is_none() && now >= contact.next_dial {

@@ -124,7 +124,7 @@ impl Client {
         let network = Arc::new(Network::new(Dialer::new(cluster.ca.as_deref())?, cluster.token.clone(), via));
         let id = getrandom::u64().expect("the system has randomness");
         let (first, map) = network.open_any(&cluster.nodes, id).await?;
-        let session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, lossy: false, home });
+        let session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, home });
         let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
         let (map_sender, map) = watch::channel(map);
         tokio::spawn(Driver::new(session, network, mailbox.clone(), map_sender, linger).run(first));

@@ -3,20 +3,27 @@
 use super::Event;
 use super::outbox::{IDS_PER_MESSAGE, Outbox};
 use lanternfall_model::protocol::ToNode;
-use lanternfall_model::{MS, Micros, Name, Route, ShardId};
+use lanternfall_model::{Name, Route, ShardId};
 use std::collections::{BTreeMap, VecDeque};
-
-const RETRY_INTERVAL: Micros = 500 * MS;
 
 #[derive(Default)]
 pub struct Followed {
     /// The version last shown, and whether the object existed then.
     shown: Option<(u64, bool)>,
-    /// Whether the present owner has answered on the present connection.
+    /// Whether the present owner has answered since the last reset.
     pub is_live: bool,
+    /// Whether it has been asked since then. A view from before a reset may still arrive after it.
+    pub is_asked: bool,
 }
 
 impl Followed {
+    pub fn interrupt(&mut self, id: &Name, events: &mut VecDeque<Event>) {
+        self.is_asked = false;
+        if std::mem::take(&mut self.is_live) {
+            events.push_back(Event::Interrupted { id: id.clone() });
+        }
+    }
+
     /// Notes a view, and says whether it is news.
     pub fn advance(&mut self, version: u64, exists: bool) -> bool {
         let before = self.shown;
@@ -31,9 +38,8 @@ impl Followed {
 #[derive(Default)]
 pub struct Follows {
     objects: BTreeMap<Name, Followed>,
+    /// Those that the owner has yet to be asked for.
     added: Vec<Name>,
-    /// When to ask again for the objects that are not live.
-    retry_at: Option<Micros>,
 }
 
 impl Follows {
@@ -63,31 +69,21 @@ impl Follows {
         self.objects.extract_if(.., |id, _| has_moved(id)).collect()
     }
 
-    /// The owner has forgotten these follows, because its reign or the connection ended.
+    /// The owner has forgotten these follows, because its reign ended or there was a reset.
     pub fn interrupt(&mut self, events: &mut VecDeque<Event>) {
-        for (id, followed) in &mut self.objects {
-            if std::mem::take(&mut followed.is_live) {
-                events.push_back(Event::Interrupted { id: id.clone() });
-            }
-        }
-        self.retry_at = Some(0);
+        self.objects.iter_mut().for_each(|(id, followed)| followed.interrupt(id, events));
     }
 
-    /// Sends what is due to the confirmed owner, and says when to call again.
-    pub fn serve(&mut self, now: Micros, lossy: bool, shard: ShardId, route: &Route, outbox: &mut Outbox) -> Micros {
+    /// The owner may have missed or refused the question for the objects that are not live.
+    pub fn ask_again(&mut self) {
+        self.added = self.objects.iter().filter(|(_, followed)| !followed.is_live).map(|(id, _)| id.clone()).collect();
+    }
+
+    pub fn send(&mut self, shard: ShardId, route: &Route, outbox: &mut Outbox) {
         let mut ids = std::mem::take(&mut self.added);
-        if self.retry_at.take_if(|at| now >= *at).is_some() {
-            // Where frames can be lost, so can an object's last view. Asking again brings it.
-            let wanted = self.objects.iter().filter(|(_, followed)| lossy || !followed.is_live);
-            ids.extend(wanted.map(|(id, _)| id.clone()));
-            ids.sort_unstable();
-            ids.dedup();
-        }
-        ids.retain(|id| self.objects.contains_key(id));
+        ids.retain(|id| self.objects.get_mut(id).map(|followed| followed.is_asked = true).is_some());
         for ids in ids.chunks(IDS_PER_MESSAGE) {
             outbox.put(route.node, &ToNode::Follow { shard, reign: route.reign, ids: ids.to_vec() });
-            self.retry_at.get_or_insert(now + RETRY_INTERVAL);
         }
-        self.retry_at.unwrap_or(Micros::MAX)
     }
 }

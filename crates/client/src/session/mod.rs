@@ -9,6 +9,7 @@ mod peeks;
 mod queue;
 mod reads;
 mod receive;
+mod reports;
 
 use crate::{Call, Peek};
 use follows::Followed;
@@ -19,6 +20,7 @@ use outbox::{IDS_PER_MESSAGE, Outbox, REQUEST_BYTES};
 use peeks::Peeks;
 use queue::Pending;
 use reads::{Marks, Overlaps, Wanted};
+use reports::Reports;
 use std::collections::{BinaryHeap, VecDeque};
 use std::{cmp::Reverse, sync::Arc};
 
@@ -34,15 +36,13 @@ const SUSPECT_MAP_AFTER: Micros = SECOND;
 pub struct Options {
     /// Unanswered requests in one shard. Past it, calls to that shard get `overloaded`.
     pub in_flight_per_shard: usize,
-    /// Whether frames can go missing without a `handle_disconnected`, as on the simulator's network.
-    pub lossy: bool,
     /// The node that serves peeks. Without one, the session picks a node and leaves it if it fails.
     pub home: Option<NodeId>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { in_flight_per_shard: 50_000, lossy: true, home: None }
+        Options { in_flight_per_shard: 50_000, home: None }
     }
 }
 
@@ -65,7 +65,7 @@ pub fn unstamped_key(nonce: u128) -> Key {
     Key::Made { born_ms: UNSTAMPED, nonce }
 }
 
-/// Hand over calls and frames, call `step`, and drain `poll_frame` and `poll_event`.
+/// Hand over calls and frames, call `step`, and then `drain_frames` and `poll_event`.
 pub struct Session {
     id: u64,
     options: Options,
@@ -78,6 +78,7 @@ pub struct Session {
     timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
     next_want_map: Micros,
     follow_count: usize,
+    reports: Reports,
     peeks: Peeks,
     marks: Marks,
     overlaps: Overlaps,
@@ -100,6 +101,7 @@ impl Session {
             timers: BinaryHeap::new(),
             next_want_map: 0,
             follow_count: 0,
+            reports: Reports::default(),
             marks: Marks::default(),
             overlaps: Overlaps::default(),
             outbox: Outbox::default(),
@@ -143,7 +145,7 @@ impl Session {
         let deadline = now + u64::from(call.timeout_ms.min(limits::TIMEOUT_MS)) * MS;
         let lane = self.touch(shard);
         lane.wake(now);
-        lane.push(Pending { tag, request, weight, deadline, first_sent: None, last_sent: 0, wanted });
+        lane.push(Pending { tag, request, weight, deadline, first_sent: None, wanted });
     }
 
     pub fn peek(&mut self, now: Micros, tag: u64, mut peek: Peek) {
@@ -222,19 +224,21 @@ impl Session {
                 self.timers.push(Reverse((due, shard)));
             }
         }
+        while let Some((since, shard)) = self.reports.pop_due(now) {
+            let is_ripe = self.reports.is_ripe(since, &self.lanes[shard as usize].report);
+            let was_sent = is_ripe && self.with_lane(now, shard, Lane::send_report);
+            self.reports.settle(now, shard, &mut self.lanes[shard as usize].report, was_sent);
+        }
     }
 
     /// Makes haste to tell every owner what has been heard from it. For a client that is about to end.
     pub fn report_all(&mut self) {
-        for shard in 0..self.lanes.len() as ShardId {
-            if self.lanes[shard as usize].hasten_report() {
-                self.touch(shard);
-            }
-        }
+        self.reports.hurry();
     }
 
-    pub fn poll_frame(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.outbox.pop()
+    /// Hands over the frames that are ready, in order.
+    pub fn drain_frames(&mut self, send: impl FnMut(NodeId, &[u8])) {
+        self.outbox.drain(send);
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -244,12 +248,13 @@ impl Session {
     /// When `step` is next needed if nothing arrives; `Micros::MAX` at rest.
     pub fn deadline(&self) -> Micros {
         let timer = self.timers.peek().map_or(Micros::MAX, |timer| timer.0.0);
-        if self.dirty.is_empty() { timer.min(self.peeks.deadline()) } else { 0 }
+        if self.dirty.is_empty() && self.outbox.is_empty() { timer.min(self.peeks.deadline()).min(self.reports.deadline()) } else { 0 }
     }
 
     fn add_lanes(&mut self) {
         let end = self.routes.map().shards.iter().map(|shard| shard.id + 1).max().unwrap_or(0);
         self.lanes.extend((self.lanes.len() as ShardId..end).map(Lane::new));
+        self.reports.set_shard_count(self.lanes.len());
     }
 
     /// The shard's lane, which the next step will serve.
@@ -268,6 +273,9 @@ impl Session {
                 Some(_) => Code::Timeout.because(format!("the owner of {id} did not answer in time")),
                 None => Code::Refused.because(format!("the owner of {id} could not be reached, and nothing was sent")),
             };
+            if pending.first_sent.is_some() {
+                self.reports.want(now, shard, &mut self.lanes[shard as usize].report);
+            }
             self.finish(now, pending, Err(error));
         }
         let lane = &self.lanes[shard as usize];
@@ -276,10 +284,15 @@ impl Session {
             let anyone = nodes[(self.id.wrapping_add(now / SECOND) % nodes.len() as u64) as usize].id;
             self.want_map(now, anyone, SECOND);
         }
-        let heard = self.lanes[shard as usize].queue.first_seq().unwrap_or(self.next_seq);
-        let Session { id: session, routes, outbox, events, .. } = self;
-        let mut context = Context { now, session: *session, lossy: self.options.lossy, heard, routes, outbox, events };
-        self.lanes[shard as usize].serve(&mut context)
+        self.with_lane(now, shard, Lane::serve)
+    }
+
+    fn with_lane<T>(&mut self, now: Micros, shard: ShardId, act: impl FnOnce(&mut Lane, &mut Context) -> T) -> T {
+        let followed_shards = self.follow_count.min(self.lanes.len()) as u64;
+        let Session { id, lanes, routes, outbox, events, .. } = self;
+        let lane = &mut lanes[shard as usize];
+        let heard = lane.queue.first_seq().unwrap_or(self.next_seq);
+        act(lane, &mut Context { now, session: *id, followed_shards, heard, routes, outbox, events })
     }
 
     fn want_map(&mut self, now: Micros, node: NodeId, interval: Micros) {

@@ -1,18 +1,21 @@
 //! Packs messages into one frame for each node.
 
 use lanternfall_model::protocol::{Batch, Request, ToNode};
-use lanternfall_model::{NodeId, limits, wire};
-use std::collections::{BTreeMap, VecDeque};
+use lanternfall_model::{Map, NodeId, limits, wire};
 
 /// A batch ends once it is this large, which leaves room in the frame for its last request.
 const BATCH_BYTES: usize = limits::CLIENT_FRAME_BYTES / 8;
+const SPARE_BYTES: usize = 4 << 10;
 pub const REQUEST_BYTES: usize = limits::CLIENT_FRAME_BYTES / 2;
 pub const IDS_PER_MESSAGE: usize = BATCH_BYTES / limits::ID_BYTES;
 
 #[derive(Default)]
 pub struct Outbox {
-    open: BTreeMap<NodeId, Vec<u8>>,
-    full: VecDeque<(NodeId, Vec<u8>)>,
+    /// The frames in the order in which they were begun, and where each node's last one is.
+    frames: Vec<(NodeId, Vec<u8>)>,
+    open: Map<NodeId, usize>,
+    /// Emptied frames, kept for their memory.
+    spare: Vec<Vec<u8>>,
     scratch: Vec<u8>,
 }
 
@@ -43,14 +46,25 @@ impl Outbox {
     }
 
     fn frame(&mut self, to: NodeId) -> &mut Vec<u8> {
-        let frame = self.open.entry(to).or_default();
-        if frame.len() >= BATCH_BYTES {
-            self.full.push_back((to, std::mem::take(frame)));
+        let at = self.open.entry(to).or_insert(usize::MAX);
+        if self.frames.get(*at).is_none_or(|(_, frame)| frame.len() >= BATCH_BYTES) {
+            *at = self.frames.len();
+            self.frames.push((to, self.spare.pop().unwrap_or_default()));
         }
-        frame
+        &mut self.frames[*at].1
     }
 
-    pub fn pop(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.full.pop_front().or_else(|| self.open.pop_first())
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    pub fn drain(&mut self, mut send: impl FnMut(NodeId, &[u8])) {
+        self.open.clear();
+        for (to, mut frame) in self.frames.drain(..) {
+            send(to, &frame);
+            frame.clear();
+            frame.shrink_to(SPARE_BYTES);
+            self.spare.push(frame);
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! Reads through a node's replica. Any node can serve them, and they change nothing, so resending is free.
+//! Reads through a node's replica. Any node can serve them, and they change nothing, so one that meets silence
+//! or a reset is asked again elsewhere.
 
 use super::outbox::Outbox;
 use crate::Peek;
@@ -6,7 +7,7 @@ use lanternfall_model::protocol::ToNode;
 use lanternfall_model::{MS, Micros, NodeId, ShardMap};
 use std::collections::BTreeMap;
 
-const RESEND_INTERVAL: Micros = 300 * MS;
+const SILENCE: Micros = 300 * MS;
 const SWEEP_INTERVAL: Micros = 5 * MS;
 
 pub struct Asked {
@@ -18,13 +19,20 @@ pub struct Asked {
 }
 
 impl Asked {
-    fn send(&mut self, number: u64, now: Micros, outbox: &mut Outbox) {
+    fn send(&self, number: u64, now: Micros, outbox: &mut Outbox) {
         let Peek { id, max_age_ms, min_version, .. } = self.peek.clone();
         // The node gives up a little sooner, so that its reason arrives in time.
         let timeout_ms = (self.deadline.saturating_sub(now) * 19 / 20 / MS).max(1) as u32;
         outbox.put(self.node, &ToNode::Peek { number, id, max_age_ms, min_version, timeout_ms });
-        self.resend_at = now + RESEND_INTERVAL;
     }
+}
+
+/// The next node of the map that is on another machine, if there is another machine.
+pub fn next_elsewhere(map: &ShardMap, node: NodeId) -> NodeId {
+    let (before, after) = map.nodes.split_at(map.nodes.partition_point(|other| other.id <= node));
+    let (mut others, address) = (after.iter().chain(before), map.node(node).map(|node| &node.address));
+    let elsewhere = others.clone().find(|other| Some(&other.address) != address);
+    elsewhere.or(others.next()).expect("a cluster has nodes").id
 }
 
 pub struct Peeks {
@@ -48,10 +56,15 @@ impl Peeks {
         if self.asked.is_empty() { Micros::MAX } else { self.next_sweep }
     }
 
+    /// A pinned home has no stand-in, so only a reset is a reason to ask it again.
+    fn resend_at(&self, now: Micros) -> Micros {
+        if self.is_pinned { Micros::MAX } else { now + SILENCE }
+    }
+
     pub fn ask(&mut self, now: Micros, tag: u64, peek: Peek, outbox: &mut Outbox) {
         self.last_number += 1;
         let deadline = now + u64::from(peek.timeout_ms) * MS;
-        let mut asked = Asked { tag, peek, deadline, node: self.home, resend_at: 0 };
+        let asked = Asked { tag, peek, deadline, node: self.home, resend_at: self.resend_at(now) };
         asked.send(self.last_number, now, outbox);
         self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
         self.asked.insert(self.last_number, asked);
@@ -66,8 +79,8 @@ impl Peeks {
         Some(asked)
     }
 
-    pub fn handle_disconnected(&mut self, now: Micros, node: NodeId) {
-        for asked in self.asked.values_mut().filter(|asked| asked.node == node) {
+    pub fn handle_reset(&mut self, now: Micros, is_reset: impl Fn(NodeId) -> bool) {
+        for asked in self.asked.values_mut().filter(|asked| is_reset(asked.node)) {
             asked.resend_at = asked.resend_at.min(now + 4 * SWEEP_INTERVAL);
             self.next_sweep = self.next_sweep.min(asked.resend_at);
         }
@@ -79,10 +92,12 @@ impl Peeks {
             return Vec::new();
         }
         let late = self.asked.extract_if(.., |_, asked| asked.deadline <= now).map(|(_, asked)| asked).collect();
+        let resend_at = self.resend_at(now);
         for (number, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.resend_at <= now) {
             if !self.is_pinned {
-                asked.node = map.nodes[map.nodes.partition_point(|node| node.id <= asked.node) % map.nodes.len()].id;
+                asked.node = next_elsewhere(map, asked.node);
             }
+            asked.resend_at = resend_at;
             asked.send(*number, now, outbox);
         }
         let soonest = self.asked.values().map(|asked| asked.deadline.min(asked.resend_at)).min();

@@ -13,7 +13,6 @@ pub struct Pending {
     pub weight: usize,
     pub deadline: Micros,
     pub first_sent: Option<Micros>,
-    pub last_sent: Micros,
     /// Set for a read whose answer the caller sees as a view.
     pub wanted: Option<Wanted>,
 }

@@ -15,14 +15,21 @@ impl Session {
         Ok(())
     }
 
-    /// The connection to `node` closed, or could not be opened.
-    pub fn handle_disconnected(&mut self, now: Micros, node: NodeId) {
-        self.peeks.handle_disconnected(now, node);
+    /// Frames to and from these nodes may have been lost, and the nodes have forgotten what the session follows.
+    pub fn handle_reset(&mut self, now: Micros, is_reset: impl Fn(NodeId) -> bool) {
+        self.peeks.handle_reset(now, &is_reset);
         for shard in 0..self.lanes.len() as ShardId {
-            if self.routes.route(shard).node == node {
-                self.touch(shard).doubt(now);
-                self.lanes[shard as usize].follows.interrupt(&mut self.events);
+            if is_reset(self.routes.route(shard).node) {
+                self.start_over(now, shard);
             }
+        }
+    }
+
+    fn start_over(&mut self, now: Micros, shard: ShardId) {
+        self.touch(shard);
+        let lane = &mut self.lanes[shard as usize];
+        if lane.start_over(now, &mut self.events) {
+            self.reports.want(now, shard, &mut lane.report);
         }
     }
 
@@ -37,12 +44,11 @@ impl Session {
                 self.handle_answers(now, shard, clock_ms, answers);
             }
             ToClient::Owner { shard, reign, clock_ms, .. } => {
-                let is_new_reign = self.routes.learn(shard, from, reign);
-                if is_new_reign {
-                    self.lanes[shard as usize].follows.interrupt(&mut self.events);
+                if self.routes.learn(shard, from, reign) {
+                    self.start_over(now, shard);
                 }
                 if self.is_current(shard, reign) {
-                    self.touch(shard).handle_owner(now, clock_ms, is_new_reign);
+                    self.touch(shard).handle_owner(now, reign, clock_ms);
                 }
             }
             ToClient::NotOwner { shard, hint, .. } if self.knows(shard) => {
@@ -54,9 +60,10 @@ impl Session {
             ToClient::Map(map) => self.handle_map(now, map),
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
-                // A deposed owner's emits would come after its successor's, and have been reported as missed.
+                // Emits from a deposed owner, or from before a reset, have been reported as missed.
                 let shard = self.routes.shard_of(&id);
-                if self.routes.route(shard).node == from && self.lanes[shard as usize].follows.get_mut(&id).is_some() {
+                let is_asked = self.lanes[shard as usize].follows.get_mut(&id).is_some_and(|it| it.is_asked);
+                if is_asked && self.routes.route(shard).node == from {
                     self.events.push_back(Event::Emit { id, name, data });
                 }
             }
@@ -94,7 +101,7 @@ impl Session {
             let lane = &mut self.lanes[shard as usize];
             if let Some(pending) = lane.queue.remove(seq) {
                 lane.set_clock(clock_ms, pending.first_sent.unwrap_or(0));
-                lane.report_soon(now);
+                self.reports.want(now, shard, &mut lane.report);
                 self.finish(now, pending, outcome);
             }
         }
@@ -110,7 +117,7 @@ impl Session {
         let Some(followed) = lane.follows.get_mut(&id) else {
             return self.outbox.put(from, &ToNode::Unfollow { shard, ids: vec![id] });
         };
-        followed.is_live |= is_from_owner;
+        followed.is_live |= is_from_owner && followed.is_asked;
         if followed.advance(version, object.is_some()) {
             match object {
                 Some(_) => self.marks.note(now, &id, version),
@@ -132,9 +139,9 @@ impl Session {
             requests.extend(self.lanes[shard as usize].queue.take_all().map(|pending| (shard, pending)));
             let moved = self.lanes[shard as usize].follows.take_moved(|id| self.routes.shard_of(id) != shard);
             for (id, mut followed) in moved {
-                if std::mem::take(&mut followed.is_live) {
-                    self.events.push_back(Event::Interrupted { id: id.clone() });
-                }
+                followed.interrupt(&id, &mut self.events);
+                // A question that named it was refused whole.
+                self.touch(shard).handle_gap();
                 self.touch(self.routes.shard_of(&id)).follows.insert(id, followed);
             }
         }

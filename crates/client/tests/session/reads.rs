@@ -5,7 +5,7 @@ use lanternfall_model::protocol::*;
 use lanternfall_model::*;
 
 fn stage() -> Stage {
-    Stage::new(1, Options { lossy: false, ..Options::default() })
+    Stage::new(1, Options::default())
 }
 
 fn view(version: u64) -> Box<ObjectView> {

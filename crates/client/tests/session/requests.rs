@@ -5,7 +5,7 @@ use lanternfall_model::protocol::*;
 use lanternfall_model::*;
 
 fn reliable() -> Stage {
-    Stage::new(1, Options { lossy: false, ..Options::default() })
+    Stage::new(1, Options::default())
 }
 
 /// A stage whose session has already found the owner of `a`.
@@ -30,7 +30,7 @@ fn requests_apply_once_and_in_order_through_loss_failovers_and_splits() {
                 1..=4 => stage.fail_over(&object),
                 5..=8 => {
                     let owner = stage.shard(&object).owner;
-                    stage.session.handle_disconnected(stage.now, owner);
+                    stage.session.handle_reset(stage.now, |node| node == owner);
                 }
                 _ => count = stage.submit(event(&object, "touch").timeout_ms(60_000)),
             }
@@ -88,11 +88,28 @@ fn only_a_request_that_was_never_sent_is_refused() {
     stage.paused.insert(owner);
     let sent = stage.submit(event("a", "touch").timeout_ms(500));
     stage.run(10 * MS);
-    stage.session.handle_disconnected(stage.now, owner);
+    stage.session.handle_reset(stage.now, |node| node == owner);
     let held = stage.submit(event("a", "touch").timeout_ms(500));
     stage.run(505 * MS);
     assert_eq!((stage.code(sent), stage.code(held)), (Some(Code::Timeout), Some(Code::Refused)));
     assert_eq!(stage.requests_sent(), 1);
+}
+
+#[test]
+fn requests_are_kept_back_from_an_owner_that_has_fallen_silent() {
+    let mut stage = warm();
+    let owner = stage.shard("a").owner;
+    stage.paused.insert(owner);
+    let sent = stage.submit(event("a", "touch").timeout_ms(500));
+    stage.run(310 * MS);
+    let held = stage.submit(event("a", "touch").timeout_ms(500));
+    stage.run(505 * MS);
+    assert_eq!((stage.code(sent), stage.code(held)), (Some(Code::Timeout), Some(Code::Refused)));
+
+    let last = stage.submit(event("a", "touch"));
+    stage.paused.clear();
+    stage.run(100 * MS);
+    assert_eq!(stage.code(last), None);
 }
 
 #[test]
@@ -114,7 +131,7 @@ fn long_running_handlers_cause_no_storm() {
         stage.submit(event("a", ENDLESS).timeout_ms(10_000));
     }
     stage.run(3 * SECOND);
-    assert!(stage.requests_sent() < 16_000 && stage.sent.len() < 300, "{} messages", stage.sent.len());
+    assert!(stage.requests_sent() == 10_000 && stage.sent.len() < 300, "{} messages", stage.sent.len());
 }
 
 #[test]

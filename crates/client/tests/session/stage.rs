@@ -23,7 +23,7 @@ pub struct Stage {
     pub shards: BTreeMap<ShardId, Shard>,
     /// Nodes that hear nothing, with their connections still open.
     pub paused: BTreeSet<NodeId>,
-    /// The chance in a hundred that a frame is lost, and that it is repeated. Above 0, frames are also reordered.
+    /// The chance in a hundred that a frame is lost, that it is repeated, and that it is late. Each comes with a reset.
     pub chaos: u64,
     /// Every request that was run, in order.
     pub applied: Vec<(Name, u64)>,
@@ -34,6 +34,7 @@ pub struct Stage {
     next_tag: u64,
     random: u64,
     in_transit: Vec<(Micros, NodeId, bool, Vec<u8>)>,
+    resets: Vec<(Micros, NodeId)>,
 }
 
 /// Owners never answer an event of this name.
@@ -64,6 +65,7 @@ impl Stage {
             next_tag: 0,
             random: seed,
             in_transit: Vec::new(),
+            resets: Vec::new(),
         }
     }
 
@@ -126,6 +128,9 @@ impl Stage {
         for _ in 0..span / MS {
             self.now += MS;
             let now = self.now;
+            for (_, reset) in self.resets.extract_if(.., |(at, _)| *at <= now) {
+                self.session.handle_reset(now, |node| node == reset);
+            }
             let due: Vec<_> = self.in_transit.extract_if(.., |(at, ..)| *at <= now).collect();
             for (_, node, is_to_node, frame) in due {
                 match is_to_node {
@@ -142,7 +147,9 @@ impl Stage {
         if self.session.deadline() <= self.now {
             self.session.step(self.now);
         }
-        while let Some((node, frame)) = self.session.poll_frame() {
+        let mut frames = Vec::new();
+        self.session.drain_frames(|node, frame| frames.push((node, frame.to_vec())));
+        for (node, frame) in frames {
             assert!(frame.len() <= limits::CLIENT_FRAME_BYTES);
             self.sent.extend(messages(&frame).map(|message| (node, message)));
             self.transmit(node, true, frame);
@@ -157,8 +164,13 @@ impl Stage {
 
     fn transmit(&mut self, node: NodeId, is_to_node: bool, frame: Vec<u8>) {
         let copies = u64::from(self.random(100) >= self.chaos) + u64::from(self.random(100) < self.chaos);
-        for _ in 0..copies {
-            let at = self.now + MS + self.random(3 * self.chaos + 1) * MS;
+        let is_late = self.random(100) < self.chaos;
+        if copies != 1 || is_late {
+            let at = self.now + self.random(3 * self.chaos + 1) * MS;
+            self.resets.push((at, node));
+        }
+        for copy in 0..copies {
+            let at = self.now + MS + if is_late || copy > 0 { self.random(3 * self.chaos + 1) * MS } else { 0 };
             self.in_transit.push((at, node, is_to_node, frame.clone()));
         }
     }
