@@ -68,7 +68,8 @@ fn measure(per_second: u64) {
         answered += std::iter::from_fn(|| session.poll_event()).count() as u64;
         inside += began.elapsed();
 
-        replies.extend(frames.into_iter().map(|(to, at)| (now + ROUND_TRIP, to, answer(&bytes[at], now / MS, &mut sent))));
+        replies
+            .extend(frames.into_iter().map(|(to, at)| (now + ROUND_TRIP, to, answer(&bytes[at], now / MS, &mut sent))));
     }
     let Sent { locates, reports, bytes } = sent;
     let (ns, bytes) = (inside.as_nanos() as u64 / answered, bytes / answered);

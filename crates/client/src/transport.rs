@@ -1,23 +1,26 @@
-//! How the binary protocol rides on TCP, for clients and between nodes.
+//! How the binary protocol rides on TCP, for clients and between machines.
 //!
 //! A connection, inside TLS if the cluster has an authority, carries frames: a little-endian `u32` length and that
-//! many bytes. The caller's first frame is a [`Hello`]. The node's first frame is a [`Welcome`], or an error after
+//! many bytes. The caller's first frame is a [`Hello`]. The switch's first frame is a [`Welcome`], or an error after
 //! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
+//! Every later frame is a packet of the grid.
 
 use lanternfall_model::{Code, Error, Principal, ShardMap, wire};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub const MAGIC: [u8; 4] = *b"LNTF";
 pub const HEADER_BYTES: usize = 4;
-/// The most that a node reads before it knows who is calling.
+/// The most that a switch reads before it knows who is calling.
 pub const HELLO_BYTES: usize = 4 << 10;
-/// The largest frame that a client takes from a node.
+/// The largest frame that a client takes from a switch.
 pub const NODE_FRAME_BYTES: usize = 256 << 20;
 /// The name in every node's certificate, so that nodes can change address.
 pub const SERVER_NAME: &str = "node.lanternfall";
+/// Enough for TCP to repeat one lost opening. After that, another machine is the better hope.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Hello {
@@ -104,7 +107,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// Opens connections to a cluster's nodes.
+/// Opens connections to a cluster's machines.
 #[derive(Clone)]
 pub struct Dialer(Option<tokio_rustls::TlsConnector>);
 
@@ -121,7 +124,7 @@ impl Dialer {
     }
 
     pub async fn dial(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let socket = tokio::net::TcpStream::connect(address).await?;
+        let socket = tokio::time::timeout(CONNECT_TIMEOUT, tokio::net::TcpStream::connect(address)).await??;
         socket.set_nodelay(true)?;
         Ok(match &self.0 {
             Some(tls) => Box::new(tls.connect(server_name(), socket).await?),

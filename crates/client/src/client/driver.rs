@@ -1,10 +1,11 @@
-//! The task that owns the session. Callers and connections post to one mailbox, which fixes the order of everything.
+//! The task that owns the session. Callers and links post to one mailbox, which fixes the order of everything.
 
 use super::following::{Audiences, Feed, Update};
-use super::link::{Link, Network, Opened};
+use super::link::{Links, Opened};
 use super::pipeline::Outcomes;
 use crate::session::Event;
-use crate::{Call, Peek, Session};
+use crate::{Call, Endpoint, Peek};
+use lanternfall_grid::{LinkId, StationId};
 use lanternfall_model::protocol::{Key, Outcome};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, ShardMap};
 use slab::Slab;
@@ -13,10 +14,7 @@ use std::{pin::pin, time::Duration};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-const BACKOFF_MIN: Micros = 10 * MS;
-/// Short, because a node that comes back may be given its shards at once.
-const BACKOFF_MAX: Micros = 100 * MS;
-/// How long a dropped client stays to report what it has heard, which frees the owners' memory.
+/// The longest that a dropped client stays to report what it has heard, which frees the owners' memory.
 const FAREWELL: Micros = 500 * MS;
 const LONGEST_SLEEP: Micros = 3_600_000 * MS;
 
@@ -71,6 +69,15 @@ pub enum Waiter {
     Tagged(Arc<Outcomes>, u64),
 }
 
+impl Waiter {
+    fn answer(self, outcome: Outcome) {
+        match self {
+            Waiter::One(sender) => _ = sender.send(outcome),
+            Waiter::Tagged(outcomes, tag) => outcomes.post((tag, outcome)),
+        }
+    }
+}
+
 pub enum Command {
     Call(Call, Waiter),
     CallWithMadeKey(Call, Waiter, oneshot::Sender<Key>),
@@ -80,54 +87,41 @@ pub enum Command {
     Unfollow(Name, Arc<Feed>),
     Announce(Name, Vec<Name>),
     OwnerOf(Name, oneshot::Sender<NodeId>),
-    Opened,
-    Frame(NodeId, Vec<u8>),
-    /// With the reason, if the connection never opened.
-    Closed(NodeId, Option<Error>),
+    Dialled(StationId, Result<Box<Opened>, Error>),
+    Packet(LinkId, Vec<u8>),
+    Closed(LinkId),
     /// The last handle has been dropped.
     Finish,
 }
 
-#[derive(Default)]
-struct Contact {
-    link: Option<Link>,
-    backoff: Micros,
-    next_dial: Micros,
-}
-
 pub struct Driver {
-    session: Session,
-    network: Arc<Network>,
+    endpoint: Endpoint,
+    links: Links,
     mailbox: Arc<Mailbox<Command>>,
     map: watch::Sender<Arc<ShardMap>>,
-    linger: Micros,
     started: Instant,
-    contacts: Map<NodeId, Contact>,
     /// By the tag that the session knows them by.
     waiters: Slab<Waiter>,
     key_waiters: Map<u64, oneshot::Sender<Key>>,
     audiences: Audiences,
-    /// Why nodes are turning this client away, if they are.
+    /// Why machines are turning this client away, if they are.
     rejection: Option<Error>,
     is_finishing: bool,
 }
 
 impl Driver {
     pub fn new(
-        session: Session,
-        network: Arc<Network>,
+        endpoint: Endpoint,
+        links: Links,
         mailbox: Arc<Mailbox<Command>>,
         map: watch::Sender<Arc<ShardMap>>,
-        linger: Duration,
     ) -> Driver {
         Driver {
-            session,
-            network,
+            endpoint,
+            links,
             mailbox,
             map,
-            linger: linger.as_micros() as Micros,
             started: Instant::now(),
-            contacts: Map::default(),
             waiters: Slab::new(),
             key_waiters: Map::default(),
             audiences: Audiences::default(),
@@ -136,31 +130,33 @@ impl Driver {
         }
     }
 
+    /// To the grid, a time of 0 is unknown.
+    fn now(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros + 1
+    }
+
+    fn instant(&self, time: Micros) -> Instant {
+        self.started + Duration::from_micros(time)
+    }
+
     pub async fn run(mut self, first: Opened) {
-        let contact = self.contacts.entry(first.node).or_default();
-        contact.link = Some(Link::adopt(first, self.mailbox.clone()));
-        let mut commands = Vec::new();
+        let mut commands = vec![Command::Dialled(first.machine, Ok(Box::new(first)))];
         let mut timer = pin!(sleep_until(self.started));
-        let (mut next_step, mut exit_at) = (0, Micros::MAX);
+        let mut exit_at = Micros::MAX;
         loop {
             self.mailbox.take(&mut commands);
-            let now = self.started.elapsed().as_micros() as Micros;
+            let now = self.now();
             commands.drain(..).for_each(|command| self.obey(now, command));
-            if now >= next_step {
-                self.session.step(now);
-                if self.send_frames(now) {
-                    next_step = now + self.linger;
-                }
-            }
+            self.endpoint.step(now, &mut self.links, |uplink, node, frame| uplink.send(now, node, frame));
+            self.take_arrivals(now);
             self.deliver_events();
             if self.is_finishing && self.waiters.is_empty() {
                 exit_at = exit_at.min(now + FAREWELL);
+                if now >= exit_at || !self.endpoint.session.has_reports() || !self.endpoint.is_linked() {
+                    return self.say_goodbye().await;
+                }
             }
-            if now >= exit_at {
-                return;
-            }
-            let due = if now < next_step { next_step } else { self.session.deadline() };
-            let due = self.started + Duration::from_micros(due.min(exit_at).min(now + LONGEST_SLEEP));
+            let due = self.instant(self.endpoint.deadline().min(exit_at).min(now + LONGEST_SLEEP));
             if due < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(due);
             }
@@ -172,74 +168,97 @@ impl Driver {
         }
     }
 
+    /// Without it, nodes would go on sending to this client until it had long been silent.
+    async fn say_goodbye(mut self) {
+        let began = self.now();
+        self.endpoint.uplink.say_goodbye(began);
+        while self.endpoint.is_linked() && self.endpoint.uplink.has_output() && self.now() < began + FAREWELL {
+            sleep_until(self.instant(self.endpoint.uplink.next_round())).await;
+            let now = self.now();
+            self.endpoint.uplink.step(now, &mut self.links);
+        }
+        self.links.finish().await;
+    }
+
     fn obey(&mut self, now: Micros, command: Command) {
+        let session = &mut self.endpoint.session;
         match command {
-            Command::Call(call, waiter) => self.session.submit(now, self.waiters.insert(waiter) as u64, call),
-            Command::CallWithMadeKey(call, waiter, key_waiter) => {
-                let tag = self.waiters.insert(waiter) as u64;
-                self.key_waiters.insert(tag, key_waiter);
-                self.session.submit(now, tag, call);
-            }
+            Command::Call(call, waiter) => self.submit(now, waiter, None, call),
+            Command::CallWithMadeKey(call, waiter, key_waiter) => self.submit(now, waiter, Some(key_waiter), call),
             Command::Calls(calls, outcomes) => {
                 for (tag, call) in calls {
-                    self.session.submit(now, self.waiters.insert(Waiter::Tagged(outcomes.clone(), tag)) as u64, call);
+                    self.submit(now, Waiter::Tagged(outcomes.clone(), tag), None, call);
                 }
             }
-            Command::Peek(peek, waiter) => self.session.peek(now, self.waiters.insert(waiter) as u64, peek),
+            Command::Peek(peek, waiter) => {
+                if let Some(tag) = self.admit(waiter) {
+                    self.endpoint.session.peek(now, tag, peek);
+                }
+            }
             Command::Follow(id, feed) => {
                 // A view that the session has already let out belongs to the streams that were there before.
                 self.deliver_events();
-                self.audiences.join(now, &mut self.session, id, feed);
+                self.rejection.iter().for_each(|rejection| feed.push(Err(rejection.clone())));
+                self.audiences.join(now, &mut self.endpoint.session, id, feed);
             }
-            Command::Unfollow(id, feed) => self.audiences.leave(&mut self.session, id, &feed),
-            Command::Announce(region, ids) => self.session.announce(&region, ids),
-            Command::OwnerOf(id, asker) => _ = asker.send(self.session.owner_of(&id)),
-            Command::Opened => self.rejection = None,
-            Command::Frame(node, frame) => {
-                if let Err(error) = self.session.handle_frame(now, node, &frame) {
-                    self.handle_closed(now, node, Some(error));
+            Command::Unfollow(id, feed) => self.audiences.leave(session, id, &feed),
+            Command::Announce(region, ids) => session.announce(&region, ids),
+            Command::OwnerOf(id, asker) => _ = asker.send(session.owner_of(&id)),
+            Command::Dialled(machine, Ok(opened)) => {
+                self.rejection = None;
+                self.endpoint.link_opened(now, self.links.adopt(*opened), machine);
+            }
+            Command::Dialled(machine, Err(error)) => {
+                self.endpoint.uplink.dial_failed(now, machine);
+                // With a link still open, it may be only a stranger that has taken over one machine's address.
+                if error.code == Code::Denied && self.rejection.is_none() && !self.endpoint.is_linked() {
+                    self.audiences.fail(&error);
+                    self.rejection = Some(error);
                 }
             }
-            Command::Closed(node, failure) => self.handle_closed(now, node, failure),
+            Command::Packet(link, packet) => {
+                if self.endpoint.uplink.handle_packet(now, link, &packet).is_err() {
+                    self.obey(now, Command::Closed(link));
+                }
+                self.take_arrivals(now);
+            }
+            Command::Closed(link) => {
+                self.links.remove(link);
+                self.endpoint.link_closed(now, link);
+            }
             Command::Finish => {
                 self.is_finishing = true;
-                self.session.report_all();
+                session.report_all();
             }
         }
     }
 
-    fn handle_closed(&mut self, now: Micros, node: NodeId, failure: Option<Error>) {
-        let contact = self.contacts.entry(node).or_default();
-        contact.backoff = if failure.is_some() { (2 * contact.backoff).clamp(BACKOFF_MIN, BACKOFF_MAX) } else { 0 };
-        (contact.link, contact.next_dial) = (None, now + contact.backoff);
-        self.session.handle_reset(now, |it| it == node);
-        if let Some(error) = failure.filter(|error| error.code == Code::Denied && self.rejection.is_none()) {
-            self.audiences.fail(&error);
-            self.rejection = Some(error);
+    /// Gives a call its tag, unless the cluster is turning this client away.
+    fn admit(&mut self, waiter: Waiter) -> Option<u64> {
+        match &self.rejection {
+            Some(rejection) => {
+                waiter.answer(Err(rejection.clone()));
+                None
+            }
+            None => Some(self.waiters.insert(waiter) as u64),
         }
     }
 
-    /// Says whether there were any.
-    fn send_frames(&mut self, now: Micros) -> bool {
-        let mut has_sent = false;
-        let mut frames = Vec::new();
-self.session.drain_frames(|node, frame| frames.push((node, frame.to_vec())));
-for (node, frame) in frames {
-            has_sent = true;
-            let contact = self.contacts.entry(node).or_default();
-            if contact.link.is_none() && now >= contact.next_dial {
-                let dial = |address| Link::dial(self.network.clone(), node, address, self.mailbox.clone());
-                contact.link = self.session.map().node(node).map(|info| dial(info.address.clone()));
-            }
-            if let Some(link) = &contact.link {
-                link.send(frame);
-            }
+    fn submit(&mut self, now: Micros, waiter: Waiter, key_waiter: Option<oneshot::Sender<Key>>, call: Call) {
+        if let Some(tag) = self.admit(waiter) {
+            self.key_waiters.extend(key_waiter.map(|waiter| (tag, waiter)));
+            self.endpoint.session.submit(now, tag, call);
         }
-        has_sent
+    }
+
+    fn take_arrivals(&mut self, now: Micros) {
+        while let Some(arrival) = self.endpoint.uplink.poll_arrival() {
+            self.endpoint.handle_arrival(now, arrival);
+        }
     }
 
     fn deliver_events(&mut self) {
-        while let Some(event) = self.session.poll_event() {
+        while let Some(event) = self.endpoint.session.poll_event() {
             match event {
                 Event::Done { tag, outcome } => self.deliver(tag, outcome),
                 Event::KeyMade { tag, key } => _ = self.key_waiters.remove(&tag).map(|waiter| waiter.send(key)),
@@ -250,8 +269,8 @@ for (node, frame) in frames {
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }
         }
-        if self.map.borrow().version != self.session.map().version {
-            self.map.send_replace(self.session.map().clone());
+        if self.map.borrow().version != self.endpoint.session.map().version {
+            self.map.send_replace(self.endpoint.session.map().clone());
         }
     }
 
@@ -260,9 +279,6 @@ for (node, frame) in frames {
             *error = rejection.clone();
         }
         self.key_waiters.remove(&tag);
-        match self.waiters.remove(tag as usize) {
-            Waiter::One(sender) => _ = sender.send(outcome),
-            Waiter::Tagged(outcomes, tag) => outcomes.post((tag, outcome)),
-        }
+        self.waiters.remove(tag as usize).answer(outcome);
     }
 }

@@ -84,7 +84,7 @@ impl Feed {
         self.unread.lock().expect("no holder of the lock panics")
     }
 
-    fn push(&self, update: Result<Update, Error>) {
+    pub(super) fn push(&self, update: Result<Update, Error>) {
         self.unread().push(update);
         self.arrived.notify_one();
     }

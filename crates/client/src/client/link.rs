@@ -1,97 +1,80 @@
-//! Connections to nodes. Each has its own task and a bounded queue, so a stuck one holds up nothing else.
+//! Links to machines. Each has its own task, so a stuck one holds up nothing else.
 
 use super::driver::{Command, Mailbox};
-use crate::ClusterNode;
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
-use lanternfall_model::protocol::{ToClient, ToNode};
-use lanternfall_model::{Code, Error, Map, NodeId, Principal, ShardMap, wire};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use lanternfall_grid::{LinkId, StationId, Wires};
+use lanternfall_model::{Code, Error, Map, Principal, ShardMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long one of the cluster file's nodes gets before the next is tried as well.
+/// How long one of the cluster file's machines gets before the next is tried as well.
 const OPEN_STAGGER: Duration = Duration::from_millis(100);
-/// After a partition, TCP can take far longer to retransmit than a new connection takes to open.
-const SILENCE_CHECK: Duration = Duration::from_secs(2);
-/// Thousands of handshakes at once would all be late together. One that is slow gives up its turn and carries on.
-const OPENING_MAX: usize = 64;
-const OPENING_TURN: Duration = Duration::from_millis(500);
-const QUEUED_BYTES: usize = 64 << 20;
-const READ_BYTES: usize = 16 << 10;
+/// How long a client that is ending waits for its machines to read its last packets.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
+/// With this much unwritten, a link takes no more packets, and the uplink's own queues and credit take over.
+const UNWRITTEN_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 64 << 10;
 
 pub struct Network {
-    dialer: Dialer,
-    token: String,
-    via: Map<String, String>,
-    turns: Semaphore,
+    pub dialer: Dialer,
+    pub token: String,
+    pub nonce: u64,
+    pub via: Map<String, String>,
 }
 
 /// A connection that has been welcomed.
 pub struct Opened {
-    pub node: NodeId,
+    pub machine: StationId,
+    pub client: StationId,
     pub holder: Principal,
+    map: Option<Arc<ShardMap>>,
     stream: Box<dyn Stream>,
     unread: Vec<u8>,
 }
 
-impl Opened {
-    /// Only a client's first connection asks: a large cluster's map is far too big to send on each.
-    async fn with_map(mut self) -> io::Result<(Opened, Arc<ShardMap>)> {
-        let answer = exchange(&mut self.stream, &wire::encode(&ToNode::WantMap), &mut self.unread).await?;
-        match wire::decode(&answer).map_err(io::Error::other)? {
-            ToClient::Map(map) => Ok((self, map)),
-            _ => Err(io::Error::other("it sent something other than its map")),
-        }
-    }
-}
-
 impl Network {
-    pub fn new(dialer: Dialer, token: String, via: Map<String, String>) -> Network {
-        Network { dialer, token, via, turns: Semaphore::new(OPENING_MAX) }
-    }
-
-    async fn open(&self, address: &str) -> Result<Opened, Error> {
+    /// A machine that cannot be reached gives `refused`. Any other error is its own answer.
+    async fn open(&self, address: &str, wants_map: bool) -> Result<Opened, Error> {
         let address = self.via.get(address).map_or(address, String::as_str);
-        let turn = self.turns.acquire().await;
-        let mut opening = pin!(in_time(address, self.shake_hands(address)));
-        if let Ok(outcome) = timeout(OPENING_TURN, &mut opening).await {
-            return outcome?;
-        }
-        drop(turn);
-        opening.await?
+        let outcome = timeout(OPEN_TIMEOUT, self.shake_hands(address, wants_map)).await;
+        let outcome = outcome.unwrap_or_else(|late| Err(late.into()));
+        outcome.map_err(|cause| Code::Refused.because(format!("cannot reach the node at {address}: {cause}")))?
     }
 
-    async fn shake_hands(&self, address: &str) -> io::Result<Result<Opened, Error>> {
+    async fn shake_hands(&self, address: &str, wants_map: bool) -> io::Result<Result<Opened, Error>> {
         let (mut stream, mut unread) = (self.dialer.dial(address).await?, Vec::new());
-        let hello = transport::encode_opening(&Hello::Client { token: self.token.clone(), nonce: 0, wants_map: false });
-        let welcome = exchange(&mut stream, &hello, &mut unread).await?;
+        let hello = Hello::Client { token: self.token.clone(), nonce: self.nonce, wants_map };
+        let welcome = exchange(&mut stream, &transport::encode_opening(&hello), &mut unread).await?;
         Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
-            Ok(Welcome::Client { machine, holder, .. }) => {
-                Ok(Opened { node: machine as NodeId, holder, stream, unread })
+            Ok(Welcome::Client { machine, client, holder, map }) => {
+                Ok(Opened { machine, client, holder, map, stream, unread })
             }
-            Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a node")),
+            Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a machine")),
             Err(refusal) => Err(refusal),
         })
     }
 
-    /// Opens whichever of `nodes` answers first. `seed` picks the one to start with, to spread clients out.
-    pub async fn open_any(
-        self: &Arc<Self>,
-        nodes: &[ClusterNode],
-        seed: u64,
-    ) -> Result<(Opened, Arc<ShardMap>), Error> {
+    /// Only a client's first link asks for the map: a large cluster's is far too big to send on each.
+    async fn open_first(&self, address: &str) -> Result<(Opened, Arc<ShardMap>), Error> {
+        let mut opened = self.open(address, true).await?;
+        let map = opened.map.take().filter(|map| map.version > 0);
+        Ok((opened, map.ok_or_else(|| Code::Refused.because(format!("the node at {address} is still starting")))?))
+    }
+
+    /// Opens whichever of `addresses` answers first. It starts with a random one, to spread clients out.
+    pub async fn open_any(self: &Arc<Self>, addresses: &[&String]) -> Result<(Opened, Arc<ShardMap>), Error> {
         let mut failure = Code::Invalid.because("the cluster file names no node");
-        let (before, after) = nodes.split_at(seed as usize % nodes.len().max(1));
+        let (before, after) = addresses.split_at(self.nonce as usize % addresses.len().max(1));
         let mut untried = after.iter().chain(before);
         let mut attempts = JoinSet::new();
         loop {
-            if let Some(node) = untried.next() {
-                let (network, address) = (self.clone(), node.address.clone());
-                attempts.spawn(async move { in_time(&address, network.open(&address).await?.with_map()).await });
+            if let Some(&address) = untried.next() {
+                let (network, address) = (self.clone(), address.clone());
+                attempts.spawn(async move { network.open_first(&address).await });
             }
             match timeout(OPEN_STAGGER, attempts.join_next()).await {
                 Ok(None) => return Err(failure),
@@ -101,12 +84,6 @@ impl Network {
             }
         }
     }
-}
-
-/// A node that cannot be reached gives `refused`. Any other error of opening is the node's own answer.
-async fn in_time<T>(address: &str, step: impl Future<Output = io::Result<T>>) -> Result<T, Error> {
-    let outcome = timeout(OPEN_TIMEOUT, step).await.unwrap_or_else(|late| Err(late.into()));
-    outcome.map_err(|cause| Code::Refused.because(format!("cannot reach the node at {address}: {cause}")))
 }
 
 /// Sends one frame and takes one. Whatever came behind it stays in `received`.
@@ -134,124 +111,132 @@ async fn read_more(stream: &mut (impl AsyncRead + Unpin), into: &mut Vec<u8>) ->
     }
 }
 
+async fn read_packets(
+    mut stream: impl AsyncRead + Unpin,
+    mut bytes: Vec<u8>,
+    tell: impl Fn(Vec<u8>),
+) -> io::Result<()> {
+    loop {
+        let mut rest = &bytes[..];
+        while let Some(packet) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
+            tell(packet.to_vec());
+        }
+        bytes.drain(..bytes.len() - rest.len());
+        read_more(&mut stream, &mut bytes).await?;
+    }
+}
+
 #[derive(Default)]
-struct Traffic {
-    frames: Mailbox<Vec<u8>>,
-    queued_bytes: AtomicUsize,
-    has_written: AtomicBool,
-    has_read: AtomicBool,
+struct Unwritten {
+    /// Each with its length. `None` ends the stream.
+    packets: Mailbox<Option<Vec<u8>>>,
+    bytes: AtomicUsize,
 }
 
-impl Traffic {
-    fn send(&self, frame: Vec<u8>) {
-        // The session resends what a node never got.
-        if self.queued_bytes.load(Relaxed) < QUEUED_BYTES {
-            self.queued_bytes.fetch_add(frame.len(), Relaxed);
-            self.frames.post(frame);
-        }
-    }
-
+impl Unwritten {
     async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let (mut frames, mut bytes) = (Vec::new(), Vec::new());
+        let mut packets = Vec::new();
         loop {
-            self.frames.wait().await;
-            self.frames.take(&mut frames);
-            for frame in frames.drain(..) {
-                self.queued_bytes.fetch_sub(frame.len(), Relaxed);
-                transport::put_frame(&mut bytes, &frame);
-            }
-            self.has_written.store(true, Relaxed);
-            stream.write_all(&bytes).await?;
-            stream.flush().await?;
-            bytes.clear();
-            bytes.shrink_to(16 * READ_BYTES);
-        }
-    }
-
-    async fn read(
-        &self,
-        mut stream: impl AsyncRead + Unpin,
-        mut bytes: Vec<u8>,
-        tell: impl Fn(Vec<u8>),
-    ) -> io::Result<()> {
-        loop {
-            let mut rest = &bytes[..];
-            while let Some(frame) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
-                tell(frame.to_vec());
-            }
-            bytes.drain(..bytes.len() - rest.len());
-            read_more(&mut stream, &mut bytes).await?;
-            self.has_read.store(true, Relaxed);
-        }
-    }
-
-    /// Returns when the node has stopped answering.
-    async fn watch(&self) {
-        let mut has_asked = false;
-        loop {
-            sleep(SILENCE_CHECK).await;
-            let (has_written, has_read) = (self.has_written.swap(false, Relaxed), self.has_read.swap(false, Relaxed));
-            if has_asked && !has_read {
-                return;
-            }
-            has_asked = has_written && !has_read;
-            if has_asked {
-                // Some messages get no answer, but every node answers this one.
-                self.send(wire::encode(&ToNode::Locate { shard: 0 }));
-            }
-        }
-    }
-}
-
-/// One connection to a node, from its dialling to its end, which it reports with `Command::Closed`.
-pub struct Link {
-    traffic: Arc<Traffic>,
-    task: JoinHandle<()>,
-}
-
-impl Link {
-    pub fn dial(network: Arc<Network>, node: NodeId, address: String, driver: Arc<Mailbox<Command>>) -> Link {
-        Link::spawn(node, async move { network.open(&address).await }, driver)
-    }
-
-    pub fn adopt(opened: Opened, driver: Arc<Mailbox<Command>>) -> Link {
-        Link::spawn(opened.node, async { Ok(opened) }, driver)
-    }
-
-    fn spawn(
-        node: NodeId,
-        opening: impl Future<Output = Result<Opened, Error>> + Send + 'static,
-        driver: Arc<Mailbox<Command>>,
-    ) -> Link {
-        let traffic = Arc::new(Traffic::default());
-        let shared = traffic.clone();
-        let task = tokio::spawn(async move {
-            let failure = match opening.await {
-                Ok(opened) if opened.node != node => Some(Code::Refused.because("another node has the address")),
-                Ok(opened) => {
-                    let (reader, writer) = tokio::io::split(opened.stream);
-                    driver.post(Command::Opened);
-                    tokio::select! {
-                        biased;
-                        _ = shared.write(writer) => None,
-                        _ = shared.read(reader, opened.unread, |frame| driver.post(Command::Frame(node, frame))) => None,
-                        () = shared.watch() => None,
+            self.packets.wait().await;
+            self.packets.take(&mut packets);
+            for packet in packets.drain(..) {
+                match packet {
+                    Some(packet) => {
+                        stream.write_all(&packet).await?;
+                        self.bytes.fetch_sub(packet.len(), Relaxed);
                     }
+                    None => stream.shutdown().await?,
                 }
-                Err(error) => Some(error),
-            };
-            driver.post(Command::Closed(node, failure));
-        });
-        Link { traffic, task }
+            }
+            stream.flush().await?;
+        }
     }
+}
 
-    pub fn send(&self, frame: Vec<u8>) {
-        self.traffic.send(frame);
-    }
+struct Link {
+    unwritten: Arc<Unwritten>,
+    task: JoinHandle<()>,
 }
 
 impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// A client's links. Each reports its packets and its end to the driver, as each dial does its outcome.
+pub struct Links {
+    network: Arc<Network>,
+    driver: Arc<Mailbox<Command>>,
+    client: StationId,
+    open: Map<LinkId, Link>,
+    last_link: LinkId,
+}
+
+impl Links {
+    pub fn new(network: Arc<Network>, driver: Arc<Mailbox<Command>>, client: StationId) -> Links {
+        Links { network, driver, client, open: Map::default(), last_link: 0 }
+    }
+
+    pub fn adopt(&mut self, Opened { stream, unread, .. }: Opened) -> LinkId {
+        self.last_link += 1;
+        let (id, driver, unwritten) = (self.last_link, self.driver.clone(), Arc::new(Unwritten::default()));
+        let to_write = unwritten.clone();
+        let task = tokio::spawn(async move {
+            let (reader, writer) = tokio::io::split(stream);
+            tokio::select! {
+                biased;
+                _ = to_write.write(writer) => {}
+                _ = read_packets(reader, unread, |packet| driver.post(Command::Packet(id, packet))) => {}
+            }
+            driver.post(Command::Closed(id));
+        });
+        self.open.insert(id, Link { unwritten, task });
+        id
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        self.open.remove(&link);
+    }
+
+    /// Lets each machine read to the end and close first. Closing with input unread could discard the last packets.
+    pub async fn finish(mut self) {
+        self.open.values().for_each(|link| link.unwritten.packets.post(None));
+        for link in self.open.values_mut() {
+            _ = timeout(CLOSE_TIMEOUT, &mut link.task).await;
+        }
+    }
+}
+
+impl Wires for Links {
+    fn dial(&mut self, machine: StationId, address: &str) {
+        let (network, address, client) = (self.network.clone(), address.to_owned(), self.client);
+        let driver = Arc::downgrade(&self.driver);
+        tokio::spawn(async move {
+            let outcome = network.open(&address, false).await.and_then(|opened| {
+                let is_expected = (opened.machine, opened.client) == (machine, client);
+                is_expected.then(|| Box::new(opened)).ok_or_else(|| Code::Refused.because("another machine answered"))
+            });
+            if let Some(driver) = driver.upgrade() {
+                driver.post(Command::Dialled(machine, outcome));
+            }
+        });
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.remove(link);
+        self.driver.post(Command::Closed(link));
+    }
+
+    fn has_room(&self, link: LinkId) -> bool {
+        self.open.get(&link).is_some_and(|link| link.unwritten.bytes.load(Relaxed) < UNWRITTEN_BYTES)
+    }
+
+    fn send(&mut self, link: LinkId, packet: &[u8]) {
+        let mut bytes = Vec::with_capacity(transport::HEADER_BYTES + packet.len());
+        transport::put_frame(&mut bytes, packet);
+        let unwritten = &self.open[&link].unwritten;
+        unwritten.bytes.fetch_add(bytes.len(), Relaxed);
+        unwritten.packets.post(Some(bytes));
     }
 }

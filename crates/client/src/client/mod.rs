@@ -1,4 +1,4 @@
-//! The tokio client: cheap handles, one task that drives the session, and one task for each connection.
+//! The tokio client: cheap handles, one task that drives the session, and one task for each link.
 
 mod driver;
 mod following;
@@ -9,18 +9,19 @@ pub use following::{Following, Update};
 pub use pipeline::Pipeline;
 
 use crate::transport::Dialer;
-use crate::{Call, ClusterFile, Peek, Session, session};
+use crate::{Call, ClusterFile, Endpoint, Peek, Session, session};
 use driver::{Command, Driver, Mailbox, Waiter};
+use lanternfall_grid::{Settings, Uplink};
 use lanternfall_model::protocol::*;
 use lanternfall_model::*;
-use link::Network;
+use link::{Links, Network};
 use std::task::{Context, Poll};
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::{oneshot, watch};
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The least time between two sendings. Under load, calls then share frames; a lone call is not delayed.
+    /// The mean time between two sendings under load, if longer than `grid` makes it. A lone call is not delayed.
     pub linger: Duration,
     /// Unanswered requests in one shard. Past it, calls to that shard get `overloaded`.
     pub in_flight_per_shard: usize,
@@ -28,12 +29,23 @@ pub struct Options {
     pub home: Option<NodeId>,
     /// Addresses to dial in place of those in the cluster's map, for tunnels and address translation.
     pub via: Map<String, String>,
+    /// The address of the only machine to link to, such as this one. Without it, the client keeps two links.
+    pub machine: Option<String>,
+    /// The pace of packets, and whether they take both links. `paths` should be the same as the switches'.
+    pub grid: Settings,
 }
 
 impl Default for Options {
     fn default() -> Options {
         let in_flight_per_shard = session::Options::default().in_flight_per_shard;
-        Options { linger: Duration::ZERO, in_flight_per_shard, home: None, via: Map::default() }
+        Options {
+            linger: Duration::ZERO,
+            in_flight_per_shard,
+            home: None,
+            via: Map::default(),
+            machine: None,
+            grid: Settings::default(),
+        }
     }
 }
 
@@ -120,15 +132,34 @@ impl Client {
     }
 
     pub async fn connect_with(cluster: &ClusterFile, options: Options) -> Result<Client, Error> {
-        let Options { linger, in_flight_per_shard, home, via } = options;
-        let network = Arc::new(Network::new(Dialer::new(cluster.ca.as_deref())?, cluster.token.clone(), via));
-        let id = getrandom::u64().expect("the system has randomness");
-        let (first, map) = network.open_any(&cluster.nodes, id).await?;
-        let session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, home });
+        let Options { linger, in_flight_per_shard, home, via, machine, mut grid } = options;
+        let [nonce, id, seed] = [(); 3].map(|()| getrandom::u64().expect("the system has randomness"));
+        let (dialer, token) = (Dialer::new(cluster.ca.as_deref())?, cluster.token.clone());
+        let network = Arc::new(Network { dialer, token, nonce, via });
+        let listed: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.address).collect();
+        let addresses = machine.as_ref().map_or_else(|| Vec::from_iter(listed), |address| vec![address]);
+        let (first, map) = network.open_any(&addresses).await?;
+
+        let link_count = if machine.is_some() { 1 } else { 2 };
+        let lingering_rate = link_count * SECOND / (linger.as_micros() as Micros).max(1);
+        grid.uplink_packets_per_s = grid.uplink_packets_per_s.min(lingering_rate);
+        let uplink =
+            Uplink::new(first.client, first.machine, machine.is_some(), cluster.token.clone().into(), seed, grid);
+        let endpoint =
+            Endpoint::new(Session::new(id, map.clone(), session::Options { in_flight_per_shard, home }), uplink);
         let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
-        let (map_sender, map) = watch::channel(map);
-        tokio::spawn(Driver::new(session, network, mailbox.clone(), map_sender, linger).run(first));
+        let (links, (map_sender, map)) = (Links::new(network, mailbox.clone(), first.client), watch::channel(map));
+        tokio::spawn(Driver::new(endpoint, links, mailbox.clone(), map_sender).run(first));
         Ok(Client { shared: Arc::new(Shared { mailbox, holder, map }), timeout_ms: limits::DEFAULT_TIMEOUT_MS })
+    }
+
+    /// Drops this handle. If it is the last, waits until the calls under way have ended and the cluster has been told.
+    /// Dropping alone does the same in the background, for as long as the runtime lasts.
+    pub async fn close(self) {
+        let mut map = self.shared.map.clone();
+        if Arc::into_inner(self.shared).is_some() {
+            while map.changed().await.is_ok() {}
+        }
     }
 
     /// The same session, with another deadline for calls made through the result.

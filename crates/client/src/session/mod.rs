@@ -4,6 +4,7 @@
 
 mod follows;
 mod lane;
+mod news;
 mod outbox;
 mod peeks;
 mod queue;
@@ -14,8 +15,10 @@ mod reports;
 use crate::{Call, Peek};
 use follows::Followed;
 use lane::{Context, Lane};
+use lanternfall_grid::StationId;
 use lanternfall_model::protocol::{Key, ObjectView, Op, Outcome, Reply, Request, ToNode};
 use lanternfall_model::*;
+use news::Informants;
 use outbox::{IDS_PER_MESSAGE, Outbox, REQUEST_BYTES};
 use peeks::Peeks;
 use queue::Pending;
@@ -78,6 +81,7 @@ pub struct Session {
     timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
     next_want_map: Micros,
     follow_count: usize,
+    informants: Informants,
     reports: Reports,
     peeks: Peeks,
     marks: Marks,
@@ -101,6 +105,7 @@ impl Session {
             timers: BinaryHeap::new(),
             next_want_map: 0,
             follow_count: 0,
+            informants: Informants::default(),
             reports: Reports::default(),
             marks: Marks::default(),
             overlaps: Overlaps::default(),
@@ -113,6 +118,12 @@ impl Session {
 
     pub fn map(&self) -> &Arc<ShardMap> {
         self.routes.map()
+    }
+
+    /// Names the machines that the client is linked to. Their nodes will bring it news, and serve its peeks.
+    pub fn set_machines(&mut self, now: Micros, machines: [StationId; 2]) {
+        self.informants.set_machines(now, self.routes.map(), machines, self.id);
+        self.informants.nearest().into_iter().for_each(|node| self.peeks.prefer(node));
     }
 
     /// The node last known to own the object, or a guess.
@@ -204,6 +215,7 @@ impl Session {
     }
 
     pub fn step(&mut self, now: Micros) {
+        self.informants.ask(now, &mut self.outbox);
         for asked in self.peeks.sweep(now, self.routes.map(), &mut self.outbox) {
             let error = Code::Timeout.because(format!("no replica of {} answered in time", asked.peek.id));
             self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, Err(error));
@@ -236,6 +248,10 @@ impl Session {
         self.reports.hurry();
     }
 
+    pub fn has_reports(&self) -> bool {
+        self.reports.deadline() < Micros::MAX
+    }
+
     /// Hands over the frames that are ready, in order.
     pub fn drain_frames(&mut self, send: impl FnMut(NodeId, &[u8])) {
         self.outbox.drain(send);
@@ -248,7 +264,8 @@ impl Session {
     /// When `step` is next needed if nothing arrives; `Micros::MAX` at rest.
     pub fn deadline(&self) -> Micros {
         let timer = self.timers.peek().map_or(Micros::MAX, |timer| timer.0.0);
-        if self.dirty.is_empty() && self.outbox.is_empty() { timer.min(self.peeks.deadline()).min(self.reports.deadline()) } else { 0 }
+        let soonest = timer.min(self.peeks.deadline()).min(self.reports.deadline()).min(self.informants.deadline());
+        if self.dirty.is_empty() && self.outbox.is_empty() { soonest } else { 0 }
     }
 
     fn add_lanes(&mut self) {

@@ -73,10 +73,16 @@ impl Peeks {
     /// Takes an answered peek. The node that could answer serves the next ones.
     pub fn answer(&mut self, number: u64, from: NodeId, is_ok: bool) -> Option<Asked> {
         let asked = self.asked.remove(&number)?;
-        if is_ok && !self.is_pinned {
-            self.home = from;
+        if is_ok {
+            self.prefer(from);
         }
         Some(asked)
+    }
+
+    pub fn prefer(&mut self, node: NodeId) {
+        if !self.is_pinned {
+            self.home = node;
+        }
     }
 
     pub fn handle_reset(&mut self, now: Micros, is_reset: impl Fn(NodeId) -> bool) {

@@ -1,5 +1,6 @@
 //! What a session does with each thing that it hears.
 
+use super::lane::Lane;
 use super::reads::Wanted;
 use super::{Event, Session, WANT_MAP_INTERVAL};
 use lanternfall_model::protocol::{ObjectView, Outcome, ToClient, ToNode};
@@ -7,7 +8,7 @@ use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, ShardMap, w
 use std::sync::Arc;
 
 impl Session {
-    /// On an error, close the connection.
+    /// After an error, the rest of the frame is lost.
     pub fn handle_frame(&mut self, now: Micros, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
         while !frame.is_empty() {
             self.handle_message(now, from, wire::take(&mut frame)?);
@@ -18,6 +19,7 @@ impl Session {
     /// Frames to and from these nodes may have been lost, and the nodes have forgotten what the session follows.
     pub fn handle_reset(&mut self, now: Micros, is_reset: impl Fn(NodeId) -> bool) {
         self.peeks.handle_reset(now, &is_reset);
+        self.informants.handle_reset(now, &is_reset);
         for shard in 0..self.lanes.len() as ShardId {
             if is_reset(self.routes.route(shard).node) {
                 self.start_over(now, shard);
@@ -34,7 +36,9 @@ impl Session {
     }
 
     fn handle_message(&mut self, now: Micros, from: NodeId, message: ToClient) {
-        if let ToClient::Owner { map_version, .. } | ToClient::NotOwner { map_version, .. } = message
+        if let ToClient::Owner { map_version, .. }
+        | ToClient::NotOwner { map_version, .. }
+        | ToClient::NewOwner { map_version, .. } = message
             && map_version > self.map().version
         {
             self.want_map(now, from, WANT_MAP_INTERVAL);
@@ -51,12 +55,12 @@ impl Session {
                     self.touch(shard).handle_owner(now, reign, clock_ms);
                 }
             }
+            ToClient::NewOwner { shard, node, reign, .. } => self.handle_new_owner(now, shard, node, reign),
             ToClient::NotOwner { shard, hint, .. } if self.knows(shard) => {
                 self.handle_not_owner(now, from, shard, hint)
             }
             ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
             ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
-            ToClient::NewOwner { .. } => {}
             ToClient::Map(map) => self.handle_map(now, map),
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
@@ -71,6 +75,16 @@ impl Session {
                 if let Some(asked) = self.peeks.answer(number, from, outcome.is_ok()) {
                     self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);
                 }
+            }
+        }
+    }
+
+    fn handle_new_owner(&mut self, now: Micros, shard: ShardId, node: NodeId, reign: Reign) {
+        // The uplink cannot reach a node that its map does not name.
+        if self.map().node(node).is_some() && self.routes.learn(shard, node, reign) {
+            self.start_over(now, shard);
+            if self.lanes[shard as usize].is_waiting() {
+                self.with_lane(now, shard, Lane::ask_owner);
             }
         }
     }

@@ -44,7 +44,7 @@ impl Cluster {
     /// A `lossy` client's frames are lost, repeated and reordered like the nodes'. Another's travel as on TCP, where a
     /// loss breaks the connection.
     pub fn add_client(&mut self, holder: Principal, lossy: bool) -> ClientIndex {
-        let session = Session::new(self.rng.u64(1..), self.map.clone(), Options { lossy, ..Options::default() });
+        let session = Session::new(self.rng.u64(1..), self.map.clone(), Options::default());
         let connections = Map::default();
         self.clients.push(Client { session, holder, lossy, connections, wake_at: Micros::MAX, followed: Vec::new() });
         self.clients.len() - 1
@@ -121,7 +121,9 @@ impl Cluster {
         }
         self.clients[client].wake_at = Micros::MAX;
         self.clients[client].session.step(self.now);
-        while let Some((node, frame)) = self.clients[client].session.poll_frame() {
+        let mut frames = Vec::new();
+        self.clients[client].session.drain_frames(|node, frame| frames.push((node, frame.to_vec())));
+        for (node, frame) in frames {
             let connection = self.connect(client, node);
             self.send(Packet { from: Address::Client(client), to: node.into(), frame, connection });
         }
@@ -208,7 +210,7 @@ impl Cluster {
         let Connection { client, node, .. } = *self.connection(connection);
         self.trace(format_args!("client {client} loses its connection to node {node}"));
         self.clients[client].connections.remove(&node);
-        self.clients[client].session.handle_disconnected(self.now, node);
+        self.clients[client].session.handle_reset(self.now, |it| it == node);
         self.wake_client_at(client, self.now);
     }
 }
