@@ -80,12 +80,12 @@ pub enum Check {
 }
 
 impl Channel {
-    pub fn new(peer: StationId, class: Class, epoch: u32, now: Micros) -> Channel {
+    pub fn new(peer: StationId, class: Class, epoch: u32, path: usize, now: Micros) -> Channel {
         Channel {
             peer,
             class,
             ways: [None; 2],
-            path: epoch as usize & 1,
+            path,
             heard_at: now,
             is_dirty: false,
             is_watched: false,
@@ -109,6 +109,10 @@ impl Channel {
             owes_ack: false,
             is_ack_due: false,
         }
+    }
+
+    pub fn peer_epoch(&self) -> Option<u32> {
+        Some(self.peer_epoch).filter(|epoch| *epoch != 0)
     }
 
     pub fn kept_bytes(&self) -> usize {
@@ -291,8 +295,8 @@ impl Channel {
             }
             if now >= self.waiting_since + patience {
                 self.path ^= usize::from(self.timeouts == 0);
-                (self.timeouts, self.flying, self.flying_bytes) = (self.timeouts + 1, 0, 0);
-                self.widen(now);
+                self.timeouts += 1;
+                self.send_again(now);
                 return Check::TimedOut;
             }
         }
@@ -301,6 +305,11 @@ impl Channel {
             false if self.kept.is_empty() => Check::Idle,
             false => Check::Waiting,
         }
+    }
+
+    pub fn send_again(&mut self, now: Micros) {
+        (self.flying, self.flying_bytes) = (0, 0);
+        self.widen(now);
     }
 
     /// Drops all that has not been acknowledged. Says whether that was any frame.

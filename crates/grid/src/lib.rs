@@ -12,7 +12,8 @@
 //!
 //! **The contract.** Within a class, one end's frames to another arrive in order, or both ends are told of a reset, the
 //! receiver before any frame that follows the gap. Frames from before a reset may still come after it, even twice. A
-//! paused or unreachable end causes a reset only after seconds, so each end also watches for silence by itself.
+//! paused or unreachable end causes a reset only after seconds, so each end also watches for silence by itself. What a
+//! switch loses by restarting is told at the next contact with it, and not to a receiver that has had nothing from it.
 //!
 //! A driver reads its input, then the clock, hands both over, and calls `step`. A machine's nodes use its switch's clock.
 

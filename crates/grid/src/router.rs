@@ -44,6 +44,8 @@ pub struct Router {
     dials: BTreeMap<StationId, Micros>,
     unwanted_at: Micros,
     closed: Vec<LinkId>,
+    /// Peers whose links have closed, perhaps with bundles on them.
+    pub lost_peers: Vec<StationId>,
     next_check: Micros,
     pacers: [Pacer; 3],
     listed: [Vec<usize>; 3],
@@ -67,6 +69,7 @@ impl Router {
             dials: BTreeMap::new(),
             unwanted_at: Micros::MAX,
             closed: Vec::new(),
+            lost_peers: Vec::new(),
             next_check: Micros::MAX,
             pacers: [to_machines, settings.client_packets_per_s, u64::MAX].map(|rate| Pacer::new(settings.gap, rate)),
             listed: Default::default(),
@@ -120,6 +123,8 @@ impl Router {
         let link = self.links.remove(link);
         self.queued_bytes -= link.queued_bytes();
         self.by_peer.remove(&link.peer);
+        self.lost_peers.push(link.peer);
+        self.next_check = 0;
         self.plan_dial(link.peer, now + REDIAL_AFTER / 10);
     }
 
@@ -139,7 +144,6 @@ impl Router {
         let id = self.links[link].id;
         self.link_closed(now, id);
         self.closed.push(id);
-        self.next_check = 0;
     }
 
     pub fn link(&mut self, id: LinkId) -> Option<&mut Link> {

@@ -37,6 +37,7 @@ pub struct Station {
     pub me: StationId,
     pub router: Router,
     paths: Paths,
+    epoch: u32,
     channels: Slab<Channel>,
     keys: Map<(StationId, Class), usize>,
     /// Channels with something to send, by the group of links whose next round takes it.
@@ -50,9 +51,11 @@ pub struct Station {
 
 impl Station {
     pub fn new(me: StationId, seed: u64, settings: &Settings) -> Station {
+        let mut router = Router::new(me, seed, settings);
         Station {
             me,
-            router: Router::new(me, seed, settings),
+            epoch: router.random.u32(1..),
+            router,
             paths: settings.paths,
             channels: Slab::new(),
             keys: Map::default(),
@@ -79,8 +82,11 @@ impl Station {
 
     #[inline]
     fn key(&mut self, now: Micros, peer: StationId, class: Class) -> usize {
-        let epoch = &mut self.router.random;
-        let make = || self.channels.insert(Channel::new(peer, class, epoch.u32(1..), now));
+        let make = || {
+            // A channel to a client can be forgotten and made again within one run.
+            let epoch = if is_client(peer) { self.router.random.u32(1..) } else { self.epoch };
+            self.channels.insert(Channel::new(peer, class, epoch, self.router.random.usize(..2), now))
+        };
         *self.keys.entry((peer, class)).or_insert_with(make)
     }
 
@@ -167,6 +173,9 @@ impl Station {
             return;
         }
         let key = self.key(now, peer, class);
+        if self.channels[key].peer_epoch() != Some(target.epoch.get()) {
+            self.stir_outdated(peer, class, target.epoch.get());
+        }
         let channel = &mut self.channels[key];
         self.early_bytes -= channel.early_bytes();
         if is_client(peer) {
@@ -189,6 +198,21 @@ impl Station {
         if is_numbered {
             self.watch(now, key);
         }
+    }
+
+    /// If the peer has restarted, its other channels must find out too, though they may have nothing to send.
+    fn stir_outdated(&mut self, peer: StationId, heard_in: Class, epoch: u32) {
+        for key in self.keys_of(peer) {
+            let channel = &mut self.channels[key];
+            if channel.class != heard_in && channel.peer_epoch().is_some_and(|known| known != epoch) {
+                channel.put_empty();
+                self.mark_dirty(key);
+            }
+        }
+    }
+
+    fn keys_of(&self, peer: StationId) -> impl Iterator<Item = usize> + use<> {
+        Class::ALL.map(|class| self.keys.get(&(peer, class)).copied()).into_iter().flatten()
     }
 
     fn forward(&mut self, bundle: &Bundle) {
@@ -340,6 +364,12 @@ impl Station {
 
     pub fn step(&mut self, now: Micros, wires: &mut impl Wires, inbox: &mut impl Inbox) {
         self.router.check(now, wires);
+        while let Some(peer) = self.router.lost_peers.pop() {
+            for key in self.keys_of(peer) {
+                self.channels[key].send_again(now);
+                self.mark_dirty(key);
+            }
+        }
         if now >= self.next_check && !self.watched.is_empty() {
             self.check_channels(now, inbox);
         }

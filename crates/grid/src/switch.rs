@@ -158,20 +158,22 @@ impl Switch {
                     }
                 }
                 Notice::ToClient(client, record) => self.station.put(now, client, Class::Requests, &record),
-                Notice::ClientLeft(client) => self.remove_client(client),
+                // Its channel stays until it has been silent, to recognise the copies that are still on their way.
+                Notice::ClientLeft(client) => {
+                    self.ports.remove_client(client);
+                    self.station.channel(now, client, Class::Requests).give_up();
+                }
             }
         }
-    }
-
-    fn remove_client(&mut self, client: StationId) {
-        self.ports.remove_client(client);
-        self.station.forget(client, Class::Requests);
     }
 
     fn remove_silent_clients(&mut self, now: Micros) {
         self.next_client_check = now + CLIENT_SILENCE_MAX / 10;
         let silent = self.station.channels().filter(|it| is_client(it.peer) && now > it.heard_at + CLIENT_SILENCE_MAX);
-        silent.map(|channel| channel.peer).collect::<Vec<_>>().into_iter().for_each(|it| self.remove_client(it));
+        for client in silent.map(|channel| channel.peer).collect::<Vec<_>>() {
+            self.ports.remove_client(client);
+            self.station.forget(client, Class::Requests);
+        }
     }
 
     pub fn step(&mut self, now: Micros, wires: &mut (impl Wires + NodeWires)) {
@@ -185,6 +187,9 @@ impl Switch {
 
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
+        if !self.ports.notices.is_empty() {
+            return 0;
+        }
         self.station.deadline().min(self.ports.deadline()).min(self.next_client_check)
     }
 

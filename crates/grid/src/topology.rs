@@ -78,22 +78,26 @@ impl Topology {
         &self.machines[row[x % row.len()]]
     }
 
-    fn first_hop(&self, from: &Machine, to: &Machine, dimensions: [usize; 3]) -> StationId {
+    fn first_hops(&self, from: &Machine, to: &Machine) -> [StationId; 2] {
         let step = |dimension: usize| {
             let mut place = from.place;
             place[dimension] = to.place[dimension];
-            self.at(place).id
+            self.at(place)
         };
-        dimensions.into_iter().map(step).find(|next| *next != from.id).unwrap_or(to.id)
+        let differing = || (0..3).filter(|dimension| from.place[*dimension] != to.place[*dimension]);
+        let falling = differing().next_back().map_or(to, step);
+        // A step that wraps round would only have to be taken again.
+        let rising =
+            differing().next().map(|it| (it, step(it))).filter(|(it, next)| next.place[..=*it] == to.place[..=*it]);
+        [rising.map_or(falling, |(_, next)| next).id, falling.id]
     }
 
     pub fn neighbours(&self, me: StationId, map: &ShardMap) -> Neighbours {
         // A machine that has been drained, or has yet to join, borrows a place.
         let borrowed = || self.machines.get(me as usize % self.machines.len().max(1));
         let Some(here) = self.machine(me).or_else(borrowed) else { return Neighbours::default() };
-        let first_hops: Map<_, _> = (self.machines.iter().filter(|to| to.id != me))
-            .map(|to| (to.id, [[0, 1, 2], [2, 1, 0]].map(|dimensions| self.first_hop(here, to, dimensions))))
-            .collect();
+        let first_hops: Map<_, _> =
+            (self.machines.iter().filter(|to| to.id != me)).map(|to| (to.id, self.first_hops(here, to))).collect();
         let is_here = |node: &NodeId| here.id == me && here.nodes.contains(node);
         let logs = map.shards.iter().filter(|shard| shard.members.iter().any(is_here));
         let members: Set<_> = logs.flat_map(|shard| &shard.members).collect();
@@ -102,5 +106,55 @@ impl Topology {
         let linked: Set<_> = linked.collect();
         let wanted = linked.into_iter().filter_map(|id| Some((id, self.machine(id)?.address.clone()))).collect();
         Neighbours { wanted, first_hops }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::NodeInfo;
+
+    fn map_of(row_lengths: &[usize]) -> ShardMap {
+        let cells = row_lengths.iter().enumerate().flat_map(|(row, length)| vec![row as u32; *length]);
+        let node = |(id, cell)| {
+            let (address, [http, machine, zone]) = (format!("m{id}:1"), Default::default());
+            NodeInfo { id, address, http, machine, zone, cell }
+        };
+        ShardMap { nodes: (1..).zip(cells).map(node).collect(), ..ShardMap::default() }
+    }
+
+    /// Each machine's links, and the machines between each pair on each path.
+    fn survey(row_lengths: &[usize]) -> (Vec<usize>, Vec<[Vec<StationId>; 2]>) {
+        let map = map_of(row_lengths);
+        let topology = Topology::of(&map);
+        let all: Map<_, _> = topology.machines.iter().map(|it| (it.id, topology.neighbours(it.id, &map))).collect();
+        let between = |from: StationId, to: StationId, path: usize| {
+            let hops = std::iter::successors(Some(from), |at| Some(all[at].first_hops.get(&to)?[path]));
+            hops.skip(1).take_while(|at| *at != to).take(10).collect()
+        };
+        let pairs = topology.machines.iter().step_by(7).flat_map(|a| topology.machines.iter().map(|b| (a.id, b.id)));
+        let paths = pairs.filter(|(a, b)| a != b).map(|(a, b)| [0, 1].map(|path| between(a, b, path))).collect();
+        (all.values().map(|neighbours| neighbours.wanted.len()).collect(), paths)
+    }
+
+    #[test]
+    fn full_grids_have_few_links_and_two_short_paths_that_share_no_machine() {
+        for (machines, links, hops_between) in [(16, 15, 0), (64, 14, 1), (256, 30, 1), (1_000, 27, 2)] {
+            let length = row_length(machines);
+            let (link_counts, paths) = survey(&vec![length; machines / length]);
+            assert!(link_counts.iter().all(|count| *count == links), "{machines} machines: {link_counts:?}");
+            assert_eq!(paths.iter().flatten().map(Vec::len).max(), Some(hops_between));
+            assert!(paths.iter().all(|[a, b]| !a.iter().any(|machine| b.contains(machine))));
+        }
+    }
+
+    #[test]
+    fn uneven_rows_cost_few_hops() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for rows in [2, 5, 32, 33, 50] {
+            let (_, paths) = survey(&(0..rows).map(|_| random.usize(1..7)).collect::<Vec<_>>());
+            let most = if rows > LINE_MAX { 4 } else { 2 };
+            assert!(paths.iter().flatten().all(|between| between.len() <= most), "{rows} rows");
+        }
     }
 }

@@ -1,0 +1,5 @@
+//! Switches and uplinks on simulated wires, with ends that number their frames and check the contract on each.
+
+mod ends;
+mod net;
+mod stories;

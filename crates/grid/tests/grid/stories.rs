@@ -1,0 +1,205 @@
+use crate::ends::End::{self, Client, Node};
+use crate::net::{Net, machine_of, map_of};
+use lanternfall_grid::{Class, Paths, Settings};
+use lanternfall_model::{MS, Micros, SECOND};
+
+fn settings(paths: Paths) -> Settings {
+    Settings { paths, ..Settings::default() }
+}
+
+/// One frame of any kind, between ends that are not on the machine `spared`.
+fn send_any(net: &mut Net, spared: Option<usize>, bytes: usize) {
+    let nodes: Vec<_> = net.nodes().filter(|node| Some(machine_of(*node)) != spared).map(Node).collect();
+    let [from, to] = [(); 2].map(|()| nodes[net.random.usize(..nodes.len())]);
+    let client = net.random.choice(net.machines..net.hosts.len()).map(Client);
+    let class = Class::ALL[net.random.usize(..4)];
+    match (net.random.u8(..10), client) {
+        (0..2, Some(client)) => net.send(client, &[to], Class::Requests, bytes),
+        (2..4, Some(client)) => net.send(from, &[client], Class::Requests, bytes),
+        (4, _) => {
+            let audience: Vec<End> = nodes.into_iter().filter(|_| net.random.bool()).collect();
+            net.send(from, &audience, class, bytes);
+        }
+        _ => net.send(from, &[to], class, bytes),
+    }
+}
+
+fn longest_delay(net: &mut Net, span: Micros, spared: Option<usize>) -> Micros {
+    net.ends.delays.clear();
+    net.run(span, |net| send_any(net, spared, 100));
+    net.run(300 * MS, |_| {});
+    net.ends.assert_settled();
+    net.ends.take_longest_delay()
+}
+
+fn make_trouble(net: &mut Net) {
+    let (host, machine) = (net.random.usize(..net.hosts.len()), net.random.usize(..net.machines));
+    let node = net.random.choice(net.nodes().collect::<Vec<_>>()).unwrap();
+    match net.random.u8(..9) {
+        0 => net.hosts[host].is_paused ^= true,
+        1 => net.break_any_link(),
+        2 => _ = net.cuts.insert((host, machine)),
+        3 => net.cuts.extend((0..net.hosts.len()).map(|other| (host, other))),
+        4 => net.restart(machine),
+        5 => _ = net.paused_nodes.insert(node),
+        6 => {
+            let (now, switch) = net.switch(machine_of(node));
+            switch.attach(now, node);
+        }
+        7 => {
+            net.map = map_of(net.machines, net.random.usize(1..5), net.map.version + 1);
+            let map = net.map.clone();
+            let (now, switch) = net.switch(machine);
+            switch.set_map(now, map);
+        }
+        _ => heal(net),
+    }
+}
+
+fn heal(net: &mut Net) {
+    net.cuts.clear();
+    net.paused_nodes.clear();
+    net.hosts.iter_mut().for_each(|host| host.is_paused = false);
+    for machine in 0..net.machines {
+        let map = net.map.clone();
+        let (now, switch) = net.switch(machine);
+        switch.set_map(now, map);
+    }
+}
+
+/// `SEEDS=0..1000` runs more.
+#[test]
+fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let mut resets = 0;
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let paths = [Paths::Both, Paths::OnSilence][seed as usize % 2];
+        let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, settings(paths));
+        net.delay = [200, 3 * MS, 20 * MS][seed as usize % 3];
+        for _ in 0..12 {
+            make_trouble(&mut net);
+            let span = [20 * MS, 300 * MS, 1_500 * MS, 3 * SECOND][net.random.usize(..4)];
+            net.run(span, |net| {
+                let bytes = if net.random.u8(..) == 0 { 70_000 } else { net.random.usize(..1_000) };
+                (net.random.u8(..8) == 0).then(|| send_any(net, None, bytes));
+            });
+        }
+        heal(&mut net);
+        // As an end's own timer would, if it were waiting for anything.
+        for from in net.nodes().map(Node).chain((net.machines..net.hosts.len()).map(Client)) {
+            net.nodes().for_each(|to| net.send(from, &[Node(to)], Class::Requests, 10));
+        }
+        net.run(3 * SECOND, |_| {});
+        net.ends.assert_settled();
+        resets += net.ends.resets;
+        let delay = longest_delay(&mut net, 300 * MS, None);
+        assert!(delay < 8 * net.delay + 30 * MS, "{delay}");
+    }
+    assert!(resets > 0);
+}
+
+#[test]
+fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
+    for (paths, most) in [(Paths::Both, 5 * MS), (Paths::OnSilence, 40 * MS)] {
+        let mut net = Net::new(1, 9, 3, 1, settings(paths));
+        let way_in = net.uplink(9).1.ways()[0];
+        let paused = net.host_with_id(way_in);
+        longest_delay(&mut net, 3 * SECOND, Some(paused));
+        net.run(2 * SECOND, |_| {});
+        net.hosts[paused].is_paused = true;
+        let delay = longest_delay(&mut net, 3 * SECOND, Some(paused));
+        assert!(delay <= most, "{paths:?}: {delay}");
+        assert_eq!(net.ends.resets, 0);
+        assert!(!net.uplink(9).1.ways().contains(&way_in), "the client has found another way in");
+    }
+}
+
+#[test]
+fn with_both_paths_broken_a_frame_finds_a_third() {
+    let mut net = Net::new(2, 9, 3, 0, Settings::default());
+    net.cuts.extend([(1, 4), (3, 4)]);
+    net.send(Node(1), &[Node(9)], Class::Requests, 100);
+    net.run(SECOND, |_| {});
+    assert!(net.ends.take_longest_delay() < 600 * MS);
+}
+
+#[test]
+fn a_lone_frame_never_waits_and_a_flood_keeps_to_the_budget_of_packets() {
+    let mut net = Net::new(3, 16, 16, 0, Settings::default());
+    for _ in 0..20 {
+        net.send(Node(1), &[Node(32)], Class::Requests, 100);
+        net.run(MS, |_| {});
+    }
+    assert!(net.ends.take_longest_delay() <= 2 * net.delay);
+
+    let before = net.switch(0).1.counters().packets_sent;
+    net.run(SECOND, |net| (3..=32).for_each(|to| net.send(Node(1), &[Node(to)], Class::Requests, 100)));
+    let packets = net.switch(0).1.counters().packets_sent - before;
+    assert!((7_000..8_300).contains(&packets), "{packets}");
+    assert!(net.ends.take_longest_delay() < 6 * MS);
+}
+
+#[test]
+fn an_idle_grid_sends_nothing() {
+    let mut net = Net::new(4, 9, 3, 0, Settings::default());
+    longest_delay(&mut net, 100 * MS, None);
+    let sent = |net: &mut Net| (0..9).map(|machine| net.switch(machine).1.counters().packets_sent).sum::<u64>();
+    let before = sent(&mut net);
+    net.run(5 * SECOND, |_| {});
+    assert_eq!(sent(&mut net), before);
+}
+
+#[test]
+fn a_large_multicast_leaves_its_machine_once_on_each_link() {
+    let mut net = Net::new(5, 25, 5, 0, Settings::default());
+    let (everyone, before) = (net.nodes().map(Node).collect::<Vec<_>>(), net.switch(0).1.counters().bytes_sent);
+    net.send(Node(1), &everyone, Class::Streams, 50_000);
+    net.run(50 * MS, |_| {});
+    assert_eq!(net.ends.delays.len(), 50);
+    assert_eq!((net.switch(0).1.counters().bytes_sent - before) / 50_000, 8);
+}
+
+#[test]
+fn a_paused_node_holds_back_only_its_own_frames_and_loses_none() {
+    let mut net = Net::new(6, 4, 4, 1, Settings::default());
+    net.paused_nodes.insert(1);
+    (0..200).for_each(|_| net.send(Client(4), &[Node(1)], Class::Requests, 100_000));
+    net.run(100 * MS, |_| {});
+    net.send(Client(4), &[Node(2)], Class::Requests, 100);
+    net.run(6 * SECOND, |_| {});
+    assert!(net.ends.take_longest_delay() < 2 * MS);
+    net.paused_nodes.clear();
+    net.run(SECOND, |_| {});
+    assert_eq!((net.ends.delays.len(), net.ends.resets), (200, 0));
+}
+
+#[test]
+fn a_node_that_falls_far_behind_is_reset_and_its_neighbour_is_not() {
+    let mut net = Net::new(7, 4, 4, 0, Settings::default());
+    net.paused_nodes.insert(1);
+    net.run(20 * MS, |net| {
+        [1, 2].into_iter().for_each(|to| net.send(Node(3), &[Node(to)], Class::Log, 1_000_000 / to.pow(8) as usize))
+    });
+    net.run(SECOND, |_| {});
+    assert_eq!(net.ends.delays.len(), 100);
+    net.paused_nodes.clear();
+    net.run(SECOND, |_| {});
+    assert!(net.ends.delays.len() < 200);
+    net.ends.assert_settled();
+}
+
+#[test]
+fn nodes_forget_a_client_that_says_goodbye_or_falls_silent_but_not_an_idle_one() {
+    let mut net = Net::new(8, 4, 2, 3, Settings::default());
+    (4..7).for_each(|client| net.send(Client(client), &[Node(1)], Class::Requests, 10));
+    net.run(100 * MS, |_| {});
+    let (now, uplink) = net.uplink(4);
+    uplink.say_goodbye(now);
+    net.hosts[5].is_paused = true;
+    net.run(10 * MS, |_| {});
+    assert_eq!(net.open, [(1, 5), (1, 6)].into());
+    net.run(35 * SECOND, |_| {});
+    assert_eq!(net.open, [(1, 6)].into());
+}
