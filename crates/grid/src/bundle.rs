@@ -38,7 +38,7 @@ pub struct Target {
     pub station: U64,
     /// If either station is a client, its machine on this path.
     pub way: U64,
-    /// 0 for rows first, 1 for columns first.
+    /// Which of the channel's two paths this copy set out on. The first goes along rows first.
     pub path: u8,
     pub flags: u8,
     /// How many bundles before `seq` the sender still keeps. It has given up any earlier ones.
@@ -56,6 +56,13 @@ impl Target {
     pub const NUMBERED: u8 = 1;
     /// The sender has been waiting for an acknowledgement, so the usual paths back may be broken.
     pub const RESENT: u8 = 2;
+    /// It met a missing link, and goes on in the other path's order so as not to come back there.
+    pub const TURNED: u8 = 4;
+
+    /// 0 for rows first, 1 for columns first.
+    pub fn order(&self) -> usize {
+        self.path() ^ usize::from(self.flags & Target::TURNED != 0)
+    }
 
     pub fn path(&self) -> usize {
         usize::from(self.path & 1)

@@ -19,6 +19,8 @@ pub struct Link {
     pub opening: Opening,
     /// Whether it is on its group's list of links to write to.
     pub is_listed: bool,
+    /// Whether the map no longer calls for it. Traffic leaves it first, so that closing it loses nothing.
+    pub is_retiring: bool,
     queues: [Queue; 4],
     /// The peer's clock in its last packet, and this station's when that came.
     last_heard: Option<(Micros, Micros)>,
@@ -44,7 +46,17 @@ impl Link {
     /// Its first packet is due at once, so that the peer has a stamp to echo.
     pub fn new(id: LinkId, peer: StationId, opening: Opening) -> Link {
         let queues = Default::default();
-        Link { id, peer, opening, is_listed: false, queues, last_heard: None, answer_at: 0, unanswered_since: None }
+        Link {
+            id,
+            peer,
+            opening,
+            is_listed: false,
+            is_retiring: false,
+            queues,
+            last_heard: None,
+            answer_at: 0,
+            unanswered_since: None,
+        }
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -1,6 +1,6 @@
 //! A station's links: keeping the wanted ones open, choosing one for a bundle, and writing to them at their pace.
 
-use crate::bundle::{Head, Target};
+use crate::bundle::{Bundle, Head, Target};
 use crate::link::Link;
 use crate::pacer::Pacer;
 use crate::topology::Neighbours;
@@ -86,6 +86,11 @@ impl Router {
         for machine in self.neighbours.wanted.keys().copied().collect::<Vec<_>>() {
             self.plan_dial(machine, now);
         }
+        for link in &self.machine_links {
+            let link = &mut self.links[*link];
+            let is_known = self.neighbours.first_hops.contains_key(&link.peer);
+            link.is_retiring = is_known && !self.neighbours.wanted.contains_key(&link.peer);
+        }
         self.unwanted_at = now + UNWANTED_LINGER;
         self.next_check = self.next_check.min(self.unwanted_at);
     }
@@ -167,18 +172,58 @@ impl Router {
         self.by_peer.get(&peer).copied()
     }
 
-    /// The direct link, or the next on this path, or the next on the other, or any.
     #[inline]
-    pub fn link_towards(&mut self, machine: StationId, path: usize) -> Option<usize> {
-        let by_grid = || {
-            let hops = self.neighbours.first_hops.get(&machine)?;
-            self.link_to(hops[path]).or_else(|| self.link_to(hops[1 - path]))
-        };
-        self.link_to(machine).or_else(by_grid).or_else(|| self.any_link())
+    pub fn standing_link_to(&self, peer: StationId) -> Option<usize> {
+        self.link_to(peer).filter(|link| !self.links[*link].is_retiring)
     }
 
-    pub fn any_link(&mut self) -> Option<usize> {
-        self.random.choice(&self.machine_links).copied()
+    /// The direct link, or the next in this order, or else the next in the other, or any. With it comes
+    /// `Target::TURNED` if the bundle should change its order.
+    #[inline]
+    pub fn link_towards(&mut self, machine: StationId, order: usize) -> Option<(usize, u8)> {
+        let by_grid = || {
+            let hops = self.neighbours.first_hops.get(&machine)?;
+            let turned = || Some((self.link_to(hops[1 - order])?, Target::TURNED));
+            self.link_to(hops[order]).map(|link| (link, 0)).or_else(turned)
+        };
+        let direct = |link| (link, 0);
+        let found = self.standing_link_to(machine).map(direct).or_else(by_grid);
+        found.or_else(|| self.link_to(machine).map(direct)).or_else(|| self.any_link())
+    }
+
+    pub fn any_link(&mut self) -> Option<(usize, u8)> {
+        Some((*self.random.choice(&self.machine_links)?, if self.random.bool() { Target::TURNED } else { 0 }))
+    }
+
+    /// Passes a bundle on towards those of its targets that are not this station.
+    pub fn forward(&mut self, bundle: &Bundle) {
+        let head = Head { hops_left: bundle.head.hops_left.saturating_sub(1), ..bundle.head };
+        let me = self.me;
+        if let [target] = bundle.targets {
+            if let Some((link, target)) = self.next_hop(head, target) {
+                self.push(link, head, &[target], bundle.payload);
+            }
+            return;
+        }
+        let others = bundle.targets.iter().filter(|target| target.station != me);
+        let mut onward: Vec<_> = others.filter_map(|target| self.next_hop(head, target)).collect();
+        onward.sort_by_key(|(link, _)| *link);
+        for branch in onward.chunk_by(|a, b| a.0 == b.0) {
+            let targets: Vec<_> = branch.iter().map(|(_, target)| *target).collect();
+            self.push(branch[0].0, head, &targets, bundle.payload);
+        }
+    }
+
+    #[inline]
+    fn next_hop(&mut self, head: Head, target: &Target) -> Option<(usize, Target)> {
+        let next = match target.machine() {
+            _ if head.hops_left == 0 => None,
+            machine if machine == self.me => self.link_to(target.station.get()).map(|link| (link, 0)),
+            machine => self.link_towards(machine, target.order()),
+        };
+        self.counters.bundles_forwarded += u64::from(next.is_some());
+        self.counters.bundles_dropped += u64::from(next.is_none());
+        next.map(|(link, turn)| (link, Target { flags: target.flags ^ turn, ..*target }))
     }
 
     pub fn group(&self, link: usize) -> Group {

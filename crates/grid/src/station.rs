@@ -22,8 +22,14 @@ pub trait Inbox {
     fn handle_reset(&mut self, peer: StationId, class: Class);
 }
 
-/// The links that a channel's bundles start on, each with its path and the client's machine on it.
-type Starts = [Option<(usize, u8, StationId)>; 3];
+/// Where one copy of a channel's bundles sets out: the link, and the fields of its `Target` that differ by copy.
+#[derive(Clone, Copy, PartialEq)]
+struct Start {
+    link: usize,
+    path: u8,
+    flags: u8,
+    way: StationId,
+}
 
 /// One copy of a payload that several channels share.
 struct SharedCopy {
@@ -152,7 +158,7 @@ impl Station {
                 [target] if target.station == self.me => self.receive(now, &bundle, target, inbox),
                 _ if is_client(self.me) => {}
                 targets => {
-                    self.forward(&bundle);
+                    self.router.forward(&bundle);
                     if let Some(target) = targets.iter().find(|target| target.station == self.me) {
                         self.receive(now, &bundle, target, inbox);
                     }
@@ -215,62 +221,33 @@ impl Station {
         Class::ALL.map(|class| self.keys.get(&(peer, class)).copied()).into_iter().flatten()
     }
 
-    fn forward(&mut self, bundle: &Bundle) {
-        let (me, router) = (self.me, &mut self.router);
-        let head = Head { hops_left: bundle.head.hops_left.saturating_sub(1), ..bundle.head };
-        let mut next_link = |target: &Target| {
-            let link = match target.machine() {
-                _ if head.hops_left == 0 => None,
-                machine if machine == me => router.link_to(target.station.get()),
-                machine => router.link_towards(machine, target.path()),
-            };
-            router.counters.bundles_forwarded += u64::from(link.is_some());
-            router.counters.bundles_dropped += u64::from(link.is_none());
-            link
-        };
-        if let [target] = bundle.targets {
-            if let Some(link) = next_link(target) {
-                self.router.push(link, head, bundle.targets, bundle.payload);
-            }
-            return;
-        }
-        let others = bundle.targets.iter().filter(|target| target.station != me);
-        let mut onward: Vec<_> = others.filter_map(|target| Some((next_link(target)?, *target))).collect();
-        onward.sort_by_key(|(link, _)| *link);
-        for branch in onward.chunk_by(|a, b| a.0 == b.0) {
-            let targets: Vec<_> = branch.iter().map(|(_, target)| *target).collect();
-            self.router.push(branch[0].0, head, &targets, bundle.payload);
-        }
-    }
-
-    fn starts(&mut self, now: Micros, key: usize) -> Starts {
+    fn starts(&mut self, now: Micros, key: usize) -> [Option<Start>; 3] {
         let (me, router, channel) = (self.me, &mut self.router, &self.channels[key]);
         let (peer, is_wide) = (channel.peer, channel.is_wide(now));
         let ways =
             if is_client(me) { router.first_hops(peer).map_or([None; 2], |it| it.map(Some)) } else { channel.ways };
         let has_client = is_client(me) || is_client(peer);
-        let direct = router.link_to(peer).map(|link| {
+        let direct = router.standing_link_to(peer).map(|link| {
             let way = if is_client(me) { peer } else { me };
-            (link, u8::from(ways[1] == Some(way)), way)
+            Start { link, path: u8::from(ways[1] == Some(way)), flags: 0, way }
         });
         if direct.is_some() && !is_wide {
             return [direct, None, None];
         }
         let [first, second] = [channel.path, 1 - channel.path].map(|path| {
-            let link = match ways[path] {
-                _ if !has_client => router.link_towards(peer, path),
-                None => None,
-                Some(way) if is_client(me) => router.link_to(way),
-                Some(way) if way == me => router.link_to(peer),
-                Some(way) => router.link_towards(way, path),
+            let (link, flags) = match ways[path] {
+                _ if !has_client => router.link_towards(peer, path)?,
+                Some(way) if is_client(me) => (router.link_to(way)?, 0),
+                Some(way) if way == me => (router.link_to(peer)?, 0),
+                way => router.link_towards(way?, path)?,
             };
-            link.map(|link| (link, path as u8, ways[path].unwrap_or(0)))
+            Some(Start { link, path: path as u8, flags, way: ways[path].unwrap_or(0) })
         });
-        let is_distinct = first.map(|(link, _, way)| (link, way)) != second.map(|(link, _, way)| (link, way));
+        let is_distinct = first.map(|it| (it.link, it.way)) != second.map(|it| (it.link, it.way));
         let needs_both = self.paths == Paths::Both || is_wide || !channel.is_timed() || first.is_none();
         let detour = match is_wide {
             true if has_client => direct.filter(|_| ![first, second].contains(&direct)),
-            true => router.any_link().map(|link| (link, u8::from(router.random.bool()), 0)),
+            true => router.any_link().map(|(link, flags)| Start { link, path: 0, flags, way: 0 }),
             false => None,
         };
         [first, second.filter(|_| is_distinct && needs_both), detour]
@@ -288,8 +265,8 @@ impl Station {
         while let Some((target, sealed)) = channel.poll_bundle(now) {
             let stamp = sealed.map_or(0, |sealed| sealed.stamp).into();
             let head = Head { payload_bytes: 0.into(), targets: 0.into(), class, hops_left: HOPS_MAX, from, stamp };
-            for (link, path, way) in starts.into_iter().flatten() {
-                let target = Target { path, way: way.into(), ..target };
+            for Start { link, path, flags, way } in starts.into_iter().flatten() {
+                let target = Target { path, flags: target.flags | flags, way: way.into(), ..target };
                 self.router.counters.bundles_sent += 1;
                 match sealed {
                     Some(it) if it.is_shared => {

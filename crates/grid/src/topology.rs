@@ -102,7 +102,9 @@ impl Topology {
         let logs = map.shards.iter().filter(|shard| shard.members.iter().any(is_here));
         let members: Set<_> = logs.flat_map(|shard| &shard.members).collect();
         let partners = members.into_iter().filter_map(|node| map.node(*node)).map(|node| machine_id(&node.address));
-        let linked = first_hops.values().flatten().copied().chain(partners).filter(|id| *id != me);
+        // Only the side that dialled closes a link, so both must agree that it is wanted.
+        let callers = self.machines.iter().filter(|from| self.first_hops(from, here).contains(&me)).map(|from| from.id);
+        let linked = first_hops.values().flatten().copied().chain(partners).chain(callers).filter(|id| *id != me);
         let linked: Set<_> = linked.collect();
         let wanted = linked.into_iter().filter_map(|id| Some((id, self.machine(id)?.address.clone()))).collect();
         Neighbours { wanted, first_hops }
