@@ -235,9 +235,10 @@ impl Channel {
         let count = ack.wrapping_sub(self.first_seq) as usize;
         let Some(Sealed { first_sent: Some(_), .. }) = self.kept.get(count.wrapping_sub(1)) else { return };
         // The oldest has waited longest, and is the one whose wait `check` judges.
-        if let Some(sent) = self.kept[0].first_sent.filter(|_| self.timeouts == 0 || !self.is_timed()) {
-            let sample = (now - sent).min(SECOND);
-            let (mean, deviation) = self.round_trip.unwrap_or((sample, sample / 2));
+        if let Some(sent) = self.kept[0].first_sent {
+            // An outage is no round trip, and must not leave the channel slow to notice the next.
+            let sample = (now - sent).min(self.patience().max(FIRST_PATIENCE / 4));
+            let (mean, deviation) = self.round_trip.unwrap_or((sample, sample / 4));
             self.round_trip = Some(((7 * mean + sample) / 8, (3 * deviation + mean.abs_diff(sample)) / 4));
         }
         for sealed in self.kept.drain(..count) {
@@ -285,11 +286,14 @@ impl Channel {
         self.is_ack_due
     }
 
+    fn patience(&self) -> Micros {
+        self.round_trip.map_or(FIRST_PATIENCE, |(mean, deviation)| (mean + 4 * deviation).min(SECOND))
+    }
+
     pub fn check(&mut self, now: Micros, patience_min: Micros) -> Check {
         self.is_ack_due |= self.owes_ack;
         if self.flying > 0 {
-            let patience = self.round_trip.map_or(FIRST_PATIENCE, |(mean, deviation)| mean + 4 * deviation);
-            let patience = patience.max(if self.timeouts > 0 { PROBE_INTERVAL } else { patience_min });
+            let patience = self.patience().max(if self.timeouts > 0 { PROBE_INTERVAL } else { patience_min });
             if now >= self.stalled_since + GIVE_UP_AFTER && self.timeouts > 1 {
                 return Check::GiveUp;
             }

@@ -88,8 +88,7 @@ impl Router {
         }
         for link in &self.machine_links {
             let link = &mut self.links[*link];
-            let is_known = self.neighbours.first_hops.contains_key(&link.peer);
-            link.is_retiring = is_known && !self.neighbours.wanted.contains_key(&link.peer);
+            link.is_retiring = self.neighbours.is_far(link.peer);
         }
         self.unwanted_at = now + UNWANTED_LINGER;
         self.next_check = self.next_check.min(self.unwanted_at);
@@ -112,6 +111,7 @@ impl Router {
         self.by_peer.insert(peer, link);
         if !is_client(peer) {
             self.machine_links.push(link);
+            self.links[link].is_retiring = self.neighbours.is_far(peer);
         }
         if opening == Opening::Dialled || self.dials.get(&peer) != Some(&Micros::MAX) {
             self.dials.remove(&peer);

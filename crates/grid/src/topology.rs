@@ -44,6 +44,13 @@ pub struct Neighbours {
     pub first_hops: Map<StationId, [StationId; 2]>,
 }
 
+impl Neighbours {
+    /// Whether the machine is in the cluster, and should be reached through others.
+    pub fn is_far(&self, machine: StationId) -> bool {
+        self.first_hops.contains_key(&machine) && !self.wanted.contains_key(&machine)
+    }
+}
+
 impl Topology {
     pub fn of(map: &ShardMap) -> Topology {
         let (mut machines, mut positions) = (Vec::<Machine>::new(), Map::default());
