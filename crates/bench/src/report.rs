@@ -15,6 +15,23 @@ use std::fmt;
 /// Joins the nodes' counters, so that every part knows how many handlers all the parts asked for.
 pub const EVENTS_HANDLED: &str = "events_handled";
 
+const BRIEF: [&str; 14] = [
+    "rate",
+    "answered_per_s",
+    "errors",
+    "wrong",
+    "conserved",
+    "nodes_measured",
+    "machines_measured",
+    "answered_per_core_s",
+    "packets_per_machine_s",
+    "replica_hit_rate",
+    "replica_age_p99_ms",
+    "client_lag_ms",
+    "p50_ms",
+    "p99_ms",
+];
+
 /// Only `tally` and `client_cpu_s` are a part's own. The rest is the same in every part of a run.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
@@ -28,6 +45,7 @@ pub struct Report {
     pub(crate) rate: f64,
     pub(crate) seconds: f64,
     pub(crate) nodes: usize,
+    pub(crate) machines: usize,
     pub(crate) streams: Vec<Stream>,
     pub(crate) tally: Tally,
     pub(crate) servers: Sums,
@@ -95,15 +113,29 @@ impl Report {
         self.counter(counter) / self.server(metrics::NODES_MEASURED) / self.seconds
     }
 
+    /// What a switch writes to its links, those of clients included.
+    fn packets_per_machine_s(&self) -> f64 {
+        self.counter("switch_packets_sent") / self.server(metrics::MACHINES_MEASURED) / self.seconds
+    }
+
+    fn server_cpu_s(&self) -> f64 {
+        self.server(metrics::CPU) + self.server(metrics::SWITCH_PROCESS_CPU)
+    }
+
+    fn server_memory_bytes(&self) -> u64 {
+        (self.server(metrics::MEMORY) + self.server(metrics::SWITCH_PROCESS_MEMORY)) as u64
+    }
+
     fn handlers_per_s(&self, total: &StreamTally) -> f64 {
         let unasked = (self.counter("handlers_run") - self.server(EVENTS_HANDLED)).max(0.0);
         (total.answered as f64 + unasked / self.part.count as f64) / self.seconds
     }
 
-    /// Unknown unless every node's CPU time and every part's answers are counted.
+    /// Unknown unless every node's and switch's CPU time and every part's answers are counted.
     fn answered_per_core_s(&self, total: &StreamTally) -> Option<f64> {
-        let is_whole = self.part.count == 1 && self.server(metrics::NODES_MEASURED) == self.nodes as f64;
-        is_whole.then(|| total.answered as f64 / self.server(metrics::CPU))
+        let measured = [metrics::NODES_MEASURED, metrics::MACHINES_MEASURED].map(|count| self.server(count) as usize);
+        let is_whole = self.part.count == 1 && measured == [self.nodes, self.machines];
+        is_whole.then(|| total.answered as f64 / self.server_cpu_s())
     }
 
     fn replica_hit_rate(&self) -> Option<f64> {
@@ -156,16 +188,20 @@ impl Report {
             "seconds": self.seconds,
             "nodes": self.nodes,
             "nodes_measured": self.server(metrics::NODES_MEASURED) as u64,
+            "machines": self.machines,
+            "machines_measured": self.server(metrics::MACHINES_MEASURED) as u64,
             "handlers_per_s": rounded(self.handlers_per_s(&total)),
             "conserved": self.audit.conserved,
             "problems": self.problems(),
-            "server_cpu_s": rounded(self.server(metrics::CPU)),
+            "server_cpu_s": rounded(self.server_cpu_s()),
+            "switch_cpu_s": rounded(self.counter("switch_cpu_seconds")),
             "client_cpu_s": rounded(self.client_cpu_s),
             "client_lag_ms": rounded(self.tally.lag_ms),
             "answered_per_core_s": self.answered_per_core_s(&total).map(f64::round),
-            "server_memory_bytes": self.server(metrics::MEMORY) as u64,
+            "server_memory_bytes": self.server_memory_bytes(),
             "replica_hit_rate": self.replica_hit_rate().map(rounded),
             "replica_age_p99_ms": self.replica_age_p99_ms(),
+            "packets_per_machine_s": self.packets_per_machine_s().round(),
             "frames_per_node_s": self.per_node_s("frames_sent").round(),
             "messages_per_node_s": self.per_node_s("messages_sent").round(),
             "timeline": Vec::from_iter(self.tally.timeline.iter().map(figures_of_second)),
@@ -188,6 +224,24 @@ impl Report {
             line["raw"] = json!(self);
         }
         line
+    }
+
+    /// The main figures, on one line.
+    pub fn brief(&self) -> String {
+        let (total, line) = (self.total(), self.to_json());
+        let in_totals = self.streams().filter(|(stream, _)| !stream.background);
+        let p99s = in_totals.map(|(stream, tally)| (&stream.name, tally.quantile_ms(0.99).unwrap_or(f64::INFINITY)));
+        let worst = p99s.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(name, ms)| format!("{ms} ({name})"));
+        let cores = |cpu_s: f64| format!("{:.2}", cpu_s / self.seconds);
+        let worked_out = [
+            ("worst_p99_ms", worst.unwrap_or_default()),
+            ("server_cores", cores(self.server_cpu_s())),
+            ("switch_cores", cores(self.counter("switch_cpu_seconds"))),
+            ("driver_cores", cores(self.client_cpu_s)),
+            ("max_ms", format!("{:.1}", total.max_ms())),
+        ];
+        let figures = BRIEF.map(|name| (name, line[name].to_string())).into_iter().chain(worked_out);
+        figures.map(|(name, figure)| format!("{name}={figure}")).collect::<Vec<_>>().join(" ")
     }
 
     fn write_row(&self, out: &mut fmt::Formatter<'_>, name: &str, tally: &StreamTally) -> fmt::Result {
@@ -224,13 +278,15 @@ impl fmt::Display for Report {
             ("items conserved", or_unknown(conserved)),
             ("answers per server core-second", or_unknown(self.answered_per_core_s(&total).map(count))),
             ("handlers per second", count(self.handlers_per_s(&total))),
-            ("server cores", format!("{:.2} on {measured} nodes", self.server(metrics::CPU) / seconds)),
+            ("server cores", format!("{:.2} on {measured} nodes", self.server_cpu_s() / seconds)),
+            ("of which switches", format!("{:.2}", self.counter("switch_cpu_seconds") / seconds)),
             ("driver cores", format!("{:.2}", self.client_cpu_s / seconds)),
             ("driver's worst lateness", format!("{:.1} ms", self.tally.lag_ms)),
-            ("server memory", HumanBytes(self.server(metrics::MEMORY) as u64).to_string()),
+            ("server memory", HumanBytes(self.server_memory_bytes()).to_string()),
             ("replica hit rate", or_unknown(self.replica_hit_rate().map(|rate| format!("{:.1}%", rate * 100.0)))),
             ("replica age, p99", or_unknown(self.replica_age_p99_ms().map(|ms| format!("at most {ms} ms")))),
             ("peer frames per node-second", count(self.per_node_s("frames_sent"))),
+            ("packets per machine-second", count(self.packets_per_machine_s())),
             ("fill", format!("{fill_s:.1} s, with {} objects already there", HumanCount(self.reused_objects))),
         ];
         for (name, figure) in figures {

@@ -5,7 +5,7 @@ use crate::census::{self, Census};
 use crate::drive::{Schedule, drive};
 use crate::lanes::{self, Lanes};
 use crate::meeting::{Meeting, Sums};
-use crate::metrics::Scraper;
+use crate::metrics::{self, Scraper};
 use crate::report::{EVENTS_HANDLED, Report};
 use crate::tally::Tally;
 use crate::workload::{self, Outline, Place};
@@ -116,8 +116,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     ensure!(filled["objects"] == (objects * part.count as u64) as f64, "the parts were given different --objects");
     let fill_s = began.elapsed().as_secs_f64();
 
-    let nodes = map.nodes.iter().skip(part.index).step_by(part.count).map(|node| node.http.as_str());
-    let scraper = Scraper::new(cluster, nodes)?;
+    let scraper = Scraper::new(cluster, &map, *part)?;
     let schedule = settings.schedule(&outline);
     let began_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + schedule.warm_ms as u64;
     let driving = lanes.each(async move |lane| drive(lane, schedule).await);
@@ -142,6 +141,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
         rate: *rate,
         seconds: settings.seconds,
         nodes: map.nodes.len(),
+        machines: metrics::machines(&map).len(),
         streams,
         tally,
         servers,

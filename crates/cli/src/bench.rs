@@ -51,6 +51,9 @@ pub struct Args {
     /// Print one JSON line instead of a table
     #[arg(long, global = true)]
     json: bool,
+    /// Print the main figures on one line instead of a table
+    #[arg(long, global = true, conflicts_with = "json")]
+    brief: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -90,6 +93,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     if args.json {
         println!("{}", report.to_json());
+    } else if args.brief {
+        println!("{}", report.brief());
     } else {
         println!("{report}");
     }

@@ -38,7 +38,9 @@ enum Command {
     Up(operator::up::Args),
     /// Run one node of a cluster
     Node(operator::node::Args),
-    /// Run all the nodes that a hosts file puts on one host
+    /// Run the switch of a machine with several nodes
+    Switch(operator::switch::Args),
+    /// Run all the nodes that a hosts file puts on one host, and their switch
     Host(operator::fleet::HostArgs),
     /// Make the secret and certificates of a new cluster
     Credentials(operator::credentials::Args),
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Everyday(command) => return everyday::run(command),
         Command::Up(args) => operator::up::run(args),
         Command::Node(args) => operator::node::run(args),
+        Command::Switch(args) => operator::switch::run(args),
         Command::Host(args) => operator::fleet::run_host(args),
         Command::Credentials(args) => operator::credentials::run(args),
         Command::ClusterFile(args) => operator::fleet::run_cluster_file(args),

@@ -63,8 +63,8 @@ fn up_outlives_a_node_and_no_node_outlives_up() {
 }
 
 #[test]
-fn a_cluster_of_several_cells_serves_over_datagrams_through_a_restart() {
-    let mut cluster = Cluster::start_with(&["--nodes", "6", "--cell-size", "3", "--tls"]);
+fn a_grid_of_several_rows_serves_through_a_restart() {
+    let mut cluster = Cluster::start_with(&["--nodes", "10", "--machines", "9", "--cell-size", "3", "--tls"]);
     cluster.ok(1, "PUT", "/v1/objects/a", json!({"items": {"coins": 10}}));
     cluster.ok(1, "PUT", "/v1/objects/b", json!({"state": {"large": "x".repeat(50_000)}}));
     let owner = cluster.owner(1, "a");

@@ -39,6 +39,7 @@ pub enum Welcome {
         machine: u64,
         client: u64,
         holder: Principal,
+        paths: lanternfall_grid::Paths,
         map: Option<Arc<ShardMap>>,
     },
     Machine {

@@ -16,10 +16,12 @@ mod metrics;
 mod objects;
 mod routes;
 mod scripts;
+mod switch;
 mod tokens;
 mod watch;
 
 pub use log_ring::LogRing;
+pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens};
 
 use lanternfall_client::{Client, ClusterFile, Options};
@@ -31,11 +33,13 @@ use std::{io, sync::Arc, time::Duration};
 pub trait LocalNode: Send + Sync + 'static {
     /// Asks the core for its status. Must not block.
     fn status(&self) -> tokio::sync::oneshot::Receiver<Status>;
+    /// Asks the machine's switch for its status. It may block.
+    fn switch_status(&self) -> Option<SwitchStatus>;
 }
 
 pub struct Config {
     pub node: NodeId,
-    /// This node's binary address, an operator token and the cluster's authority.
+    /// Its machine's binary address, an operator token and the cluster's authority.
     pub cluster: ClusterFile,
     pub tokens: Arc<Tokens>,
     pub local: Arc<dyn LocalNode>,
@@ -50,6 +54,8 @@ pub struct Config {
 /// How long the core may take to give its status before it counts as stuck.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_RETRY: Duration = Duration::from_millis(20);
+/// Its link to its own switch costs the network nothing.
+const LOCAL_PACKETS_PER_S: u64 = 50_000;
 
 struct Gateway {
     config: Config,
@@ -76,11 +82,13 @@ impl Gateway {
 
 /// Serves for ever, on any tokio runtime with I/O and time.
 pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Result<()> {
-    let options = Options { home: Some(config.node), via: config.via.clone(), ..Options::default() };
+    let (home, machine) = (Some(config.node), config.cluster.nodes.first().map(|own| own.address.clone()));
+    let mut options = Options { home, machine, via: config.via.clone(), ..Options::default() };
+    options.grid.uplink_packets_per_s = LOCAL_PACKETS_PER_S;
     let client = loop {
         match Client::connect_with(&config.cluster, options.clone()).await {
             Ok(client) => break client,
-            // The node is still reading its disk.
+            // The switch is down, or has no map yet.
             Err(error) if error.code == Code::Refused => tokio::time::sleep(CONNECT_RETRY).await,
             Err(error) => return Err(io::Error::other(error)),
         }

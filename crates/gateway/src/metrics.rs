@@ -4,6 +4,7 @@
 
 use crate::caller::Caller;
 use crate::failure::Answer;
+use crate::switch::{ProcessUse, SwitchStatus};
 use axum::http::header;
 use axum::response::IntoResponse;
 use lanternfall_model::Role;
@@ -88,9 +89,23 @@ impl Page {
         _ = writeln!(self.0, "# TYPE {name} {kind}\n{name} {value}");
     }
 
-    fn fields(&mut self, kind: &str, suffix: &str, fields: &impl Serialize) {
+    fn fields(&mut self, kind: &str, (prefix, suffix): (&str, &str), fields: &impl Serialize) {
         for (name, value) in json!(fields).as_object().into_iter().flatten().filter(|(_, value)| value.is_number()) {
-            self.value(kind, &format!("lanternfall_{name}{suffix}"), value);
+            self.value(kind, &format!("lanternfall_{prefix}{name}{suffix}"), value);
+        }
+    }
+
+    fn switch(&mut self, SwitchStatus { counters, gauges, cpu_s, process }: &SwitchStatus) {
+        self.fields("counter", ("switch_", "_total"), counters);
+        self.fields("gauge", ("switch_", ""), gauges);
+        self.value("counter", "lanternfall_switch_cpu_seconds_total", cpu_s);
+        process.iter().for_each(|process| self.process("lanternfall_switch_", process));
+    }
+
+    fn process(&mut self, prefix: &str, process: &ProcessUse) {
+        self.value("counter", &format!("{prefix}process_cpu_seconds_total"), process.cpu_s);
+        if let Some(bytes) = process.resident_bytes {
+            self.value("gauge", &format!("{prefix}process_resident_memory_bytes"), bytes);
         }
     }
 
@@ -110,10 +125,10 @@ impl Page {
 
 pub async fn scrape(caller: Caller) -> Answer {
     caller.require(Role::Operator, "read metrics")?;
-    let status = caller.gateway.status().await?;
+    let (status, switch) = (caller.gateway.status().await?, caller.gateway.switch_status().await);
     let mut page = Page::default();
-    page.fields("counter", "_total", &status.counters);
-    page.fields("gauge", "", &status.gauges);
+    page.fields("counter", ("", "_total"), &status.counters);
+    page.fields("gauge", ("", ""), &status.gauges);
     page.value("gauge", "lanternfall_ready", u8::from(status.ready));
     page.value("gauge", "lanternfall_owned_shards", status.owned.len());
     page.value("gauge", "lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>());
@@ -122,9 +137,7 @@ pub async fn scrape(caller: Caller) -> Answer {
     let timings = caller.gateway.latency.timings();
     let (bounds, sum_ms) = (LATENCY_BOUNDS_MS.into_iter(), timings.sum.as_secs_f64() * 1e3);
     page.histogram("lanternfall_http_request_ms", bounds, &timings.total, Some(sum_ms));
-    page.value("counter", "process_cpu_seconds_total", cpu_seconds());
-    if let Some(bytes) = resident_bytes() {
-        page.value("gauge", "process_resident_memory_bytes", bytes);
-    }
+    page.process("", &ProcessUse::read());
+    switch.iter().for_each(|switch| page.switch(switch));
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page.0).into_response())
 }

@@ -1,6 +1,6 @@
 //! The shard map: which nodes there are, and which four of them keep each stretch of the hash line.
 
-use crate::{NodeId, ShardId, Slot, slot_of};
+use crate::{Map, NodeId, ShardId, Slot, slot_of};
 use serde::{Deserialize, Serialize};
 
 pub const VOTERS: usize = 4;
@@ -10,12 +10,13 @@ pub const MAP_OBJECT: &str = "$map";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub id: NodeId,
-    /// `host:port` of the binary protocol, for peers and clients.
+    /// `host:port` of the binary protocol. The nodes that share one are a machine of the grid, and it is their switch's.
     pub address: String,
     /// Base URL of the HTTP API.
     pub http: String,
     pub machine: String,
     pub zone: String,
+    /// Its machine's row of the grid.
     pub cell: u32,
 }
 
@@ -59,14 +60,16 @@ impl ShardMap {
     /// The map of a new cluster. Every founder computes the same one from the same list.
     ///
     /// A node's shards are backed by the next nodes in the list, so the list should put neighbours on different
-    /// machines and zones. Its shards name those backups in different orders, so its load spreads when it fails.
+    /// machines and zones. A machine's shards name those backups in turn, so its load spreads when it fails.
     pub fn founding(nodes: Vec<NodeInfo>, shards_per_node: usize) -> ShardMap {
         assert!(nodes.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes");
         let count = nodes.len() * shards_per_node;
+        let mut turns = Map::<&str, usize>::default();
         let shards: Vec<_> = (0..count)
             .map(|index| {
-                let (owner, round) = (index % nodes.len(), index / nodes.len());
-                let backups = (0..VOTERS - 1).map(|rank| owner + 1 + (rank + round) % (VOTERS - 1));
+                let owner = index % nodes.len();
+                let turn = *turns.entry(&nodes[owner].address).and_modify(|turn| *turn += 1).or_default();
+                let backups = (0..VOTERS - 1).map(|rank| owner + 1 + (rank + turn) % (VOTERS - 1));
                 ShardInfo {
                     id: index as ShardId,
                     first_slot: (((index as u64) << 32) / count as u64) as Slot,

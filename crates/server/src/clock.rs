@@ -1,4 +1,4 @@
-//! The node's clocks.
+//! The clocks of a node and its switch.
 
 use lanternfall_model::{Micros, SECOND};
 use rustix::time::{ClockId, clock_gettime};
@@ -25,6 +25,11 @@ pub fn stopwatch() -> Micros {
 fn read(clock: ClockId) -> Micros {
     let time = clock_gettime(clock);
     time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1_000
+}
+
+/// The processor time of the calling thread.
+pub fn thread_cpu_s() -> f64 {
+    read(ClockId::ThreadCPUTime) as f64 / SECOND as f64
 }
 
 pub fn unix_ms() -> u64 {

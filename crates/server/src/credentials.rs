@@ -10,7 +10,7 @@ use lanternfall_gateway::Tokens;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{KeyPair, KeyUsagePurpose};
 use ring::digest::{SHA256, digest};
-use ring::hkdf;
+use ring::{hkdf, hmac};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use rustls::{ClientConfig, ServerConfig, server::WebPkiClientVerifier};
 use std::fs::{self, DirBuilder};
@@ -32,7 +32,7 @@ pub struct Credentials {
 
 #[derive(Clone)]
 pub struct Tls {
-    /// For the binary port, where peers show a certificate and clients need not.
+    /// For the binary port, where switches show a certificate and clients need not.
     pub accept: Arc<ServerConfig>,
     pub dial: Arc<ClientConfig>,
     pub http: Arc<ServerConfig>,
@@ -90,9 +90,10 @@ impl Credentials {
         Tokens::new(&self.secret)
     }
 
-    /// What nodes derive their datagrams' keys from. Unlike a token, it is never sent anywhere.
-    pub fn datagram_secret(&self) -> hkdf::Prk {
-        hkdf::Salt::new(hkdf::HKDF_SHA256, b"lanternfall datagrams").extract(&self.secret)
+    /// A key for one purpose. Unlike a token, it is never sent anywhere.
+    pub fn key(&self, purpose: &str) -> hmac::Key {
+        let keys = hkdf::Salt::new(hkdf::HKDF_SHA256, b"lanternfall").extract(&self.secret);
+        keys.expand(&[purpose.as_bytes()], hmac::HMAC_SHA256).expect("one key is not too long").into()
     }
 
     /// Names the cluster, and gives nothing away.

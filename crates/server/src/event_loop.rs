@@ -1,14 +1,17 @@
 //! The core thread. A turn reads what has arrived, then the clock, steps the core, and writes what it put out.
+//!
+//! It waits for nothing but input and deadlines. Under load the switch gathers the input, which makes turns few and large.
 
+use crate::admission::Admission;
 use crate::mailbox::{Mail, Mailer};
-use crate::net::{Network, Receiver};
-use crate::{clock, compiler::Compiler, disk::Lanes, distance::Distance, pace::Pace};
+use crate::net::wait_for_events;
+use crate::{clock, compiler::Compiler, disk::Lanes, port::Port};
 use lanternfall_gateway::LogRing;
-use lanternfall_model::{Error, MS, Micros, NodeId, Principal, SECOND, ShardMap};
-use lanternfall_world::{ClientId, Node, Output, Status};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap};
+use lanternfall_world::{Node, Output, Status};
 use mio::{Events, Poll};
+use std::io;
 use std::sync::{Arc, mpsc};
-use std::{io, io::Write, thread, time::Duration};
 
 /// How often to ask the core whether it has started, or has handed everything over.
 const PHASE_CHECK: Micros = 20 * MS;
@@ -30,26 +33,25 @@ pub struct EventLoop {
     pub node: NodeId,
     pub core: Node,
     pub poll: Poll,
-    pub network: Network,
-    pub distance: Option<Distance>,
+    pub port: Port,
+    pub admission: Admission,
     pub mailer: Mailer,
     pub lanes: Lanes,
     pub compiler: Compiler,
     pub logs: Arc<LogRing>,
     pub map_keeper: mpsc::Sender<Arc<ShardMap>>,
-    pub pace: Pace,
 }
 
 impl EventLoop {
     /// Returns after a clean stop.
     pub fn run(&mut self) -> io::Result<()> {
-        let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
+        let (mut events, mut mail) = (Events::with_capacity(8), Vec::new());
         let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
-        let (mut phase_check_at, mut next_turn, mut longest_turn) = (0, 0, 0);
+        let (mut phase_check_at, mut longest_turn) = (0, 0);
         loop {
-            self.wait(&mut events, next_turn, phase_check_at)?;
-            events.iter().for_each(|event| self.network.note(event));
-            self.network.read();
+            self.wait(&mut events, phase_check_at)?;
+            events.iter().for_each(|event| self.port.note(event));
+            self.port.read();
             self.mailer.collect(&mut mail);
 
             let now = clock::now();
@@ -58,11 +60,10 @@ impl EventLoop {
                 match mail {
                     Mail::Disk(done) => self.core.handle_disk_done(done),
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
-                    Mail::Resolved { peer, addresses } => self.network.note_resolved(now, peer, addresses),
+                    Mail::Attached(socket) => self.port.adopt(socket, self.core.map())?,
                     Mail::WantStatus(asker) => {
                         let mut status = self.core.status();
                         status.gauges.longest_turn_us = longest_turn;
-                        status.counters.datagrams_received = self.network.datagrams_received();
                         drop(asker.send(status));
                     }
                     Mail::Retire if matches!(phase, Phase::Retiring { .. } | Phase::Lingering { .. }) => {}
@@ -73,11 +74,9 @@ impl EventLoop {
                     }
                 }
             }
-            let mut input = Input { core: &mut self.core, bytes: 0 };
-            self.network.deliver(now, &mut input);
-            next_turn = self.pace.next_turn(now, input.bytes);
+            self.port.deliver(|delivery| self.admission.pass(delivery, &mut self.core));
             self.core.step();
-            self.write_outputs(now)?;
+            self.write_outputs(now);
             longest_turn = longest_turn.max(clock::now() - now);
 
             if now >= phase_check_at {
@@ -88,48 +87,26 @@ impl EventLoop {
         }
     }
 
-    /// While pacing, the thread sleeps rather than polls, so that arrivals do not each pay to wake it.
-    fn wait(&mut self, events: &mut Events, next_turn: Micros, phase_check_at: Micros) -> io::Result<()> {
-        let deadline = self.core.deadline().min(self.network.deadline()).min(phase_check_at);
-        let mut now = clock::now();
-        if now < deadline && now < next_turn {
-            thread::sleep(Duration::from_micros(next_turn - now));
-            now = clock::now();
-        }
-        let may_block = now < deadline && self.mailer.begin_waiting();
-        let timeout = if may_block { (deadline - now).min(SECOND) } else { 0 };
-        match self.poll.poll(events, Some(Duration::from_micros(timeout))) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
-            outcome => outcome,
-        }
+    fn wait(&mut self, events: &mut Events, phase_check_at: Micros) -> io::Result<()> {
+        let (now, deadline) = (clock::now(), self.core.deadline().min(phase_check_at));
+        let may_block = now < deadline && !self.port.has_input() && self.mailer.begin_waiting();
+        wait_for_events(&mut self.poll, events, Some(if may_block { (deadline - now).min(SECOND) } else { 0 }))
     }
 
-    fn write_outputs(&mut self, now: Micros) -> io::Result<()> {
+    fn write_outputs(&mut self, now: Micros) {
+        self.port.commands.set_stamp(now);
         while let Some(output) = self.core.poll_output() {
+            let Some(output) = output.pass_to(&mut self.port.commands) else { continue };
             match output {
-                Output::Peer { to, frame, .. } => self.send_to_peer(to, frame),
-                Output::Peers { to, frame, .. } => to.into_iter().for_each(|to| self.send_to_peer(to, frame.clone())),
-                Output::Client { to, frame } => self.network.send_to_client(to, &frame),
-                Output::CloseClient(_) => {}
                 Output::Disk(job) => self.lanes.submit(job),
                 Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
                 Output::Log(line) => self.logs.push(line),
                 Output::Note(note) => tracing::warn!("{note}"),
                 Output::Map(map) => self.adopt_map(map),
+                _ => unreachable!("frames have been passed on"),
             }
         }
-        if let Some(distance) = &mut self.distance {
-            distance.release(|to, frame| self.network.send_to_peer(to, frame))?;
-        }
-        self.network.flush(now);
-        Ok(())
-    }
-
-    fn send_to_peer(&mut self, to: NodeId, frame: Vec<u8>) {
-        match &mut self.distance {
-            Some(distance) => distance.hold(to, frame),
-            None => self.network.send_to_peer(to, frame),
-        }
+        self.port.flush();
     }
 
     fn adopt_map(&mut self, map: Arc<ShardMap>) {
@@ -139,7 +116,7 @@ impl EventLoop {
             self.mailer.send(Mail::Retire);
         }
         self.map_keeper.send(map.clone()).expect("the keeper outlives the core");
-        self.network.set_map(map);
+        self.admission.revoke(&map, &mut self.core);
     }
 
     fn report_unready(&self) {
@@ -159,9 +136,7 @@ impl EventLoop {
     fn advance(&self, phase: Phase, now: Micros) -> Option<Phase> {
         match phase {
             Phase::Starting { .. } if self.core.status().ready => {
-                tracing::info!("ready");
-                // Whoever started the node may have stopped listening.
-                let _ = writeln!(io::stdout(), "{}", crate::READY_LINE);
+                crate::announce_ready();
                 Some(Phase::Serving)
             }
             Phase::Starting { report_at } if now >= report_at => {
@@ -182,31 +157,5 @@ impl EventLoop {
             Phase::Lingering { until } if now >= until => None,
             _ => Some(phase),
         }
-    }
-}
-
-/// The core, as the network sees it.
-struct Input<'a> {
-    core: &'a mut Node,
-    bytes: usize,
-}
-
-impl Receiver for Input<'_> {
-    fn peer_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), Error> {
-        self.bytes += frame.len();
-        self.core.handle_peer_frame(from, frame)
-    }
-
-    fn client_opened(&mut self, client: ClientId, holder: Principal) {
-        self.core.handle_client_opened(client, holder);
-    }
-
-    fn client_frame(&mut self, client: ClientId, frame: &[u8]) -> Result<(), Error> {
-        self.bytes += frame.len();
-        self.core.handle_client_frame(client, frame)
-    }
-
-    fn client_closed(&mut self, client: ClientId) {
-        self.core.handle_client_closed(client);
     }
 }

@@ -1,4 +1,4 @@
-//! The hosts file: the list of machines from which every founder works out the same nodes, ids, cells and shards.
+//! The hosts file: the list of machines from which every founder works out the same nodes, ids, rows and shards.
 //!
 //! ```text
 //! # host    settings, all optional
@@ -6,18 +6,19 @@
 //! 10.0.0.2  nodes=4 zone=west machine=rack-7 http=8000 port=9000
 //! ```
 //!
+//! The nodes of a line share one binary port, and so one switch. Lines that name the same host and port share it too.
+//!
 //! A node's shards are backed by the next three ids, so ids are dealt out to keep any four in a row, round the ring,
 //! on different machines and then in different zones.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternfall_model::{NodeId, NodeInfo, ShardMap, VOTERS};
-use std::collections::{BTreeMap, BTreeSet};
+use lanternfall_world::deal_rows;
+use std::collections::BTreeMap;
 use std::{fmt, fs, path::Path, str::FromStr};
 
 pub const DEFAULT_HTTP_PORT: u16 = 7400;
 pub const DEFAULT_SHARDS_PER_NODE: u16 = 4;
-/// Up to this many nodes, direct streams between all pairs cost less than a relay's extra hop.
-const ONE_CELL_NODES: usize = 32;
 const SWAP_REACH: usize = 32;
 
 /// Where one node runs.
@@ -31,10 +32,15 @@ pub struct Place {
 }
 
 impl Place {
+    /// Its switch's.
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
     pub fn describe(&self, id: NodeId, tls: bool) -> NodeInfo {
-        let Place { host, port, http_port, machine, zone } = self.clone();
+        let Place { host, http_port, machine, zone, .. } = self.clone();
         let http = format!("{}://{host}:{http_port}", if tls { "https" } else { "http" });
-        NodeInfo { id, address: format!("{host}:{port}"), http, machine, zone, cell: 0 }
+        NodeInfo { id, address: self.address(), http, machine, zone, cell: 0 }
     }
 }
 
@@ -66,12 +72,14 @@ impl Hosts {
     }
 
     pub fn parse(text: &str) -> Result<Hosts> {
-        let (mut places, mut taken) = (Vec::new(), BTreeSet::new());
+        let (mut places, mut taken) = (Vec::new(), BTreeMap::new());
         for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
             let line_number = index + 1;
             for place in parse_line(line).with_context(|| format!("line {line_number}"))? {
-                for port in [place.http_port, place.port] {
-                    let is_free = taken.insert((place.host.clone(), port));
+                let site = (place.machine.clone(), place.zone.clone());
+                for (port, switch) in [(place.http_port, None), (place.port, Some(site))] {
+                    let earlier = taken.insert((place.host.clone(), port), switch.clone());
+                    let is_free = earlier.is_none_or(|earlier| switch.is_some() && earlier == switch);
                     ensure!(is_free, "line {line_number}: port {port} of {} is used twice", place.host);
                 }
                 places.push(place);
@@ -90,18 +98,15 @@ impl Hosts {
         place.with_context(|| format!("there is no node {node}: the hosts file has nodes 1 to {}", self.0.len()))
     }
 
-    /// The nodes, in cells of about `cell_size`.
+    /// Whether no other node uses this one's switch.
+    pub fn is_alone(&self, place: &Place) -> bool {
+        self.0.iter().all(|other| other == place || (&other.host, other.port) != (&place.host, place.port))
+    }
+
+    /// The nodes, with at most `cell_size` machines in a row.
     pub fn nodes(&self, cell_size: Option<u16>, tls: bool) -> Vec<NodeInfo> {
-        let count = self.0.len();
-        let usual_size = if count <= ONE_CELL_NODES { count } else { (count as f64).sqrt().ceil() as usize };
-        let cells = count.div_ceil(cell_size.map_or(usual_size, usize::from));
         let mut nodes: Vec<_> = self.places().map(|(id, place)| place.describe(id, tls)).collect();
-        // A cell's members should be close together, unlike a shard's.
-        let mut by_zone: Vec<_> = nodes.iter_mut().collect();
-        by_zone.sort_by(|a, b| a.zone.cmp(&b.zone));
-        for (rank, node) in by_zone.into_iter().enumerate() {
-            node.cell = (rank * cells / count) as u32;
-        }
+        deal_rows(&mut nodes, cell_size.map(usize::from));
         nodes
     }
 
@@ -137,7 +142,7 @@ fn parse_line(line: &str) -> Result<Vec<Place>> {
     let past = |first: u16, offset: u16| first.checked_add(offset).context("the nodes' ports run past 65535");
     let port = port.map_or_else(|| past(http, nodes), Ok)?;
     let place = |offset| {
-        let (port, http_port) = (past(port, offset)?, past(http, offset)?);
+        let http_port = past(http, offset)?;
         Ok(Place { host: host.into(), port, http_port, machine: machine.into(), zone: zone.into() })
     };
     (0..nodes).map(place).collect()
@@ -194,6 +199,7 @@ fn spread<T>(groups: Vec<Vec<T>>) -> Vec<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
 
     fn fleet(hosts: usize, nodes: usize, zones: usize) -> Hosts {
         let lines = (0..hosts).map(|host| format!("h{host} nodes={nodes} zone=z{}\n", host * zones / hosts));
@@ -237,15 +243,40 @@ mod tests {
     }
 
     #[test]
-    fn cells_hold_about_the_square_root() {
+    fn rows_hold_whole_machines_of_one_zone() {
         let sizes = |hosts: Hosts, cell_size| {
-            let mut sizes = BTreeMap::new();
-            hosts.nodes(cell_size, false).iter().for_each(|node| *sizes.entry(node.cell).or_insert(0) += 1);
-            (sizes.len(), sizes.into_values().collect::<BTreeSet<usize>>())
+            let mut rows = BTreeMap::<_, BTreeSet<_>>::new();
+            for node in hosts.nodes(cell_size, false) {
+                rows.entry(node.cell).or_default().insert((node.zone, node.address));
+            }
+            let is_in_a_zone = |row: &BTreeSet<(String, _)>| row.iter().all(|it| it.0 == row.first().unwrap().0);
+            assert!(rows.len() == 1 || rows.values().all(is_in_a_zone));
+            rows.values().map(BTreeSet::len).collect::<Vec<_>>()
         };
-        assert_eq!(sizes(fleet(8, 4, 1), None), (1, [32].into()));
-        assert_eq!(sizes(fleet(500, 4, 4), None), (45, [44, 45].into()));
-        assert_eq!(sizes(fleet(9, 1, 1), Some(3)), (3, [3].into()));
+        assert_eq!(sizes(fleet(32, 8, 3), None), [32]);
+        assert_eq!(sizes(fleet(64, 4, 4), None), [8; 8]);
+        assert_eq!(sizes(fleet(60, 4, 3), None), [7, 7, 6, 7, 7, 6, 7, 7, 6]);
+        assert_eq!(sizes(fleet(9, 2, 1), Some(3)), [3; 3]);
+    }
+
+    #[test]
+    fn a_machine_has_three_heirs_with_even_shares() {
+        let map = fleet(16, 8, 4).founding(4, None, false).unwrap();
+        let mut heirs = BTreeMap::<_, BTreeMap<_, usize>>::new();
+        for shard in &map.shards {
+            let machines: Vec<_> = shard.members.iter().map(|id| &map.node(*id).unwrap().address).collect();
+            for (rank, heir) in machines[1..].iter().enumerate() {
+                *heirs.entry(machines[0]).or_default().entry(*heir).or_default() += usize::from(rank == 0);
+            }
+        }
+        assert!(heirs.values().all(|heirs| heirs.len() == 3 && heirs.values().all(|count| (10..=11).contains(count))));
+    }
+
+    #[test]
+    fn a_line_for_each_node_gives_the_same_ids() {
+        let ids = |text| Vec::from_iter(Hosts::parse(text).unwrap().0.into_iter().map(|it| (it.host, it.http_port)));
+        let apart = "a port=7402\na http=7401 port=7403\nb port=7402\nb http=7401 port=7403\n";
+        assert_eq!(ids("a nodes=2\nb nodes=2\n"), ids(apart));
     }
 
     #[test]
@@ -254,7 +285,7 @@ mod tests {
         let untidy = "\u{feff}a nodes=2 # old\r\n\r\n# note\r\n  [::1]\tnodes=2 http=80 port=90 zone=z\r\n";
         assert_eq!(clean.0, Hosts::parse(untidy).unwrap().0);
         let addresses: Vec<_> = clean.nodes(None, true).into_iter().map(|node| node.address).collect();
-        assert_eq!(addresses, ["a:7402", "[::1]:90", "a:7403", "[::1]:91"]);
+        assert_eq!(addresses, ["a:7402", "[::1]:90", "a:7402", "[::1]:90"]);
     }
 
     #[test]
@@ -265,6 +296,7 @@ mod tests {
             ("a nodes=many\n", "line 1: \"nodes=many\" needs a number"),
             ("a rack=1\n", "line 1: unknown setting"),
             ("a\nb\na\n", "line 3: port 7400 of a is used twice"),
+            ("a port=90\na http=80 port=90 zone=z\n", "line 2: port 90 of a is used twice"),
             ("a nodes=9 http=65530\n", "past 65535"),
         ] {
             let error =

@@ -1,13 +1,15 @@
-//! Runs one node's core on real sockets, disks and clocks.
+//! Runs a node's core, and a machine's switch, on real sockets, disks and clocks.
 //!
-//! The core and its sockets share one thread (`event_loop`, `net`). Whatever can block has a thread beside it and
-//! reports through the `mailbox`: the two disk lanes, the compiler, and the HTTP gateway. `node` puts them together.
+//! The core has one thread (`event_loop`), and one socket: its `port` to the `switch`, which alone uses the network.
+//! Whatever can block has a thread beside the core and reports through the `mailbox`: the two disk lanes, the compiler,
+//! the port's `door`, and the HTTP gateway. `node` puts them together.
 
+mod admission;
 mod clock;
 mod compiler;
 pub mod credentials;
 mod disk;
-mod distance;
+mod door;
 mod event_loop;
 pub mod files;
 pub mod hosts;
@@ -15,18 +17,32 @@ mod mailbox;
 mod membership;
 mod net;
 mod node;
-mod pace;
+mod port;
+pub mod switch;
 
 pub use disk::Folder;
 pub use membership::Origin;
 pub use net::listen;
 pub use node::{Config, run};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::{io, process, thread};
+use std::{io, io::Write, process, thread};
 
 /// A node prints this on standard output, once, when its shards have owners and its copies have caught up.
+/// A switch prints it when it listens.
 pub const READY_LINE: &str = "ready";
+
+pub fn raise_open_files() -> io::Result<()> {
+    let open_files = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?)
+}
+
+fn announce_ready() {
+    tracing::info!("ready");
+    // Whoever started the process may have stopped listening.
+    let _ = writeln!(io::stdout(), "{READY_LINE}");
+}
 
 /// Starts a thread whose panic ends the process. A node that lived on without it would hold shards that it cannot serve.
 fn spawn_essential(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

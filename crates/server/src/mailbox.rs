@@ -1,10 +1,10 @@
 //! How the side threads reach the core thread. Waking it is a system call, so they do that only while it waits.
 
-use lanternfall_model::{Error, NodeId};
+use lanternfall_model::Error;
 use lanternfall_script::Script;
 use lanternfall_world::{DiskDone, Status};
+use std::mem;
 use std::sync::{Arc, Mutex};
-use std::{io, mem, net::SocketAddr};
 
 pub enum Mail {
     Disk(DiskDone),
@@ -12,10 +12,8 @@ pub enum Mail {
         job: u64,
         script: Result<Script, Error>,
     },
-    Resolved {
-        peer: NodeId,
-        addresses: io::Result<Vec<SocketAddr>>,
-    },
+    /// A connection that the switch has accepted.
+    Attached(socket2::Socket),
     WantStatus(tokio::sync::oneshot::Sender<Status>),
     /// Hand the shards over, and stop.
     Retire,

@@ -2,7 +2,7 @@
 //!
 //! A founder works both out from the hosts file. A joiner asks the directory once, and after that needs no seed: its id
 //! is in its folder's name tag and the map in a file, so a whole cluster can restart with the directory down. If the
-//! folder is lost, the directory knows the node by its address.
+//! folder is lost, the directory knows the node by its addresses.
 
 use crate::disk::Folder;
 use crate::spawn_essential;
@@ -10,13 +10,16 @@ use anyhow::{Context, Result, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
 use lanternfall_model::protocol::{Admin, Op, Reply};
-use lanternfall_model::{Code, Error, MAP_OBJECT, NodeId, NodeInfo, ShardMap, wire};
+use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
 use std::sync::{Arc, mpsc};
 use std::{io, thread, time::Duration};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAP_FILE: &str = "map";
 const MAP_DRAFT: &str = "map.draft";
+/// Of the map's encoding. It is apart from the wire's, so that joiners need no seed after an upgrade.
+const MAP_VERSION: u16 = 1;
+const OWN_LINES: &str = "a node with a port of its own needs a line of its own, with http= and port=";
 const JOIN_RETRY: Duration = Duration::from_millis(500);
 const MAP_POLL: Duration = Duration::from_millis(50);
 
@@ -25,7 +28,7 @@ pub enum Origin {
         node: NodeId,
         founding: ShardMap,
     },
-    /// The directory chooses the id and the cell. Seeds are nodes' binary addresses.
+    /// The directory chooses the id and the row. Seeds are machines' binary addresses.
     Joiner {
         place: NodeInfo,
         seeds: Vec<String>,
@@ -37,7 +40,7 @@ pub struct Membership {
     /// The founding map, or for a joiner the newest.
     pub first_map: Arc<ShardMap>,
     pub newest_map: Arc<ShardMap>,
-    /// A hash of what founders must agree on. Addresses are left out, so that they can change.
+    /// A hash of what founders must agree on. It covers which nodes share an address but not the addresses, which can change.
     pub layout: Option<u64>,
 }
 
@@ -45,10 +48,12 @@ impl Membership {
     pub fn of_founder(node: NodeId, founding: ShardMap, cluster: &str, folder: &mut Folder) -> Result<Membership> {
         let (nodes, shards) = (founding.nodes.len(), founding.shards.len());
         folder.claim(&format!("node-{node}-of-{nodes}.shards-{shards}.cluster-{cluster}"))?;
-        let cells: Vec<_> = founding.nodes.iter().map(|node| node.cell).collect();
-        let layout = Some(xxh3_64(&wire::encode(&(&founding.shards, cells))));
+        let mut firsts = Map::default();
+        let places = founding.nodes.iter().map(|node| (*firsts.entry(&node.address).or_insert(node.id), node.cell));
+        let layout = Some(xxh3_64(&wire::encode(&(&founding.shards, Vec::from_iter(places)))));
         let first_map = Arc::new(founding);
         let newest_map = read_map(folder).unwrap_or_else(|| first_map.clone());
+        check_addresses(&first_map, &newest_map)?;
         Ok(Membership { node, first_map, newest_map, layout })
     }
 
@@ -64,11 +69,27 @@ impl Membership {
         folder.claim(&format!("node-{node}{suffix}"))?;
         let map = read_map(folder).map_or_else(|| seeds.map_since_joining(node), Ok)?;
         if let Some(known) = map.node(node) {
-            ensure!(known.address == place.address, "the data folder belongs to node {node}, at {}", known.address);
+            let address = &known.address;
+            ensure!(*address == place.address, "the data folder belongs to node {node}, at {address}: {OWN_LINES}");
         }
         write_map(folder, &map)?;
         Ok(Membership { node, first_map: map.clone(), newest_map: map, layout: None })
     }
+}
+
+/// Joiners have no hosts file, so they would go on dialling a founder's old address.
+fn check_addresses(founding: &ShardMap, newest: &ShardMap) -> Result<()> {
+    let has_joiners = newest.nodes.iter().any(|node| founding.node(node.id).is_none());
+    for (old, new) in newest.nodes.iter().filter_map(|old| Some((old, founding.node(old.id)?))) {
+        ensure!(
+            !has_joiners || old.address == new.address,
+            "nodes have joined this cluster, so node {} must stay at {}, but the hosts file puts it at {}: {OWN_LINES}",
+            old.id,
+            old.address,
+            new.address
+        );
+    }
+    Ok(())
 }
 
 /// The way into a running cluster. Its calls wait until the cluster answers.
@@ -112,12 +133,12 @@ impl Seeds {
 fn read_map(folder: &mut Folder) -> Option<Arc<ShardMap>> {
     let bytes = folder.list().ok()?.contains(&MAP_FILE.into()).then(|| folder.read(MAP_FILE).ok())??;
     let (body, checksum) = bytes.split_last_chunk()?;
-    let encoded = body.strip_prefix(&wire::VERSION.to_le_bytes())?;
+    let encoded = body.strip_prefix(&MAP_VERSION.to_le_bytes())?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?
 }
 
 fn write_map(folder: &mut Folder, map: &ShardMap) -> io::Result<()> {
-    let mut bytes = wire::VERSION.to_le_bytes().to_vec();
+    let mut bytes = MAP_VERSION.to_le_bytes().to_vec();
     wire::put(&mut bytes, map);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     folder.remove(MAP_DRAFT)?;

@@ -119,8 +119,6 @@ pub struct Counters {
     /// Messages to other nodes. A frame holds many.
     pub messages_sent: u64,
     pub frames_sent: u64,
-    /// Frames that came by UDP. The driver fills it in.
-    pub datagrams_received: u64,
     /// Scripts' reads of other shards' objects that did not wait, and that did.
     pub replica_hits: u64,
     pub replica_misses: u64,

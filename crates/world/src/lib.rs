@@ -18,6 +18,7 @@ mod replica;
 mod table;
 
 pub use api::*;
+pub use directory::deal_rows;
 pub use ledger::Ledger;
 pub use message::*;
 pub use node::Node;

@@ -1,8 +1,8 @@
-//! Node processes under one parent. They end when it does, however it ends, and it restarts none.
+//! Nodes and their switches under one parent. They end when it does, however it ends.
 
 use anyhow::{Context, Result, bail};
-use lanternfall_client::ClusterNode;
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use lanternfall_client::ClusterFile;
+use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -10,75 +10,113 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
-use std::{thread, time::Duration};
+use std::thread;
+use std::time::{Duration, Instant};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 const RETIRING_TIME_MAX: Duration = Duration::from_secs(10);
+/// The least time between two starts of a switch, so that one which cannot run does not spin.
+const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_LINES_SHOWN: usize = 40;
 
-/// A node goes by the name of its folder.
+/// What becomes of a switch that ends. A node always stays down.
+#[derive(PartialEq)]
+pub enum Switches {
+    /// It keeps nothing, and its nodes are useless without it.
+    Restart,
+    StayDown,
+}
+
+/// A child goes by the name of its log.
 enum News {
     Ready(String),
     Ended(String),
     Interrupt,
 }
 
+struct Process {
+    child: Child,
+    started: Instant,
+    /// The command, if it is to be restarted.
+    again: Option<Vec<String>>,
+}
+
 pub struct Children {
-    running: BTreeMap<String, Child>,
+    running: BTreeMap<String, Process>,
     news: mpsc::Receiver<News>,
+    reporter: mpsc::Sender<News>,
     logs: PathBuf,
 }
 
 impl Children {
-    /// Runs each node's `command`, with its log under `dir`, and fills in its `pid`.
-    pub fn start(nodes: &mut [ClusterNode], dir: &Path) -> Result<Children> {
-        let open_files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?;
+    /// Runs each node's and machine's `command`, with its log under `dir`, and fills in its `pid`.
+    pub fn start(cluster: &mut ClusterFile, dir: &Path, switches: Switches) -> Result<Children> {
+        lanternfall_server::raise_open_files()?;
         let (reporter, news) = mpsc::channel();
-        let mut children = Children { running: BTreeMap::new(), news, logs: dir.join("logs") };
-        fs::create_dir_all(&children.logs).with_context(|| format!("cannot make {}", children.logs.display()))?;
-
         let (mut signals, interrupts) = (signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?, reporter.clone());
         thread::spawn(move || signals.forever().try_for_each(|_| interrupts.send(News::Interrupt)));
-        for node in nodes {
-            let name = node.dir.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            let child = children.spawn(name.clone(), &node.command, reporter.clone());
-            let child = child.with_context(|| format!("cannot start {name}"))?;
-            node.pid = child.id();
-            children.running.insert(name, child);
+        let mut children = Children { running: BTreeMap::new(), news, reporter, logs: dir.join("logs") };
+        fs::create_dir_all(&children.logs).with_context(|| format!("cannot make {}", children.logs.display()))?;
+
+        for node in &mut cluster.nodes {
+            let name = node.dir.file_name().unwrap_or_default().to_string_lossy();
+            node.pid = children.spawn(&name, &node.command, false)?;
+        }
+        for machine in &mut cluster.machines {
+            let (name, restarts) = (format!("switch-{}", machine.id), switches == Switches::Restart);
+            machine.pid = match cluster.nodes.iter().find(|node| node.command == machine.command) {
+                Some(alone) => alone.pid,
+                None => children.spawn(&name, &machine.command, restarts)?,
+            };
         }
         Ok(children)
     }
 
-    fn spawn(&self, name: String, words: &[String], reporter: mpsc::Sender<News>) -> Result<Child> {
-        let log = File::options().create(true).append(true).open(self.log(&name))?;
+    fn spawn(&mut self, name: &str, words: &[String], restarts: bool) -> Result<u32> {
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
-        let mut child = command.spawn()?;
-        let output = BufReader::new(child.stdout.take().expect("it was piped"));
+        command.args(&words[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let log = File::options().create(true).append(true).open(self.log(name));
+        let mut child =
+            log.and_then(|log| command.stderr(log).spawn()).with_context(|| format!("cannot start {name}"))?;
+        let (pid, output) = (child.id(), BufReader::new(child.stdout.take().expect("it was piped")));
+        let again = restarts.then(|| words.to_vec());
+        self.running.insert(name.into(), Process { child, started: Instant::now(), again });
+        let (name, reporter) = (name.to_owned(), self.reporter.clone());
         thread::Builder::new().spawn(move || {
             for _ in output.lines().map_while(Result::ok).filter(|line| line == lanternfall_server::READY_LINE) {
                 let _ = reporter.send(News::Ready(name.clone()));
             }
             reporter.send(News::Ended(name)).ok()
         })?;
-        Ok(child)
+        Ok(pid)
     }
 
-    fn log(&self, node: &str) -> PathBuf {
-        self.logs.join(format!("{node}.log"))
+    fn log(&self, name: &str) -> PathBuf {
+        self.logs.join(format!("{name}.log"))
     }
 
-    /// Says how the node ended: as an error, with the last of its log, unless it stopped cleanly.
-    fn reap(&mut self, node: &str) -> Result<String> {
-        let status = self.running.remove(node).and_then(|mut child| child.wait().ok()).unwrap_or_default();
-        let mut report = format!("{node} ended ({status}), and its log is {}", self.log(node).display());
+    /// Says how the child ended: as an error, with the last of its log, unless it stopped cleanly.
+    fn reap(&mut self, name: &str) -> Result<String> {
+        let status = self.running.remove(name).and_then(|mut ended| ended.child.wait().ok()).unwrap_or_default();
+        let mut report = format!("{name} ended ({status}), and its log is {}", self.log(name).display());
         if status.code().is_some_and(|code| code != 0) {
-            let log = String::from_utf8_lossy(&fs::read(self.log(node)).unwrap_or_default()).into_owned();
+            let log = String::from_utf8_lossy(&fs::read(self.log(name)).unwrap_or_default()).into_owned();
             let tail = log.lines().skip(log.lines().count().saturating_sub(LOG_LINES_SHOWN));
             report.extend(tail.flat_map(|line| ["\n  ", line]));
         }
         if status.success() { Ok(report) } else { bail!(report) }
+    }
+
+    /// Reports a child that had been ready, and starts it again if it is one of those.
+    fn replace(&mut self, name: &str) {
+        let again = self.running.get(name).and_then(|ended| Some((ended.again.clone()?, ended.started)));
+        eprintln!("{}", self.reap(name).unwrap_or_else(|failure| failure.to_string()));
+        let Some((words, started)) = again else { return };
+        thread::sleep(RESTART_INTERVAL.saturating_sub(started.elapsed()));
+        match self.spawn(name, &words, true) {
+            Ok(pid) => eprintln!("{name} has been started again, as process {pid}"),
+            Err(error) => eprintln!("{error:#}"),
+        }
     }
 
     /// Returns false if interrupted first.
@@ -86,11 +124,14 @@ impl Children {
         let mut starting: BTreeSet<_> = self.running.keys().cloned().collect();
         while !starting.is_empty() {
             match self.news.recv_timeout(PROGRESS_INTERVAL) {
-                Ok(News::Ready(node)) => drop(starting.remove(&node)),
-                Ok(News::Ended(node)) => {
-                    // As one that has been drained does.
-                    eprintln!("{}", self.reap(&node)?);
-                    starting.remove(&node);
+                Ok(News::Ready(name)) => drop(starting.remove(&name)),
+                Ok(News::Ended(name)) if !starting.contains(&name) && self.running[&name].again.is_some() => {
+                    self.replace(&name)
+                }
+                Ok(News::Ended(name)) => {
+                    // As a node that has been drained does.
+                    eprintln!("{}", self.reap(&name)?);
+                    starting.remove(&name);
                 }
                 Ok(News::Interrupt) => return Ok(false),
                 Err(_) => eprintln!("Still waiting for {starting:?}. Their logs are in {}.", self.logs.display()),
@@ -100,25 +141,29 @@ impl Children {
     }
 
     pub fn is_running(&self, pid: u32) -> bool {
-        self.running.values().any(|child| child.id() == pid)
+        self.running.values().any(|process| process.child.id() == pid)
     }
 
     pub fn wait_for_interrupt(&mut self) {
-        while let Ok(News::Ended(node)) = self.news.recv() {
-            eprintln!("{}", self.reap(&node).unwrap_or_else(|failure| failure.to_string()));
+        loop {
+            match self.news.recv() {
+                Ok(News::Ended(name)) => self.replace(&name),
+                Ok(News::Ready(_)) => {}
+                Ok(News::Interrupt) | Err(_) => return,
+            }
         }
     }
 
-    /// Lets the nodes hand their shards to other hosts before they end.
+    /// Lets the nodes hand their shards to other hosts before they end. A switch waits for its nodes.
     pub fn retire(mut self) {
-        for child in self.running.values() {
-            let _ = kill_process(Pid::from_child(child), Signal::TERM);
+        for process in self.running.values() {
+            let _ = kill_process(Pid::from_child(&process.child), Signal::TERM);
         }
         while !self.running.is_empty()
             && let Ok(news) = self.news.recv_timeout(RETIRING_TIME_MAX)
         {
-            if let News::Ended(node) = news {
-                let _ = self.reap(&node);
+            if let News::Ended(name) = news {
+                let _ = self.reap(&name);
             }
         }
     }
@@ -127,7 +172,7 @@ impl Children {
 /// Killing loses nothing, since all that was acknowledged is on disk.
 impl Drop for Children {
     fn drop(&mut self) {
-        self.running.values_mut().for_each(|child| drop(child.kill()));
-        self.running.values_mut().for_each(|child| drop(child.wait()));
+        self.running.values_mut().for_each(|process| drop(process.child.kill()));
+        self.running.values_mut().for_each(|process| drop(process.child.wait()));
     }
 }

@@ -1,10 +1,13 @@
 //! `lanternfall host` and `lanternfall cluster-file`: a cluster on many machines, from one hosts file.
 
-use super::children::Children;
+use super::children::{Children, Switches};
 use super::settings::{Founding, HOSTS_HELP, Tuning};
 use anyhow::{Result, ensure};
-use lanternfall_server::{files::write_private, hosts::Hosts};
-use std::{net::IpAddr, path::PathBuf};
+use lanternfall_server::{
+    files::write_private,
+    hosts::{Hosts, Place},
+};
+use std::{collections::BTreeSet, net::IpAddr, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct HostArgs {
@@ -17,7 +20,7 @@ pub struct HostArgs {
     hosts: PathBuf,
     #[command(flatten)]
     founding: Founding,
-    /// Join a running cluster through any of these nodes. The hosts file then need only list the new hosts
+    /// Join a running cluster through any of these machines. The hosts file then need only list the new hosts
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<String>,
     /// The address to listen on, such as 0.0.0.0. Needed unless the host is loopback
@@ -29,21 +32,29 @@ pub struct HostArgs {
 
 pub fn run_host(args: HostArgs) -> Result<()> {
     let hosts = Hosts::read(&args.hosts)?;
-    let mut nodes = args.founding.cluster_file(&hosts)?.nodes;
-    nodes.retain(|node| hosts.place(node.id).is_ok_and(|place| place.host == args.host || place.machine == args.host));
-    ensure!(!nodes.is_empty(), "{} lists no host or machine {:?}", args.hosts.display(), args.host);
-    for node in &mut nodes {
+    let mut own = args.founding.cluster_file(&hosts)?;
+    let is_here = |place: &Place| place.host == args.host || place.machine == args.host;
+    own.nodes.retain(|node| hosts.place(node.id).is_ok_and(is_here));
+    ensure!(!own.nodes.is_empty(), "{} lists no host or machine {:?}", args.hosts.display(), args.host);
+    let mut seen = BTreeSet::new();
+    for node in &mut own.nodes {
         if args.join.is_empty() {
             args.founding.plan_founder(node, &args.hosts, &args.dir, &args.tuning)?;
-        } else {
-            // Its id is not known yet, so its folder and log go by its port.
-            let place = hosts.place(node.id)?;
-            let origin = ["--join".into(), args.join.join(","), "--at".into(), place.to_string()];
-            args.founding.plan(node, &origin, &args.dir.join(format!("port-{}", place.port)), &args.tuning)?;
+            continue;
         }
-        node.command.extend(args.bind.map(|address| format!("--bind={address}")));
+        let place = hosts.place(node.id)?;
+        let mut origin = vec!["--join".into(), args.join.join(","), "--at".into(), place.to_string()];
+        origin.extend((!hosts.is_alone(place)).then(|| "--attach".into()));
+        // Its id is not known yet, so its folder and log go by its ports.
+        let suffix = if seen.insert(place.address()) { String::new() } else { format!("-http-{}", place.http_port) };
+        args.founding.plan(node, &origin, &args.dir.join(format!("port-{}{suffix}", place.port)), &args.tuning)?;
     }
-    let mut children = Children::start(&mut nodes, &args.dir)?;
+    args.founding.plan_machines(&mut own, &args.tuning)?;
+    let of_machines = own.machines.iter_mut().map(|machine| &mut machine.command);
+    for command in own.nodes.iter_mut().map(|node| &mut node.command).chain(of_machines) {
+        command.extend(args.bind.map(|address| format!("--bind={address}")));
+    }
+    let mut children = Children::start(&mut own, &args.dir, Switches::Restart)?;
     if children.wait_until_ready()? {
         println!("{}", lanternfall_server::READY_LINE);
         children.wait_for_interrupt();

@@ -4,5 +4,7 @@ mod children;
 pub mod credentials;
 pub mod fleet;
 pub mod node;
+mod process;
 mod settings;
+pub mod switch;
 pub mod up;

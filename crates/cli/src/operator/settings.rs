@@ -1,47 +1,105 @@
-//! The options that `node`, `host` and `up` share, and the command line that starts one node with them.
+//! The options that `node`, `switch`, `host` and `up` share, and the command lines that start processes with them.
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use lanternfall_client::{ClusterFile, ClusterNode};
-use lanternfall_model::NodeId;
+use lanternfall_client::{ClusterFile, ClusterMachine, ClusterNode};
+use lanternfall_grid::{Paths, Settings};
+use lanternfall_model::{MS, Map, Micros, NodeId};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
 use std::path::{Path, PathBuf};
 
 pub const HOSTS_HELP: &str = "The hosts, one a line: HOST [nodes=N] [zone=NAME] [machine=NAME] [http=PORT] [port=PORT]";
+pub const CELL_SIZE_HELP: &str =
+    "Machines in a row of the grid [default: all of them up to 32, and then about the square root of their number]";
+
+#[derive(clap::Args)]
+pub struct Security {
+    /// The folder that `lanternfall credentials` made
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Do without TLS. Only a machine on loopback may
+    #[arg(long)]
+    pub plaintext: bool,
+}
 
 /// What is the same for every node of a cluster, at every start.
 #[derive(clap::Args)]
 pub struct Founding {
-    /// The folder that `lanternfall credentials` made
-    #[arg(long, value_name = "DIR")]
-    pub credentials: PathBuf,
-    /// Do without TLS. Only nodes on loopback may
-    #[arg(long)]
-    pub plaintext: bool,
+    #[command(flatten)]
+    pub security: Security,
     /// How many shards each founding node owns at first
     #[arg(long, value_name = "N", default_value_t = DEFAULT_SHARDS_PER_NODE, value_parser = value_parser!(u16).range(1..=64))]
     pub shards_per_node: u16,
-    /// Nodes in a cell [default: all of them up to 32, and then the square root of their number]
-    #[arg(long, value_name = "K", value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "K", help = CELL_SIZE_HELP, value_parser = value_parser!(u16).range(1..))]
     pub cell_size: Option<u16>,
 }
 
 /// What may differ from one start to the next.
 #[derive(clap::Args, Default)]
 pub struct Tuning {
-    /// Add this round trip between every two nodes, to show what distance does
-    #[arg(long, value_name = "MS", value_parser = milliseconds)]
-    pub rtt_ms: Option<f64>,
-    /// The longest that a busy node lets input gather between turns: more costs latency and saves CPU [default: 2]
-    #[arg(long, value_name = "MS", value_parser = milliseconds)]
-    pub gather_ms: Option<f64>,
+    #[command(flatten)]
+    pub pacing: Pacing,
     /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
-    /// Keep to TCP. Otherwise, in a cluster of several cells, light traffic between nodes goes by encrypted UDP
-    #[arg(long)]
-    pub no_datagrams: bool,
+}
+
+/// How a switch uses its links.
+#[derive(clap::Args, Default)]
+pub struct Pacing {
+    /// Add this round trip to every link between machines, to show what distance does
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    rtt_ms: Option<f64>,
+    /// The longest that a busy switch lets its nodes' input gather: more costs latency and saves CPU [default: 2]
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    gather_ms: Option<f64>,
+    /// The least time between two packets on a busy link [default: 1]
+    #[arg(long, value_name = "MS", value_parser = milliseconds)]
+    gap_ms: Option<f64>,
+    /// The most packets a second that a switch sends to other machines [default: 8000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(100..))]
+    packets_per_s: Option<u64>,
+    /// The same, to its clients [default: 2500]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(100..))]
+    client_packets_per_s: Option<u64>,
+    /// Between machines with no direct link, use both paths, or the second only on silence [default: both]
+    #[arg(long, value_parser = ["both", "on-silence"])]
+    paths: Option<String>,
+}
+
+impl Pacing {
+    pub fn round_trip(&self) -> Micros {
+        self.rtt_ms.map_or(0, micros)
+    }
+
+    pub fn settings(&self) -> Settings {
+        let usual = Settings::default();
+        let paths = self.paths.as_ref().map(|paths| if paths == "both" { Paths::Both } else { Paths::OnSilence });
+        Settings {
+            paths: paths.unwrap_or(usual.paths),
+            machine_packets_per_s: self.packets_per_s.unwrap_or(usual.machine_packets_per_s),
+            client_packets_per_s: self.client_packets_per_s.unwrap_or(usual.client_packets_per_s),
+            gap: self.gap_ms.map_or(usual.gap, micros),
+            gather: self.gather_ms.map_or(usual.gather, micros),
+            ..usual
+        }
+    }
+
+    fn words(&self) -> impl Iterator<Item = String> {
+        words([
+            ("--rtt-ms", self.rtt_ms.map(|ms| ms.to_string())),
+            ("--gather-ms", self.gather_ms.map(|ms| ms.to_string())),
+            ("--gap-ms", self.gap_ms.map(|ms| ms.to_string())),
+            ("--packets-per-s", self.packets_per_s.map(|rate| rate.to_string())),
+            ("--client-packets-per-s", self.client_packets_per_s.map(|rate| rate.to_string())),
+            ("--paths", self.paths.clone()),
+        ])
+    }
+}
+
+fn micros(ms: f64) -> Micros {
+    (ms * MS as f64) as Micros
 }
 
 fn milliseconds(text: &str) -> Result<f64> {
@@ -51,15 +109,14 @@ fn milliseconds(text: &str) -> Result<f64> {
 impl Founding {
     /// How clients reach the cluster.
     pub fn cluster_file(&self, hosts: &Hosts) -> Result<ClusterFile> {
-        let credentials = Credentials::read(&self.credentials)?;
-        let nodes = hosts.nodes(self.cell_size, !self.plaintext).into_iter();
-        let nodes = nodes.map(|node| ClusterNode {
-            id: node.id,
-            http: node.http,
-            address: node.address,
-            ..ClusterNode::default()
+        let credentials = Credentials::read(&self.security.credentials)?;
+        let mut machines = Map::default();
+        let nodes = hosts.nodes(self.cell_size, !self.security.plaintext).into_iter().map(|node| {
+            let next = machines.len() as u32 + 1;
+            let machine = *machines.entry(node.address.clone()).or_insert(next);
+            ClusterNode { id: node.id, machine, http: node.http, address: node.address, ..ClusterNode::default() }
         });
-        let ca = (!self.plaintext).then(|| credentials.authority()).transpose()?;
+        let ca = (!self.security.plaintext).then(|| credentials.authority()).transpose()?;
         Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), machines: Vec::new(), ca })
     }
 
@@ -72,21 +129,41 @@ impl Founding {
     /// Fills in a node's folder, and a command that starts it from any working directory.
     pub fn plan(&self, node: &mut ClusterNode, origin: &[String], dir: &Path, tuning: &Tuning) -> Result<()> {
         node.dir = std::path::absolute(dir)?;
-        node.command = [&[absolute(&std::env::current_exe()?)?, "node".into()], origin].concat();
         let options = [
             ("--dir", Some(absolute(&node.dir)?)),
-            ("--credentials", Some(absolute(&self.credentials)?)),
             ("--shards-per-node", Some(self.shards_per_node.to_string())),
             ("--cell-size", self.cell_size.map(|size| size.to_string())),
-            ("--rtt-ms", tuning.rtt_ms.map(|ms| ms.to_string())),
-            ("--gather-ms", tuning.gather_ms.map(|ms| ms.to_string())),
             ("--snapshot-kib", tuning.snapshot_kib.map(|kib| kib.to_string())),
         ];
-        node.command.extend(options.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).flatten());
-        node.command.extend(self.plaintext.then(|| "--plaintext".into()));
-        node.command.extend(tuning.no_datagrams.then(|| "--no-datagrams".into()));
+        node.command = self.command("node", origin.iter().cloned().chain(words(options)), &tuning.pacing)?;
         Ok(())
     }
+
+    /// Lists the machines of these planned nodes. One with several nodes has a process for its switch.
+    pub fn plan_machines(&self, cluster: &mut ClusterFile, tuning: &Tuning) -> Result<()> {
+        let mut nodes: Vec<_> = cluster.nodes.iter().collect();
+        nodes.sort_by_key(|node| node.machine);
+        for nodes in nodes.chunk_by(|a, b| a.machine == b.machine) {
+            let (id, address) = (nodes[0].machine, nodes[0].address.clone());
+            let command = match nodes {
+                [alone] => alone.command.clone(),
+                _ => self.command("switch", [address.clone()], &tuning.pacing)?,
+            };
+            cluster.machines.push(ClusterMachine { id, pid: 0, address, command });
+        }
+        Ok(())
+    }
+
+    fn command(&self, name: &str, own: impl IntoIterator<Item = String>, pacing: &Pacing) -> Result<Vec<String>> {
+        let mut command = vec![absolute(&std::env::current_exe()?)?, name.into()];
+        command.extend(own.into_iter().chain(["--credentials".into(), absolute(&self.security.credentials)?]));
+        command.extend(pacing.words().chain(self.security.plaintext.then(|| "--plaintext".into())));
+        Ok(command)
+    }
+}
+
+fn words(options: impl IntoIterator<Item = (&'static str, Option<String>)>) -> impl Iterator<Item = String> {
+    options.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).flatten()
 }
 
 pub fn node_dir(dir: &Path, node: NodeId) -> PathBuf {

@@ -1,7 +1,7 @@
 //! `lanternfall up`: a whole cluster on loopback, kept in one folder.
 
-use super::children::Children;
-use super::settings::{Founding, Tuning, node_dir};
+use super::children::{Children, Switches};
+use super::settings::{CELL_SIZE_HELP, Founding, Security, Tuning, node_dir};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use lanternfall_client::ClusterFile;
@@ -26,17 +26,19 @@ pub struct Args {
     /// How many nodes, at least 4 [default: 5]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(..=2_000))]
     pub nodes: Option<u16>,
+    /// Group the nodes as on this many machines, each with a switch [default: one for each node]
+    #[arg(long, value_name = "M", value_parser = value_parser!(u16).range(1..))]
+    pub machines: Option<u16>,
     /// Where the world is kept. Run again on the same folder to bring it back
     #[arg(long, default_value = ".lanternfall")]
     pub dir: PathBuf,
-    /// The first of two ports for each node, or 0 to pick free ones [default: 7400]
+    /// The first of a port for each node and one for each machine, or 0 to pick free ones [default: 7400]
     #[arg(long, value_name = "P")]
     pub port: Option<u16>,
     /// Use TLS, now and in later runs on this folder
     #[arg(long)]
     pub tls: bool,
-    /// Nodes in a cell [default: all of them up to 32, and then the square root of their number]
-    #[arg(long, value_name = "K", value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "K", help = CELL_SIZE_HELP, value_parser = value_parser!(u16).range(1..))]
     pub cell_size: Option<u16>,
     /// How many shards each node owns at first [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
@@ -50,6 +52,7 @@ pub struct Args {
 struct Shape {
     version: u32,
     nodes: u16,
+    machines: Option<u16>,
     shards_per_node: u16,
     cell_size: Option<u16>,
     port: u16,
@@ -103,9 +106,11 @@ pub fn start(args: &Args) -> Result<Running> {
     for node in &mut cluster.nodes {
         founding.plan_founder(node, &hosts, dir, &args.tuning)?;
     }
-    let mut children = Children::start(&mut cluster.nodes, dir)?;
+    founding.plan_machines(&mut cluster, &args.tuning)?;
+    let mut children = Children::start(&mut cluster, dir, Switches::StayDown)?;
     ensure!(children.wait_until_ready()?, "interrupted before the nodes were ready");
     cluster.nodes.retain(|node| children.is_running(node.pid));
+    cluster.machines.retain(|machine| cluster.nodes.iter().any(|node| node.machine == machine.id));
     ensure!(!cluster.nodes.is_empty(), "every node has been drained");
     write_private(&path, &(serde_json::to_string_pretty(&cluster)? + "\n"))?;
     Ok(Running { cluster, path, children, _ports: ports })
@@ -118,6 +123,7 @@ impl Shape {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Shape {
                 version: SHAPE_VERSION,
                 nodes: args.nodes.unwrap_or(DEFAULT_NODES),
+                machines: args.machines,
                 shards_per_node: args.shards_per_node.unwrap_or(DEFAULT_SHARDS_PER_NODE),
                 cell_size: None,
                 port: args.port.unwrap_or(DEFAULT_HTTP_PORT),
@@ -128,9 +134,12 @@ impl Shape {
         let saved: Shape = saved.with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(saved.version == SHAPE_VERSION, "{} was written by a newer version", path.display());
         ensure!(usize::from(saved.nodes) >= VOTERS, "a cluster needs at least {VOTERS} nodes, to keep {VOTERS} copies");
-        for (option, asked, kept) in
-            [("--nodes", args.nodes, saved.nodes), ("--shards-per-node", args.shards_per_node, saved.shards_per_node)]
-        {
+        ensure!(saved.machines() <= saved.nodes, "each machine needs a node, so --machines is at most {}", saved.nodes);
+        for (option, asked, kept) in [
+            ("--nodes", args.nodes, saved.nodes),
+            ("--machines", args.machines, saved.machines()),
+            ("--shards-per-node", args.shards_per_node, saved.shards_per_node),
+        ] {
             ensure!(
                 asked.is_none_or(|asked| asked == kept),
                 "the world in {} was made with {option} {kept}: leave {option} out, or choose another --dir",
@@ -141,9 +150,13 @@ impl Shape {
         Ok(Shape { port, cell_size: args.cell_size.or(saved.cell_size), tls: args.tls || saved.tls, ..saved })
     }
 
+    fn machines(&self) -> u16 {
+        self.machines.unwrap_or(self.nodes)
+    }
+
     /// Checks that the ports are free, or picks some that are.
     fn claim_ports(&mut self) -> Result<Vec<UnixDatagram>> {
-        let count = 2 * self.nodes;
+        let count = self.nodes + self.machines();
         if self.port != 0 {
             let advice = || format!("the nodes need {count} ports from {}: choose others with --port", self.port);
             check_ports(self.port, count).with_context(advice)?;
@@ -170,14 +183,14 @@ impl Shape {
             Credentials::create(&credentials, &[])?;
         }
         write_private(&dir.join("up.json"), &(serde_json::to_string_pretty(self)? + "\n"))?;
-        // Each counts as a machine of its own, so that copies are placed as they would be in a real cluster.
         let line = |at| {
-            let (node, http) = (at + 1, self.port + at);
-            format!("127.0.0.1 machine=local-{node} http={http} port={}\n", http + self.nodes)
+            let machine = at % self.machines();
+            let (http, port) = (self.port + at, self.port + self.nodes + machine);
+            format!("127.0.0.1 machine=local-{} http={http} port={port}\n", machine + 1)
         };
         write_private(hosts, &(0..self.nodes).map(line).collect::<String>())?;
         let Shape { shards_per_node, cell_size, .. } = *self;
-        Ok(Founding { credentials, plaintext: !self.tls, shards_per_node, cell_size })
+        Ok(Founding { security: Security { credentials, plaintext: !self.tls }, shards_per_node, cell_size })
     }
 }
 

@@ -31,6 +31,7 @@ pub struct Opened {
     pub machine: StationId,
     pub client: StationId,
     pub holder: Principal,
+    pub paths: lanternfall_grid::Paths,
     map: Option<Arc<ShardMap>>,
     stream: Box<dyn Stream>,
     unread: Vec<u8>,
@@ -50,8 +51,8 @@ impl Network {
         let hello = Hello::Client { token: self.token.clone(), nonce: self.nonce, wants_map };
         let welcome = exchange(&mut stream, &transport::encode_opening(&hello), &mut unread).await?;
         Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
-            Ok(Welcome::Client { machine, client, holder, map }) => {
-                Ok(Opened { machine, client, holder, map, stream, unread })
+            Ok(Welcome::Client { machine, client, holder, paths, map }) => {
+                Ok(Opened { machine, client, holder, paths, map, stream, unread })
             }
             Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a machine")),
             Err(refusal) => Err(refusal),

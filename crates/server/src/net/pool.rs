@@ -5,7 +5,7 @@ use lanternfall_model::Map;
 use mio::event::Event;
 use std::{collections::VecDeque, mem};
 
-/// A connection's token with the poller, and its `ClientId`. None is used twice.
+/// A connection's token with the poller, and its `LinkId`. None is used twice.
 pub type StreamId = u64;
 
 /// What a read costs at least, and what a step of a TLS handshake costs, in bytes' worth of work.
@@ -36,11 +36,13 @@ impl<T> Default for Pool<T> {
 
 impl<T> Pool<T> {
     /// The stream may come from another pool, in any state.
-    pub fn insert(&mut self, id: StreamId, stream: Stream, tag: T) {
+    pub fn insert(&mut self, stream: Stream, tag: T) -> StreamId {
+        let id = stream.token().0 as StreamId;
         self.members.insert(id, Member { stream, tag, is_unread: true, is_unflushed: true });
         self.unread.push_back(id);
         self.stirred.push(id);
         self.unflushed.push(id);
+        id
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<Member<T>> {
@@ -66,11 +68,7 @@ impl<T> Pool<T> {
     pub fn note(&mut self, event: &Event) -> bool {
         let id = event.token().0 as StreamId;
         let Some(member) = self.members.get_mut(&id) else { return false };
-        let is_over = event.is_read_closed() || event.is_error();
-        if is_over {
-            member.stream.note_hang_up();
-        }
-        if (event.is_readable() || is_over) && !mem::replace(&mut member.is_unread, true) {
+        if member.stream.note(event) && !mem::replace(&mut member.is_unread, true) {
             self.unread.push_back(id);
         }
         if event.is_writable() && member.stream.has_output() && !mem::replace(&mut member.is_unflushed, true) {
@@ -104,31 +102,29 @@ impl<T> Pool<T> {
         mem::take(&mut self.stirred)
     }
 
-    /// Queues a frame, unless the member is gone or has `backlog_max` bytes waiting already.
-    pub fn send(&mut self, id: StreamId, frame: &[u8], backlog_max: usize) -> bool {
-        let Some(member) = self.members.get_mut(&id).filter(|member| member.stream.backlog() < backlog_max) else {
-            return false;
-        };
+    /// Whether the kernel has taken all that the member was given.
+    pub fn has_room(&self, id: StreamId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.stream.backlog() == 0)
+    }
+
+    /// Queues a frame, unless the member is gone.
+    pub fn send(&mut self, id: StreamId, frame: &[u8]) {
+        let Some(member) = self.members.get_mut(&id) else { return };
         member.stream.queue(frame);
         if !mem::replace(&mut member.is_unflushed, true) {
             self.unflushed.push(id);
         }
-        true
     }
 
-    /// Returns the bytes that the members written to still hold.
-    pub fn flush(&mut self) -> usize {
-        let mut backlog = 0;
+    pub fn flush(&mut self) {
         for id in self.unflushed.drain(..) {
             let Some(member) = self.members.get_mut(&id) else { continue };
             member.is_unflushed = false;
             member.stream.flush();
-            backlog += member.stream.backlog();
             if member.stream.failure.is_some() {
                 self.stirred.push(id);
             }
         }
-        backlog
     }
 
     pub fn has_work(&self) -> bool {

@@ -1,15 +1,19 @@
-//! One non-blocking TCP connection, with or without TLS. Frames gather in it, and leave in one write for each turn.
+//! One non-blocking connection, with or without TLS. Frames gather in it, and leave in one write for each turn.
 
 use lanternfall_client::transport::{put_frame, take_frame};
 use lanternfall_model::Error;
-use mio::net::TcpStream;
+use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
+use socket2::Socket;
 use std::io::{self, ErrorKind, Read, Write};
+use std::{os::fd::AsRawFd, sync::Arc};
 
-/// An emptied buffer keeps no more than this, so that thousands of quiet connections stay small.
-const SPARE_BYTES: usize = 64 << 10;
+/// An emptied buffer keeps no more than this, so that one burst does not cost memory for good.
+const SPARE_BYTES: usize = 256 << 10;
 
 pub struct Stream {
-    socket: TcpStream,
+    socket: Socket,
+    registry: Arc<Registry>,
+    token: Token,
     tls: Option<Box<rustls::Connection>>,
     input: Vec<u8>,
     /// Frames that TLS has yet to seal.
@@ -18,18 +22,29 @@ pub struct Stream {
     written: usize,
     has_written: bool,
     is_hung_up: bool,
+    /// Only while the kernel is full, since a Unix socket reports room each time that the other side reads.
+    awaits_room: bool,
     /// Why the connection is over. Frames that arrived before that can still be taken.
     pub failure: Option<String>,
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Stream {
+    pub fn new(
+        socket: Socket,
+        tls: Option<rustls::Connection>,
+        registry: &Arc<Registry>,
+        token: Token,
+    ) -> io::Result<Stream> {
+        socket.set_nonblocking(true)?;
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         let mut tls = tls.map(Box::new);
         // Callers bound the backlog in whole frames.
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
         let (input, unsealed, output) = Default::default();
-        Stream {
+        Ok(Stream {
             socket,
+            registry: registry.clone(),
+            token,
             tls,
             input,
             unsealed,
@@ -37,17 +52,28 @@ impl Stream {
             written: 0,
             has_written: false,
             is_hung_up: false,
+            awaits_room: false,
             failure: None,
-        }
+        })
     }
 
-    pub fn socket(&self) -> socket2::SockRef<'_> {
-        (&self.socket).into()
+    pub fn token(&self) -> Token {
+        self.token
+    }
+
+    pub fn socket(&self) -> &Socket {
+        &self.socket
     }
 
     /// For the log.
     pub fn remote(&self) -> String {
-        self.socket.peer_addr().map_or_else(|_| "unknown".into(), |address| address.to_string())
+        let address = self.socket.peer_addr().ok().and_then(|address| address.as_socket());
+        address.map_or_else(|| "unknown".into(), |address| address.to_string())
+    }
+
+    pub fn is_within_host(&self) -> bool {
+        let ip = |address: io::Result<socket2::SockAddr>| Some(address.ok()?.as_socket()?.ip());
+        ip(self.socket.peer_addr()).is_some_and(|peer| peer.is_loopback() || Some(peer) == ip(self.socket.local_addr()))
     }
 
     pub fn is_connected(&self) -> bool {
@@ -67,8 +93,10 @@ impl Stream {
         self.failure.get_or_insert_with(|| reason.to_string());
     }
 
-    pub fn note_hang_up(&mut self) {
-        self.is_hung_up = true;
+    /// Says whether there is anything to read, if only the end.
+    pub fn note(&mut self, event: &Event) -> bool {
+        self.is_hung_up |= event.is_read_closed() || event.is_error();
+        event.is_readable() || self.is_hung_up
     }
 
     /// Reads once. Returns the bytes read, and whether more may be waiting.
@@ -146,10 +174,11 @@ impl Stream {
     }
 
     pub fn flush(&mut self) {
-        match self.seal().and_then(|()| self.write()) {
-            Err(error) if error.kind() != ErrorKind::WouldBlock => self.fail(error),
-            _ => {}
-        }
+        let outcome = match self.seal().and_then(|()| self.write()) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.await_room(true),
+            outcome => outcome.and_then(|()| self.await_room(false)),
+        };
+        outcome.unwrap_or_else(|error| self.fail(error));
         if self.written >= self.output.len() / 2 {
             self.output.drain(..self.written);
             self.written = 0;
@@ -157,6 +186,14 @@ impl Stream {
         if self.output.is_empty() {
             self.output.shrink_to(SPARE_BYTES);
         }
+    }
+
+    fn await_room(&mut self, awaits_room: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.awaits_room, awaits_room) == awaits_room {
+            return Ok(());
+        }
+        let interest = if awaits_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+        self.registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), self.token, interest)
     }
 
     fn seal(&mut self) -> io::Result<()> {

@@ -1,46 +1,77 @@
 //! Where nodes stand, and so which four keep a shard.
 //!
 //! Nodes form a ring. A shard lives on its home node and the next three that are on other machines, and in other zones
-//! if there are enough. So a node shares groups with about six others, however large the cluster is.
+//! if there are enough. The ring repeats its machines in the same order, so all of a machine's nodes keep their copies on
+//! the same few machines, however large the cluster is, and the log needs few links.
 
+use super::rows;
 use lanternfall_model::{Code, Error, NodeId, NodeInfo, ShardMap, VOTERS};
+use std::sync::Arc;
 
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
 const REACH: usize = 64;
 
-/// Adds a node, and returns its id. The same address gets the same id again.
+/// Adds a node, and returns its id. The same two addresses get the same id again.
 pub fn join(map: &mut ShardMap, mut node: NodeInfo) -> Result<NodeId, Error> {
-    if let Some(known) = map.nodes.iter().find(|known| known.address == node.address) {
+    let http_port = |node: &NodeInfo| node.http.rsplit(':').next().map(str::to_owned);
+    let mut siblings = map.nodes.iter().filter(|known| known.address == node.address);
+    if let Some(known) = siblings.clone().find(|known| http_port(known) == http_port(&node)) {
         if map.plan.draining.contains(&known.id) {
             return Err(Code::Conflict.because(format!("node {} at {} is being drained", known.id, node.address)));
         }
         return Ok(known.id);
     }
+    let sibling = siblings.next();
+    if let Some(NodeInfo { address, machine, zone, .. }) = sibling
+        && (machine, zone) != (&node.machine, &node.zone)
+    {
+        return Err(Code::Conflict.because(format!("the nodes at {address} have machine={machine} zone={zone}")));
+    }
+    let (at, row) = (place_in_ring(map, &node, sibling), sibling.map(|sibling| sibling.cell));
     map.plan.last_node += 1;
-    (node.id, node.cell) = (map.plan.last_node, choose_cell(map));
-    let ring = &map.plan.ring;
-    let likeness = |at: usize| -> usize {
-        let near = (0..2 * (VOTERS - 1))
-            .filter_map(|step| map.node(ring[(at + ring.len() * VOTERS + step - (VOTERS - 1)) % ring.len()]));
-        near.map(|other| 8 * usize::from(other.machine == node.machine) + usize::from(other.zone == node.zone)).sum()
-    };
-    let at = (1..=ring.len()).rev().min_by_key(|at| likeness(*at)).unwrap_or(0);
+    (node.id, node.cell) = (map.plan.last_node, row.unwrap_or_default());
     map.plan.ring.insert(at, node.id);
     map.nodes.push(node);
+    if row.is_none() {
+        rows::place_last(&mut map.nodes);
+    }
     Ok(map.plan.last_node)
 }
 
-/// The smallest cell. Once that is too large for the cluster, half of it becomes a new cell.
-fn choose_cell(map: &mut ShardMap) -> u32 {
-    let mut sizes = std::collections::BTreeMap::<u32, usize>::new();
-    map.nodes.iter().for_each(|node| *sizes.entry(node.cell).or_default() += 1);
-    let (&smallest, &size) = sizes.iter().min_by_key(|(_, size)| **size).expect("a cluster has nodes");
-    if size < (map.nodes.len().isqrt() * 3 / 2).max(32) {
-        return smallest;
+/// Away from its own machine, then from its zone, and then among the same machines as its sibling.
+fn place_in_ring(map: &ShardMap, node: &NodeInfo, sibling: Option<&NodeInfo>) -> usize {
+    const SIDE: usize = VOTERS - 1;
+    let ring: Vec<_> = map.plan.ring.iter().map(|id| map.node(*id).expect("the ring lists the map's nodes")).collect();
+    // The neighbours of whatever stands from `start` to `end`.
+    let around = |start: usize, end: usize| -> [&NodeInfo; 2 * SIDE] {
+        let place = |step| if step < SIDE { start + ring.len() * SIDE + step - SIDE } else { end + step - SIDE };
+        std::array::from_fn(|step| ring[place(step) % ring.len()])
+    };
+    let usual = sibling.and_then(|sibling| ring.iter().position(|other| other.id == sibling.id));
+    let usual = usual.map(|at| around(at, at + 1));
+    let misfit = |at: &usize| {
+        let near = around(*at, *at);
+        (
+            near.iter().filter(|other| other.machine == node.machine).count(),
+            near.iter().filter(|other| other.zone == node.zone).count(),
+            usual.iter().flatten().zip(near).filter(|(usual, other)| usual.address != other.address).count(),
+        )
+    };
+    (1..=ring.len()).rev().min_by_key(misfit).unwrap_or(0)
+}
+
+/// Gives nodes the addresses that they have in `known`. Founders' come from the hosts file, which may have changed since
+/// the directory copied them. Addresses say which nodes share a machine, so the rows come with them.
+pub fn relocate(map: &mut Arc<ShardMap>, known: &ShardMap) {
+    let pairs = || map.nodes.iter().filter_map(|node| Some((node, known.node(node.id)?)));
+    let has_moved = pairs().any(|(node, known)| node.address != known.address);
+    if has_moved || pairs().any(|(node, known)| node.http != known.http) {
+        for node in &mut Arc::make_mut(map).nodes {
+            let Some(known) = known.node(node.id) else { continue };
+            (node.address, node.http) = (known.address.clone(), known.http.clone());
+            node.cell = if has_moved { known.cell } else { node.cell };
+        }
     }
-    let new = sizes.last_key_value().map_or(0, |(cell, _)| cell + 1);
-    map.nodes.iter_mut().filter(|node| node.cell == smallest).skip(size / 2).for_each(|node| node.cell = new);
-    new
 }
 
 /// Has a node's copies moved elsewhere. It leaves the map when it keeps none.

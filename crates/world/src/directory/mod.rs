@@ -6,10 +6,12 @@
 
 mod layout;
 mod planner;
+mod rows;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{drain, join};
+pub use layout::{drain, join, relocate};
+pub use rows::deal as deal_rows;
 
 use crate::{Report, ShardReport};
 use lanternfall_model::{Map, Micros, Name, NodeId, Packed, SECOND, ShardId, ShardMap, Value, wire};

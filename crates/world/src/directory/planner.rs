@@ -1,6 +1,6 @@
 //! The director's next step towards an even cluster. Each step is small, and waits for the last to be reported done.
 
-use super::{Director, layout, report_interval};
+use super::{Director, layout, report_interval, rows};
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardInfo, ShardMap, VOTERS};
 
 const PLAN_INTERVAL: Micros = 250 * MS;
@@ -97,6 +97,11 @@ impl Director {
                 .filter(|node| !voters.contains(node))
                 .for_each(|node| *receiving.entry(*node).or_default() += 1);
         }
+        // How often each machine is first in line for another's shards.
+        let address = |node: NodeId| map.node(node).map(|node| &node.address);
+        let mut bequests = Map::<_, usize>::default();
+        let bequest = |members: &[NodeId]| (address(members[0]), address(members[1]));
+        map.shards.iter().for_each(|shard| *bequests.entry(bequest(&shard.members)).or_default() += 1);
         let mut moves = Vec::new();
         for (at, shard) in map.shards.iter().enumerate() {
             let home = map.plan.homes[shard.id as usize];
@@ -126,10 +131,13 @@ impl Director {
             if let Some(rank) = members.iter().position(|node| *node == home) {
                 members[..=rank].rotate_right(1);
             }
-            // A node's shards name different heirs, so that its load spreads when it fails.
-            if members != shard.members && members[0] == home {
-                members[1..].sort_unstable();
-                members[1..].rotate_left(shard.id as usize % (VOTERS - 1));
+            // A machine's shards name different heirs, so that its load spreads when it fails.
+            if members != shard.members {
+                bequests.entry(bequest(&shard.members)).and_modify(|count| *count -= 1);
+                if members[0] == home {
+                    members[1..].sort_by_key(|heir| bequests.get(&bequest(&[home, *heir])).copied().unwrap_or(0));
+                }
+                *bequests.entry(bequest(&members)).or_default() += 1;
             }
             moves.push((at, members));
         }
@@ -193,7 +201,7 @@ fn remove_drained(map: &mut ShardMap) {
     let shards = &map.shards;
     let gone: Vec<NodeId> =
         map.plan.draining.extract_if(.., |node| shards.iter().all(|shard| !shard.members.contains(node))).collect();
-    map.nodes.retain(|node| !gone.contains(&node.id));
+    rows::retain(&mut map.nodes, |node| !gone.contains(&node.id));
     map.plan.ring.retain(|node| !gone.contains(node));
     map.plan.down.retain(|node| !gone.contains(node));
 }

@@ -28,13 +28,8 @@ pub struct Placement {
 
 impl Node {
     pub(super) fn set_map(&mut self, mut map: Arc<ShardMap>) {
-        // Founders' addresses come from the hosts file, which may have changed since the directory copied them.
-        for first in self.first_map.nodes.iter().filter(|_| self.first_map.version == 1) {
-            let Ok(at) = map.nodes.binary_search_by_key(&first.id, |node| node.id) else { continue };
-            if (&map.nodes[at].address, &map.nodes[at].http) != (&first.address, &first.http) {
-                let node = &mut Arc::make_mut(&mut map).nodes[at];
-                (node.address, node.http) = (first.address.clone(), first.http.clone());
-            }
+        if self.first_map.version == 1 {
+            directory::relocate(&mut map, &self.first_map);
         }
         if self.cx.link.routes.set_map(map.clone()) {
             self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));

@@ -12,7 +12,11 @@ use std::sync::Arc;
 impl Owner {
     /// The newest map, saved or not. Until its object exists, every node still has the founding one.
     fn newest_map(&mut self, cx: &Context) -> Arc<ShardMap> {
-        let stored = || self.ahead.objects.get(&MAP_ID).map(|object| Arc::new(directory::decode(&object.state)));
+        let stored = || {
+            let mut map = Arc::new(directory::decode(&self.ahead.objects.get(&MAP_ID)?.state));
+            directory::relocate(&mut map, cx.link.routes.map());
+            Some(map)
+        };
         self.newest_map.get_or_insert_with(|| stored().unwrap_or_else(|| cx.link.routes.map().clone())).clone()
     }
 

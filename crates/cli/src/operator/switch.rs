@@ -1,0 +1,23 @@
+//! `lanternfall switch`: the switch of a machine with several nodes.
+
+use super::process::{Process, host_and_port};
+use super::settings::{Pacing, Security};
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The binary address that the machine's nodes share, as the hosts file gives it
+    #[arg(value_name = "HOST:PORT", value_parser = host_and_port)]
+    address: (String, u16),
+    #[command(flatten)]
+    security: Security,
+    #[command(flatten)]
+    pacing: Pacing,
+    #[command(flatten)]
+    process: Process,
+}
+
+pub fn run(Args { address: (host, port), security, pacing, process }: Args) -> Result<()> {
+    process.begin();
+    lanternfall_server::switch::run(process.switch(&host, port, &security, &pacing)?)
+}

@@ -1,0 +1,87 @@
+//! Clients' links. The grid closes one that leaves packets unanswered, and its library then sends again.
+
+use super::Config;
+use crate::net::{Pool, Stream};
+use lanternfall_client::transport::{Welcome, encode_opening};
+use lanternfall_gateway::{Grant, Tokens};
+use lanternfall_grid::{CLIENT_PACKET_BYTES, Opening, Paths, Switch, client_id};
+use lanternfall_model::{Code, Error, Micros, Role, wire};
+use ring::hmac;
+use socket2::TcpKeepalive;
+use std::time::Duration;
+
+const CONNECTIONS_MAX: usize = 16_000;
+const CONNECTIONS_PER_CREATOR: usize = 32;
+/// How long a client's machine may be silent before it counts as gone.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+pub struct NewClient {
+    pub grant: Grant,
+    pub nonce: u64,
+    pub wants_map: bool,
+    /// Whether it is a node's HTTP gateway.
+    pub is_gateway: bool,
+}
+
+pub struct Clients {
+    pub pool: Pool<Grant>,
+    id_key: hmac::Key,
+    paths: Paths,
+}
+
+impl Clients {
+    pub fn new(config: &Config) -> Clients {
+        Clients { pool: Pool::default(), id_key: config.credentials.key("client ids"), paths: config.settings.paths }
+    }
+
+    pub fn count(&self) -> usize {
+        self.pool.iter().len()
+    }
+
+    pub fn check_room(&self, grant: &Grant) -> Result<(), Error> {
+        let same_holder = || self.pool.iter().filter(|(_, member)| member.tag.holder == grant.holder).count();
+        if self.count() >= CONNECTIONS_MAX {
+            Err(Code::Overloaded.because(format!("the machine has {CONNECTIONS_MAX} clients already")))
+        } else if grant.holder.role == Role::Creator && same_holder() >= CONNECTIONS_PER_CREATOR {
+            let limit = format!("a creator may have {CONNECTIONS_PER_CREATOR} connections to a machine");
+            Err(Code::Overloaded.because(limit))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn adopt(&mut self, now: Micros, mut stream: Stream, new: NewClient, grid: &mut Switch) {
+        let keepalive = TcpKeepalive::new().with_time(SILENCE_MAX * 2).with_interval(SILENCE_MAX);
+        let watched = stream.socket().set_tcp_keepalive(&keepalive);
+        if let Err(error) = watched.and_then(|()| stream.socket().set_tcp_user_timeout(Some(SILENCE_MAX))) {
+            stream.fail(error);
+        }
+        let NewClient { grant, nonce, wants_map, is_gateway } = new;
+        let hash = hmac::sign(&self.id_key, &wire::encode(&(&grant.holder, nonce)));
+        let client = client_id(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a tag has 32 bytes")));
+        let (holder, map) = (grant.holder.clone(), wants_map.then(|| grid.map().clone()));
+        let welcome = Welcome::Client { machine: grid.id(), client, holder, paths: self.paths, map };
+        stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
+        let opening = if is_gateway && stream.is_within_host() { Opening::Local } else { Opening::Accepted };
+        grid.link_opened(now, self.pool.insert(stream, grant), client, opening);
+    }
+
+    pub fn deliver(&mut self, now: Micros, grid: &mut Switch) {
+        for link in self.pool.take_stirred() {
+            let Some(member) = self.pool.get(link) else { continue };
+            member.stream.take_frames(CLIENT_PACKET_BYTES, |packet| grid.handle_packet(now, link, packet));
+            if let Some(reason) = &member.stream.failure {
+                tracing::debug!(link, holder = %member.tag.holder.name, reason, "client closed");
+                self.pool.remove(link);
+                grid.link_closed(now, link);
+            }
+        }
+    }
+
+    pub fn close_revoked(&mut self, tokens: &Tokens) {
+        let revoked = self.pool.iter().filter(|(_, member)| tokens.is_revoked(member.tag.id));
+        for link in revoked.map(|(link, _)| link).collect::<Vec<_>>() {
+            self.pool.fail(link, "the token has been revoked");
+        }
+    }
+}

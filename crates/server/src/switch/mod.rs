@@ -1,0 +1,105 @@
+//! A machine's switch on real sockets: one thread around `lanternfall_grid::Switch`, which never blocks.
+//!
+//! Callers start in the `lobby`, and become `machines`, `clients` or `nodes`. A turn reads every socket that has input,
+//! then the clock, hands it all to the grid, steps that, and writes once to each socket. The switch keeps nothing on disk.
+//! Its nodes give it the map, so it takes no other caller until one of them has attached.
+
+mod clients;
+mod distance;
+mod lobby;
+mod machines;
+mod nodes;
+#[cfg(test)]
+mod tests;
+mod timer;
+mod turns;
+
+use crate::credentials::{Credentials, Tls};
+use crate::door::Door;
+use anyhow::{Context, Result, ensure};
+use lanternfall_model::Micros;
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use socket2::Socket;
+use std::time::{Duration, Instant};
+use std::{collections::BTreeMap, net::SocketAddr, thread};
+use turns::Turns;
+
+/// Longer than a node takes to hand its shards over.
+const STOPPING_TIME_MAX: Duration = Duration::from_secs(5);
+const STOPPING_POLL: Duration = Duration::from_millis(20);
+
+pub struct Config {
+    /// `host:port`, as the map has it.
+    pub address: String,
+    pub listen: SocketAddr,
+    pub credentials: Credentials,
+    pub tls: bool,
+    /// Addresses to dial in place of those in the map.
+    pub via: BTreeMap<String, String>,
+    /// Added to every link between machines.
+    pub round_trip: Micros,
+    pub settings: lanternfall_grid::Settings,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Housing {
+    OwnProcess,
+    InNode,
+}
+
+pub(crate) struct Listeners {
+    network: Socket,
+    door: Socket,
+}
+
+impl Config {
+    pub(crate) fn check_exposure(&self, address: SocketAddr) -> Result<()> {
+        ensure!(self.tls || address.ip().is_loopback(), "{address} is not a loopback address, so it needs TLS");
+        Ok(())
+    }
+
+    pub(crate) fn secure(&self) -> Result<Option<Tls>> {
+        self.check_exposure(self.listen)?;
+        self.tls.then(|| self.credentials.tls()).transpose()
+    }
+
+    /// What a node's own clients show.
+    pub(crate) fn own_token(&self) -> String {
+        self.credentials.tokens().root()
+    }
+
+    pub(crate) fn door(&self) -> Door {
+        Door::new(&self.credentials, &self.address)
+    }
+
+    pub(crate) fn bind(&self) -> Result<Listeners> {
+        let network = crate::listen(self.listen).with_context(|| format!("cannot listen on {}", self.listen))?;
+        let door = self.door().listen().with_context(|| format!("cannot be the switch of {}", self.address))?;
+        Ok(Listeners { network: network.into(), door })
+    }
+}
+
+/// Runs a switch until it is told to stop, and its nodes have. The process should then exit.
+pub fn run(config: Config) -> Result<()> {
+    config.check_exposure(config.listen)?;
+    crate::raise_open_files()?;
+    // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
+    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
+    start(&config, config.bind()?, Housing::OwnProcess)?;
+    tracing::info!(cluster = config.credentials.cluster_id(), config.address, listen = %config.listen, "started");
+    crate::announce_ready();
+
+    signals.forever().find(|signal| *signal != SIGXFSZ);
+    // Nodes that were told to stop at the same time need their switch to hand their shards over.
+    let (door, began) = (config.door(), Instant::now());
+    while began.elapsed() < STOPPING_TIME_MAX && door.ask_status().is_ok_and(|status| status.gauges.nodes > 0) {
+        thread::sleep(STOPPING_POLL);
+    }
+    tracing::info!("stopping");
+    Ok(())
+}
+
+pub(crate) fn start(config: &Config, listeners: Listeners, housing: Housing) -> Result<()> {
+    let mut turns = Turns::new(config, listeners, housing)?;
+    Ok(crate::spawn_essential("switch", move || turns.run().expect("the switch's poller failed"))?)
+}

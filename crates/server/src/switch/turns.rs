@@ -1,0 +1,250 @@
+//! The switch's thread, and what its parts share.
+
+use super::clients::Clients;
+use super::lobby::{Caller, Lobby};
+use super::machines::Machines;
+use super::nodes::Nodes;
+use super::timer::Timer;
+use super::{Config, Housing, Listeners};
+use crate::clock;
+use crate::credentials::Tls;
+use crate::door::{Answer, Challenge, Door, Purpose, Side};
+use crate::net::{READ_BYTES, Stream, wait_for_events};
+use lanternfall_client::transport::encode_opening;
+use lanternfall_gateway::{ProcessUse, SwitchGauges, SwitchStatus, Tokens};
+use lanternfall_grid::{LinkId, NodeWires, Settings, StationId, Switch, Wires};
+use lanternfall_model::{Code, Error, Micros, NodeId};
+use mio::{Events, Poll, Registry, Token};
+use socket2::Socket;
+use std::{io, sync::Arc, thread, time::Duration};
+
+const TIMER: Token = Token(0);
+const LISTENERS: [Token; 2] = [Token(1), Token(2)];
+
+/// How much one turn reads. Clients get less, because leases and commits ride on the others.
+const CLUSTER_BYTES_PER_TURN: usize = 8 << 20;
+const CLIENT_BYTES_PER_TURN: usize = 2 << 20;
+const LOBBY_BYTES_PER_TURN: usize = 256 << 10;
+/// What the kernel may hold unsent for a link. The rest waits in the grid, where the log can pass a snapshot.
+const UNSENT_BYTES: u32 = 256 << 10;
+
+/// Who this switch is, how it knows its own, and how it makes connections.
+pub struct Context {
+    pub machine: StationId,
+    /// A hash of what all founders must agree on, once a founder has attached.
+    pub layout: Option<u64>,
+    pub tokens: Tokens,
+    pub own_token: String,
+    pub tls: Option<Tls>,
+    pub door: Door,
+    registry: Arc<Registry>,
+    last_token: Token,
+}
+
+impl Context {
+    pub fn open(&mut self, socket: Socket, tls: Option<rustls::Connection>) -> io::Result<Stream> {
+        self.last_token.0 += 1;
+        Stream::new(socket, tls, &self.registry, self.last_token)
+    }
+
+    pub fn open_link(&mut self, socket: Socket, tls: Option<rustls::Connection>) -> io::Result<Stream> {
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        self.open(socket, tls)
+    }
+
+    pub fn check_layout(&self, theirs: Option<u64>) -> Result<(), Error> {
+        match theirs.zip(self.layout) {
+            Some((theirs, ours)) if theirs != ours => {
+                Err(Code::Invalid.because("the nodes disagree on the hosts file, --shards-per-node or --cell-size"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub struct Connections {
+    pub machines: Machines,
+    pub clients: Clients,
+    pub nodes: Nodes,
+}
+
+pub struct Turns {
+    pub grid: Switch,
+    pub connections: Connections,
+    pub lobby: Lobby,
+    pub context: Context,
+    housing: Housing,
+    poll: Poll,
+    events: Events,
+    timer: Timer,
+    scratch: Vec<u8>,
+    /// The version of the map whose revoked tokens have been dealt with.
+    reviewed: u64,
+}
+
+impl Turns {
+    pub fn new(config: &Config, listeners: Listeners, housing: Housing) -> anyhow::Result<Turns> {
+        let link_silence = config.settings.link_silence + config.round_trip;
+        let grid = Switch::new(&config.address, getrandom::u64()?, Settings { link_silence, ..config.settings });
+        let poll = Poll::new()?;
+        let context = Context {
+            machine: grid.id(),
+            layout: None,
+            tokens: config.credentials.tokens(),
+            own_token: config.own_token(),
+            tls: config.secure()?,
+            door: config.door(),
+            registry: poll.registry().try_clone()?.into(),
+            last_token: LISTENERS[1],
+        };
+        let connections =
+            Connections { machines: Machines::new(config), clients: Clients::new(config), nodes: Nodes::default() };
+        let (lobby, timer) = (Lobby::new(listeners, poll.registry(), LISTENERS)?, Timer::new(poll.registry(), TIMER)?);
+        let (events, scratch) = (Events::with_capacity(1_024), vec![0; READ_BYTES]);
+        Ok(Turns { grid, connections, lobby, context, housing, poll, events, timer, scratch, reviewed: 0 })
+    }
+
+    pub fn run(&mut self) -> io::Result<()> {
+        loop {
+            let may_block = self.rest()?;
+            self.read((!may_block).then_some(0))?;
+            self.turn(clock::now());
+        }
+    }
+
+    /// Sleeps while nothing that arrives could leave, so that arrivals do not each pay to wake the thread. Says whether
+    /// the poller may then block.
+    fn rest(&mut self) -> io::Result<bool> {
+        let Connections { machines, clients, nodes } = &self.connections;
+        if machines.pool.has_work() || clients.pool.has_work() || nodes.pool.has_work() || self.lobby.pool.has_work() {
+            return Ok(false);
+        }
+        let deadline = self.grid.deadline().min(machines.deadline()).min(self.lobby.deadline());
+        let (mut now, rest_until) = (clock::now(), self.grid.resting_until().min(deadline));
+        if now < rest_until {
+            thread::sleep(Duration::from_micros(rest_until - now));
+            now = clock::now();
+        }
+        if now < deadline {
+            self.timer.fire_by(now, deadline)?;
+        }
+        Ok(now < deadline)
+    }
+
+    pub fn read(&mut self, timeout: Option<Micros>) -> io::Result<()> {
+        wait_for_events(&mut self.poll, &mut self.events, timeout)?;
+        let Connections { machines, clients, nodes } = &mut self.connections;
+        for event in self.events.iter().filter(|event| !self.timer.note(event.token())) {
+            if !(machines.pool.note(event) || nodes.pool.note(event) || clients.pool.note(event)) {
+                self.lobby.note(event);
+            }
+        }
+        nodes.pool.read(&mut self.scratch, CLUSTER_BYTES_PER_TURN);
+        machines.pool.read(&mut self.scratch, CLUSTER_BYTES_PER_TURN);
+        clients.pool.read(&mut self.scratch, CLIENT_BYTES_PER_TURN);
+        self.lobby.pool.read(&mut self.scratch, LOBBY_BYTES_PER_TURN);
+        // Sockets that have drained must show their room before the grid asks.
+        self.connections.flush();
+        Ok(())
+    }
+
+    /// `now` must have been read after the input was.
+    pub fn turn(&mut self, now: Micros) {
+        self.connections.nodes.deliver(now, &mut self.grid);
+        if self.reviewed != self.grid.map().version {
+            self.reviewed = self.grid.map().version;
+            self.context.tokens.revoke(self.grid.map().revoked.iter().copied());
+            self.connections.clients.close_revoked(&self.context.tokens);
+        }
+        for (stream, caller) in self.lobby.admit(now, &self.context) {
+            if let Err((stream, error)) = self.welcome(now, stream, caller) {
+                self.lobby.refuse(now, *stream, error);
+            }
+        }
+        self.connections.machines.deliver(now, &mut self.grid);
+        self.connections.clients.deliver(now, &mut self.grid);
+        self.grid.step(now, &mut self.connections);
+        self.connections.machines.tend(now, &mut self.grid, &mut self.context);
+        self.connections.flush();
+        self.lobby.tend(now, &mut self.context);
+    }
+
+    fn welcome(&mut self, now: Micros, mut stream: Stream, caller: Caller) -> Result<(), (Box<Stream>, Error)> {
+        if let Err(error) = self.check_room(&caller) {
+            return Err((stream.into(), error));
+        }
+        match caller {
+            Caller::Machine(machine) => self.connections.machines.adopt(now, stream, machine, &mut self.grid),
+            Caller::Client(client) => self.connections.clients.adopt(now, stream, client, &mut self.grid),
+            Caller::Node(challenge, purpose) => {
+                stream.queue(&encode_opening(&Ok::<_, Error>(self.answer(now, challenge))));
+                stream.flush();
+                if let Purpose::Attach { node, layout } = purpose {
+                    self.context.layout = layout.or(self.context.layout);
+                    self.connections.nodes.adopt(now, stream, node, &mut self.grid);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_room(&self, caller: &Caller) -> Result<(), Error> {
+        match caller {
+            Caller::Node(_, Purpose::Attach { layout, .. }) => self.context.check_layout(*layout),
+            Caller::Node(..) => Ok(()),
+            // Until then it knows neither the layout nor which tokens are revoked.
+            _ if self.reviewed == 0 => Err(Code::Refused.because("no node has attached to this switch yet")),
+            Caller::Machine(_) => Ok(()),
+            Caller::Client(client) => self.connections.clients.check_room(&client.grant),
+        }
+    }
+
+    fn answer(&self, now: Micros, challenge: Challenge) -> Answer {
+        let Connections { machines, clients, nodes } = &self.connections;
+        let gauges = SwitchGauges { machines: machines.link_count(), clients: clients.count(), nodes: nodes.count() };
+        let process = (self.housing == Housing::OwnProcess).then(ProcessUse::read);
+        let status = SwitchStatus { counters: self.grid.counters(), gauges, cpu_s: clock::thread_cpu_s(), process };
+        Answer { proof: self.context.door.prove(Side::Switch, challenge), clock: now, status }
+    }
+}
+
+impl Connections {
+    fn flush(&mut self) {
+        self.machines.pool.flush();
+        self.nodes.pool.flush();
+        self.clients.pool.flush();
+    }
+}
+
+impl Wires for Connections {
+    fn dial(&mut self, machine: StationId, address: &str) {
+        self.machines.ask_to_dial(machine, address);
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.machines.close(link);
+        self.clients.pool.remove(link);
+    }
+
+    fn has_room(&self, link: LinkId) -> bool {
+        self.machines.pool.has_room(link) || self.clients.pool.has_room(link)
+    }
+
+    fn send(&mut self, link: LinkId, packet: &[u8]) {
+        match self.clients.pool.get(link) {
+            Some(_) => self.clients.pool.send(link, packet),
+            None => self.machines.send(link, packet),
+        }
+    }
+}
+
+impl NodeWires for Connections {
+    fn node_has_room(&self, node: NodeId) -> bool {
+        self.nodes.has_room(node)
+    }
+
+    fn deliver(&mut self, node: NodeId, batch: &[u8]) {
+        self.nodes.send(node, batch);
+    }
+}
