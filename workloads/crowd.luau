@@ -9,9 +9,13 @@ local STAY_MS = 20_000
 local AVATARS_PER_OBJECT = 3 / 400
 local AVATARS_PER_EVENT_S = 3 / 20
 local AVATAR_SHARE = 0.3
+-- In the variant "roaming", more avatars stay for less time, so that a quarter of reads find no replica.
+local ROAMING_STAY_MS = 2_000
+local ROAMING_AVATARS_PER_EVENT_S = 0.5
 
 local crowd = { REGION_OBJECTS = 100 }
 
+local stay_ms = STAY_MS
 local homes: { number }, region_homes: { number } = {}, {}
 local group_region: { number }, group_leaves_ms: { number } = {}, {}
 
@@ -62,7 +66,10 @@ end
 function crowd.setup(ctx: common.Context): common.Avatars
     local regions = crowd.regions_of(ctx.n)
     local avatars = ctx.n - regions * crowd.REGION_OBJECTS
-    local wanted = math.max(ctx.n * AVATARS_PER_OBJECT, ctx.rate * AVATARS_PER_EVENT_S, ctx.lanes * GROUP * 4)
+    local is_roaming = ctx.variant == "roaming"
+    local per_event_s = if is_roaming then ROAMING_AVATARS_PER_EVENT_S else AVATARS_PER_EVENT_S
+    stay_ms = if is_roaming then ROAMING_STAY_MS else STAY_MS
+    local wanted = math.max(ctx.n * AVATARS_PER_OBJECT, ctx.rate * per_event_s, ctx.lanes * GROUP * 4)
     local online = math.min(avatars, math.ceil(wanted))
     assert(online >= ctx.lanes * GROUP * 2, "too few avatars for the drivers: use more --objects")
 
@@ -75,7 +82,7 @@ function crowd.setup(ctx: common.Context): common.Avatars
     is_hosted = if ctx.variant == "near" then host_regions(ctx) else nil
     for group = 1, mine.count // GROUP do
         group_region[group] = draw_region()
-        group_leaves_ms[group] = math.random() * STAY_MS
+        group_leaves_ms[group] = math.random() * stay_ms
     end
     return mine
 end
@@ -89,7 +96,7 @@ function crowd.visitor(t_ms: number): (number, number)
         local group = (avatar - 1) // GROUP + 1
         while t_ms >= group_leaves_ms[group] do
             group_region[group] = draw_region()
-            group_leaves_ms[group] += STAY_MS
+            group_leaves_ms[group] += stay_ms
         end
         region = group_region[group]
         if region_homes[region] ~= homes[avatar] then

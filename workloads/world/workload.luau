@@ -245,7 +245,7 @@ end
 return {
     objects = 1_000_000,
     warm_up_s = 5,
-    variants = { "near" },
+    variants = { "near", "roaming" },
     object = object,
     setup = setup,
     streams = streams,
