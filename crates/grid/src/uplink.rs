@@ -127,6 +127,11 @@ impl Uplink {
     pub fn link_opened(&mut self, now: Micros, link: LinkId, machine: StationId) {
         self.station.router.link_opened(now, link, machine, Opening::Dialled);
         self.next_heartbeat = now;
+        // What was sent while there was no link must not wait for a timeout.
+        if self.station.router.link_count() == 1 {
+            let machines = self.machines_in_use();
+            self.station.router.lost_peers.extend(machines);
+        }
     }
 
     pub fn link_closed(&mut self, now: Micros, link: LinkId) {
