@@ -5,6 +5,7 @@
 use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};
 use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
+use crate::grid_faults::{self, GridFault};
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::Plan;
 use crate::{load, reshaping};
@@ -37,9 +38,10 @@ enum Kind {
     CorruptDisk,
     Drift,
     WallJump,
+    Grid(GridFault),
 }
 
-const USUAL_MIX: [(Kind, usize); 20] = [
+const USUAL_MIX: [(Kind, usize); 30] = [
     (Kind::Crash, 8),
     (Kind::CrashAll, 2),
     (Kind::Pause, 4),
@@ -60,11 +62,21 @@ const USUAL_MIX: [(Kind, usize); 20] = [
     (Kind::CorruptDisk, 2),
     (Kind::Drift, 2),
     (Kind::WallJump, 1),
+    (Kind::Grid(GridFault::KillSwitch), 4),
+    (Kind::Grid(GridFault::PauseSwitch), 2),
+    (Kind::Grid(GridFault::CrashMachine), 2),
+    (Kind::Grid(GridFault::PauseMachine), 2),
+    (Kind::Grid(GridFault::IsolateMachine), 2),
+    (Kind::Grid(GridFault::PartitionMachines), 2),
+    (Kind::Grid(GridFault::CutLink), 2),
+    (Kind::Grid(GridFault::SlowLink), 2),
+    (Kind::Grid(GridFault::BreakLinks), 2),
+    (Kind::Grid(GridFault::LinkWeather), 2),
 ];
 
 type Deed = Box<dyn FnOnce(&mut Faults, &mut Cluster)>;
 
-/// The one node that fails in a `Trouble::OneVictim` run.
+/// The one node or machine that fails in a `Trouble::OneVictim` run.
 #[derive(Clone, Debug)]
 pub struct Victim {
     pub since: Micros,
@@ -109,7 +121,7 @@ impl Faults {
             return faults;
         }
         let mix = Mix::draw(USUAL_MIX, &mut faults.rng);
-        for _ in 0..spread(&mut faults.rng, 2, 30) {
+        for _ in 0..spread(&mut faults.rng, 3, 40) {
             let rng = &mut faults.rng;
             // Most faults strike while a request is on its way.
             let after_request = plan.sendings[rng.usize(..plan.sendings.len())].at
@@ -160,6 +172,10 @@ impl Faults {
     pub fn heal(cluster: &mut Cluster) {
         cluster.tell("everything heals".into());
         cluster.network.heal();
+        for machine in cluster.machines() {
+            cluster.resume_switch(machine);
+            cluster.start_switch(machine);
+        }
         for node in cluster.nodes() {
             let host = cluster.host_mut(node);
             (host.disk.space, host.disk_slowness, host.disk_stuck_until) = (Space::Plenty, 0, 0);
@@ -200,12 +216,18 @@ impl Faults {
     }
 
     fn fell_one_victim(&mut self, cluster: &mut Cluster) {
-        let node = self.target(cluster);
-        let owned = cluster.host(node).status().expect("nothing else has failed").owned;
-        self.victim = Some(Victim { since: cluster.now(), shards: owned.iter().map(|owned| owned.shard).collect() });
-        let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][self.rng.usize(..4)];
-        let span = self.rng.u64(100 * MS..4 * SECOND);
-        self.strike_node(cluster, node, kind, span);
+        let (node, span, mut rng) = (self.target(cluster), self.rng.u64(100 * MS..4 * SECOND), self.rng.fork());
+        let machine = grid_faults::draw_victim(cluster, &mut rng).filter(|_| rng.u8(..3) > 0);
+        let nodes = machine.map_or(vec![node], |machine| cluster.machine(machine).nodes.clone());
+        let owned = nodes.iter().flat_map(|node| cluster.host(*node).status().expect("nothing else has failed").owned);
+        self.victim = Some(Victim { since: cluster.now(), shards: owned.map(|owned| owned.shard).collect() });
+        match machine {
+            Some(machine) => GridFault::OF_ONE_MACHINE[rng.usize(..5)].strike(self, cluster, machine, span, &mut rng),
+            None => {
+                let kind = [Kind::Crash, Kind::Pause, Kind::PauseInStep, Kind::Isolate][rng.usize(..4)];
+                self.strike_node(cluster, node, kind, span);
+            }
+        }
     }
 
     /// Cuts an actor's owner off from its backups after `lead`, and perhaps from one of them now. Others still reach it.
@@ -268,16 +290,16 @@ impl Faults {
                 let both_ways = self.rng.bool();
                 self.cut(cluster, vec![this], vec![others[0]], both_ways, end);
             }
-            Kind::SlowLink => {
-                let (other, delay) = (others[0], spread(&mut self.rng, 10 * MS, SECOND));
-                cluster.tell(format!("{this} to {other} is {} ms slower for {ms} ms", delay / MS));
-                cluster.network.slow_one_way(this, other, delay);
-                self.at(end, move |_, cluster| cluster.network.slow_one_way(this, other, 0));
-            }
+            Kind::SlowLink => self.slow(cluster, this, others[0], end),
             Kind::Weather => {
                 let [loss, duplication, reordering] = [(); 3].map(|()| [0.0, 0.02, 0.1, 0.3][self.rng.usize(..4)]);
-                let weather =
-                    Weather { loss, duplication, reordering, lateness: spread(&mut self.rng, MS, 4 * SECOND) };
+                let weather = Weather {
+                    loss,
+                    duplication,
+                    reordering,
+                    lateness: spread(&mut self.rng, MS, 4 * SECOND),
+                    ..Weather::default()
+                };
                 cluster.tell(format!("{weather:?} for {} ms", 3 * ms));
                 cluster.network.weather = weather;
                 self.at(end + 2 * span, |_, cluster| cluster.network.weather = Weather::default());
@@ -305,23 +327,38 @@ impl Faults {
             }
             Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => self.damage_disk(cluster, node, kind, end),
             Kind::Drift => self.drift(cluster, node),
+            Kind::Grid(fault) => {
+                let (machine, mut rng) = (cluster.host(node).machine, self.rng.fork());
+                fault.strike(self, cluster, machine, GridFault::stretch(span, &mut rng), &mut rng);
+            }
             Kind::WallJump => {
                 cluster.tell(format!("node {node}'s wall clock jumps"));
-                cluster.host_mut(node).clock.set_wall_error(self.rng.i64(-50..50));
+                cluster.machine_mut(cluster.host(node).machine).clock.set_wall_error(self.rng.i64(-50..50));
             }
         }
     }
 
     fn crash(&mut self, cluster: &mut Cluster, node: NodeId, back_at: Micros) {
         cluster.crash(node, if self.rng.bool() { Crash::Kill } else { Crash::PowerLoss });
-        self.at(back_at, move |faults, cluster| {
+        self.start_at(back_at, node);
+    }
+
+    pub fn start_at(&mut self, time: Micros, node: NodeId) {
+        self.at(time, move |faults, cluster| {
             if faults.kept_down.0 != node || cluster.now() >= faults.kept_down.1 {
                 cluster.start(node);
             }
         });
     }
 
-    fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
+    pub fn slow(&mut self, cluster: &mut Cluster, from: Address, to: Address, end: Micros) {
+        let delay = spread(&mut self.rng, 10 * MS, SECOND);
+        cluster.tell(format!("{from} to {to} is {} ms slower for {} ms", delay / MS, (end - cluster.now()) / MS));
+        cluster.network.slow_one_way(from, to, delay);
+        self.at(end, move |_, cluster| cluster.network.slow_one_way(from, to, 0));
+    }
+
+    pub fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
         let names = |side: &[Address]| side.iter().map(Address::to_string).collect::<Vec<_>>().join(", ");
         let (arrow, ms) = (if both_ways { "<-x->" } else { "-x->" }, end.saturating_sub(cluster.now()) / MS);
         cluster.tell(format!("{} {arrow} {} for {ms} ms", names(&from), names(&to)));
@@ -335,9 +372,8 @@ impl Faults {
 
     fn drift(&mut self, cluster: &mut Cluster, node: NodeId) {
         let any = self.rng.i64(-DRIFT_PER_MILLION..=DRIFT_PER_MILLION);
-        let (drift, now) = ([-DRIFT_PER_MILLION, DRIFT_PER_MILLION, any][self.rng.usize(..3)], cluster.now());
-        cluster.host_mut(node).clock.set_drift(now, drift);
-        cluster.wake(node);
+        let drift = [-DRIFT_PER_MILLION, DRIFT_PER_MILLION, any][self.rng.usize(..3)];
+        cluster.set_drift(cluster.host(node).machine, drift);
     }
 
     fn damage_disk(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, back_at: Micros) {

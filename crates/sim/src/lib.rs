@@ -8,6 +8,7 @@ mod chance;
 mod check;
 pub mod cluster;
 mod faults;
+mod grid_faults;
 mod history;
 mod load;
 mod report;

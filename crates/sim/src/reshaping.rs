@@ -1,6 +1,6 @@
 //! An operator who changes the cluster during a storm. The directory then splits and moves shards under the faults.
 
-use crate::cluster::{ClientIndex, Cluster, Crash, node_info};
+use crate::cluster::{ClientIndex, Cluster, Crash, node_on};
 use crate::faults::Faults;
 use crate::scenario::Scenario;
 use fastrand::Rng;
@@ -16,7 +16,8 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng
     let (start, operator) = (cluster.now(), cluster.add_client(Principal::operator(), false));
     let (joins, drains) = [(1, 0), (2, 0), (4, 0), (0, 1), (1, 1), (2, 2), (3, 4)][rng.usize(..7)];
     for number in 100..100 + joins {
-        let join = Admin::Join(NodeInfo { id: 0, ..node_info(number) });
+        let machine = if rng.u8(..3) == 0 { rng.u32(1..=scenario.machines) } else { number };
+        let join = Admin::Join(NodeInfo { id: 0, ..node_on(number, machine) });
         faults.at(start + rng.u64(..scenario.storm / 2), move |faults, cluster| order(faults, cluster, operator, join));
     }
     for _ in 0..drains {
@@ -43,8 +44,7 @@ fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientInde
             faults.soon(cluster, move |faults, cluster| await_answer(faults, cluster, operator, admin, request))
         }
         (Some(Ok(Reply::Administered { node, .. })), Admin::Join(_)) => {
-            cluster.tell(format!("node {node} joins"));
-            cluster.add_node(node);
+            start_once_mapped(faults, cluster, node);
         }
         (Some(Ok(Reply::Administered { node, .. })), _) => {
             cluster.tell(format!("node {node} is being drained"));
@@ -55,6 +55,14 @@ fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientInde
         }
         (Some(outcome), _) => cluster.tell(format!("{admin:?} gets {outcome:?}")),
     }
+}
+
+fn start_once_mapped(faults: &mut Faults, cluster: &mut Cluster, node: NodeId) {
+    if cluster.map().node(node).is_none() {
+        return faults.soon(cluster, move |faults, cluster| start_once_mapped(faults, cluster, node));
+    }
+    cluster.tell(format!("node {node} joins"));
+    cluster.add_node(node);
 }
 
 /// A node that has left the map may be thrown away at once.

@@ -46,7 +46,7 @@ pub fn run_seed(seed: u64, options: Options) -> Report {
     }
     let mut cluster = scenario.build(options.trace);
     let run = Run { scenario: &scenario, plan: &plan, cluster: &mut cluster, rng, sent: BTreeMap::new() };
-    let (tally, violations) = match catch_unwind(AssertUnwindSafe(|| run.play())) {
+    let (tally, mut violations) = match catch_unwind(AssertUnwindSafe(|| run.play())) {
         Ok(Ok(judged)) => judged,
         Ok(Err(violation)) => (Tally::default(), vec![violation]),
         Err(panic) => {
@@ -54,6 +54,7 @@ pub fn run_seed(seed: u64, options: Options) -> Report {
             (Tally::default(), vec![Violation { checker: "panic", message: message.unwrap_or_default().into() }])
         }
     };
+    violations.splice(..0, cluster.breach().map(|breach| Violation { checker: "contract", message: breach.into() }));
     let homes = plan.actors.iter().map(|actor| &actor.id).chain(&plan.ghosts);
     let homes = homes.map(|id| (id.clone(), cluster.map().shard_of(id).clone())).collect();
     Report {
@@ -86,6 +87,7 @@ impl Run<'_> {
         let mut faults = Faults::draw(self.scenario, self.plan, self.cluster, self.rng.fork());
         self.storm(&mut faults)?;
         let ending = self.settle(&mut faults)?;
+        by("contract", self.cluster.await_deliveries())?;
         let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);
         let (tally, mut violations) = (Tally::of(&history), judge(&history));
         if let Some(backup) = history.ending.backups.iter().max_by_key(|backup| backup.unfinished()).cloned() {

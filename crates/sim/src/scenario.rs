@@ -4,6 +4,7 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
+use lanternfall_grid::{Paths, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,10 +24,15 @@ pub struct Scenario {
     pub seed: u64,
     pub trouble: Trouble,
     pub nodes: u32,
+    pub machines: u32,
+    /// Machines in a row of the grid.
     pub cell_size: u32,
+    pub paths: Paths,
+    pub socket_bytes: usize,
+    pub reset_delay: Micros,
     pub shards_per_node: usize,
     pub snapshot_after_bytes: u64,
-    /// One way, between nodes.
+    /// One way, on a link between machines.
     pub delay: Micros,
     pub disk_delay: Micros,
     pub step_delay: Micros,
@@ -51,7 +57,9 @@ impl Scenario {
             75..175 => Trouble::Reshaping,
             _ => Trouble::Storm,
         };
-        let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
+        let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 8, 9, 12][rng.usize(..10)]);
+        // Machines that share a log are linked, so only eight or more have hops between them.
+        let machines = [nodes, nodes, nodes, (nodes / 2).max(4), rng.u32(1..=nodes)][rng.usize(..5)];
         let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
         let (is_stormy, has_heat) = (trouble != Trouble::OneVictim, trouble == Trouble::Storm && rng.u8(..40) == 0);
         // Some bugs need many changes to be under way at once.
@@ -60,7 +68,11 @@ impl Scenario {
             seed,
             trouble,
             nodes,
-            cell_size: [nodes, nodes, 2, nodes.isqrt() + 1][rng.usize(..4)],
+            machines,
+            cell_size: [machines, 2, 3, machines.isqrt() + 1][rng.usize(..4)],
+            paths: if rng.bool() { Paths::Both } else { Paths::OnSilence },
+            socket_bytes: if is_stormy { spread(rng, 1 << 10, 1 << 20) as usize } else { 1 << 20 },
+            reset_delay: spread(rng, 2 * MS, 400 * MS),
             shards_per_node: if has_heat || rng.u8(..4) == 0 { 2 } else { 1 },
             snapshot_after_bytes: spread(rng, 2 << 10, 256 << 10),
             delay: spread(rng, 100, 20 * MS),
@@ -81,9 +93,12 @@ impl Scenario {
     /// The cluster at time 0.
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, .. } = *self;
-        let founding = Setup::new(self.nodes, self.shards_per_node).in_cells(self.cell_size);
+        let founding = Setup::on_machines(self.nodes, self.machines, self.shards_per_node).in_cells(self.cell_size);
+        let grid = Settings { paths: self.paths, ..founding.grid };
+        let founding = Setup { grid, socket_bytes: self.socket_bytes, ..founding };
         let mut cluster = Cluster::new(Setup { seed, snapshot_after_bytes, disk_delay, step_delay, trace, ..founding });
         cluster.network.delay = self.delay;
+        cluster.network.reset_delay = self.reset_delay;
         cluster.network.jitter = self.delay / 10;
         cluster
     }

@@ -12,8 +12,9 @@ use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
 pub fn check(history: &History) -> Verdict {
     let Some(victim) = &history.victim else { return Ok(()) };
     let scenario = history.scenario;
-    // Two commits and a few round trips, at their slowest.
-    let unhindered = 30 * MS + 10 * scenario.delay + 8 * scenario.disk_delay + 12 * scenario.step_delay;
+    // Two commits and a few round trips, at their slowest. A client's own round trip crosses the grid too.
+    let way = scenario.delay * if scenario.cell_size < scenario.machines && scenario.machines >= 8 { 2 } else { 1 };
+    let unhindered = 30 * MS + 12 * way + 8 * scenario.disk_delay + 12 * scenario.step_delay;
     for attempt in history.all_attempts() {
         let step = &history.plan.steps[attempt.tag];
         let (took, name) = (attempt.ended - attempt.began, || history.name(attempt.tag));

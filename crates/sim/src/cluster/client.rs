@@ -1,11 +1,14 @@
-//! Clients: real sessions, their connections, and the record of all that they send and get.
+//! Clients: real sessions on real uplinks, and the record of all that they send and get.
 
 use super::host::Input;
-use super::{Address, ClientIndex, Cluster, Event, Packet};
+use super::links::{News, Order, Signal};
+use super::meddling::Item;
+use super::{Address, ClientIndex, Cluster, Event, MachineNumber};
 use lanternfall_client::session::{self, Options};
-use lanternfall_client::{Call, Peek, Session};
+use lanternfall_client::{Call, Endpoint, Peek, Session};
+use lanternfall_grid::{Arrival, Class, LinkId, StationId, Uplink, client_id, machine_id};
 use lanternfall_model::protocol::{Key, Outcome};
-use lanternfall_model::{Map, Micros, Name, NodeId, Principal};
+use lanternfall_model::{Micros, Name, NodeId, Principal, wire};
 
 /// A place in `Cluster::requests`.
 pub type RequestId = usize;
@@ -26,28 +29,44 @@ pub struct Request {
 pub type Followed = (Micros, session::Event);
 
 pub(super) struct Client {
-    session: Session,
-    holder: Principal,
+    endpoint: Endpoint,
+    pub holder: Principal,
     lossy: bool,
-    connections: Map<NodeId, u64>,
     wake_at: Micros,
     followed: Vec<Followed>,
 }
 
-pub(super) struct Connection {
-    client: ClientIndex,
-    node: NodeId,
-    open: bool,
+pub(super) fn station_of(client: ClientIndex) -> StationId {
+    client_id(client as u64)
+}
+
+pub(super) fn index_of(station: StationId) -> ClientIndex {
+    (station ^ client_id(0)) as ClientIndex
 }
 
 impl Cluster {
-    /// A `lossy` client's frames are lost, repeated and reordered like the nodes'. Another's travel as on TCP, where a
-    /// loss breaks the connection.
+    /// The weather loses, repeats and reorders a `lossy` client's frames as it does the nodes'. Another's are only lost.
     pub fn add_client(&mut self, holder: Principal, lossy: bool) -> ClientIndex {
-        let session = Session::new(self.rng.u64(1..), self.map.clone(), Options::default());
-        let connections = Map::default();
-        self.clients.push(Client { session, holder, lossy, connections, wake_at: Micros::MAX, followed: Vec::new() });
-        self.clients.len() - 1
+        let (client, map) = (self.clients.len(), self.map.clone());
+        let first = machine_id(&map.nodes[self.rng.usize(..map.nodes.len())].address);
+        let uplink =
+            Uplink::new(station_of(client), first, false, wire::encode(&holder), self.rng.u64(..), self.setup.grid);
+        let endpoint = Endpoint::new(Session::new(self.rng.u64(1..), map, Options::default()), uplink);
+        self.clients.push(Client { endpoint, holder, lossy, wake_at: Micros::MAX, followed: Vec::new() });
+        self.contract.note_all_reset(Address::Client(client));
+        self.wake_client_at(client, self.now);
+        client
+    }
+
+    /// The machines that the client links to, or is trying to.
+    pub fn ways_of(&self, client: ClientIndex) -> Vec<MachineNumber> {
+        self.clients[client]
+            .endpoint
+            .uplink
+            .ways()
+            .iter()
+            .filter_map(|way| self.machine_numbers.get(way).copied())
+            .collect()
     }
 
     pub fn clients(&self) -> std::ops::Range<ClientIndex> {
@@ -66,31 +85,30 @@ impl Cluster {
     pub fn submit(&mut self, client: ClientIndex, call: Call) -> RequestId {
         let id = self.record(client, call.object.clone());
         self.trace(format_args!("client {client} submits request {id}: {call:?}"));
-        self.clients[client].session.submit(self.now, id as u64, call);
+        self.clients[client].endpoint.session.submit(self.now, id as u64, call);
         id
     }
 
     pub fn peek(&mut self, client: ClientIndex, peek: Peek) -> RequestId {
         let id = self.record(client, peek.id.clone());
         self.trace(format_args!("client {client} submits request {id}: {peek:?}"));
-        self.clients[client].session.peek(self.now, id as u64, peek);
+        self.clients[client].endpoint.session.peek(self.now, id as u64, peek);
         id
     }
 
     pub fn follow(&mut self, client: ClientIndex, object: &str) {
-        self.clients[client].session.follow(self.now, object.into()).expect("the object can be followed");
+        self.clients[client].endpoint.session.follow(self.now, object.into()).expect("the object can be followed");
         self.wake_client_at(client, self.now);
     }
 
     pub fn announce(&mut self, client: ClientIndex, region: &str, objects: Vec<Name>) {
-        self.clients[client].session.announce(region, objects);
+        self.clients[client].endpoint.session.announce(region, objects);
         self.wake_client_at(client, self.now);
     }
 
-    /// Puts any bytes on the client's connection, past its session and the network. A refusal leaves it open.
+    /// Puts any bytes in a frame from the client, past its session and the grid. After a refusal, the next opens it again.
     pub fn send_raw(&mut self, client: ClientIndex, node: NodeId, frame: Vec<u8>) {
-        let connection = self.connect(client, node);
-        self.give(node, Input::Raw(connection, frame));
+        self.give(node, Input::Raw(client, frame));
     }
 
     pub fn followed(&self, client: ClientIndex) -> &[Followed] {
@@ -120,14 +138,24 @@ impl Cluster {
             return;
         }
         self.clients[client].wake_at = Micros::MAX;
-        self.clients[client].session.step(self.now);
-        let mut frames = Vec::new();
-        self.clients[client].session.drain_frames(|node, frame| frames.push((node, frame.to_vec())));
-        for (node, frame) in frames {
-            let connection = self.connect(client, node);
-            self.send(Packet { from: Address::Client(client), to: node.into(), frame, connection });
+        let (now, station, mut sent) = (self.now, Address::Client(client), Vec::new());
+        let mut wires = self.links.wires(station, self.setup.socket_bytes);
+        self.clients[client].endpoint.step(now, &mut wires, |uplink, node, frame| {
+            let (mut tagged, tag) = (frame.to_vec(), self.contract.tag(now, Class::Requests));
+            tag.put(&mut tagged);
+            uplink.send(now, node, &tagged);
+            sent.push((node, tagged));
+        });
+        let orders = wires.orders;
+        sent.into_iter().for_each(|(node, frame)| self.note_sent(station, &[node.into()], &frame));
+        for order in orders {
+            if let Order::Close(link) = order {
+                self.clients[client].endpoint.link_closed(now, link);
+            }
+            self.carry_out_order(station, order);
         }
-        while let Some(event) = self.clients[client].session.poll_event() {
+        self.take_arrivals(client);
+        while let Some(event) = self.clients[client].endpoint.session.poll_event() {
             self.trace(format_args!("client {client} gets {event:?}"));
             match event {
                 session::Event::Done { tag, outcome } => {
@@ -140,77 +168,38 @@ impl Cluster {
                 followed => self.clients[client].followed.push((self.now, followed)),
             }
         }
-        let deadline = self.clients[client].session.deadline();
+        let deadline = self.clients[client].endpoint.deadline();
         self.wake_client_at(client, deadline.max(self.now + 1));
     }
 
-    /// Connections are numbered from 1.
-    fn connection(&mut self, number: u64) -> &mut Connection {
-        &mut self.connections[number as usize - 1]
-    }
-
-    fn connect(&mut self, client: ClientIndex, node: NodeId) -> u64 {
-        if let Some(connection) = self.clients[client].connections.get(&node) {
-            return *connection;
+    pub(super) fn give_client(&mut self, client: ClientIndex, link: LinkId, signal: Signal) {
+        let (now, news) = (self.now, self.read_signal(Address::Client(client), link, signal));
+        let endpoint = &mut self.clients[client].endpoint;
+        match news {
+            Some(News::Accepted(machine) | News::Dialled(machine)) => endpoint.link_opened(now, link, machine),
+            Some(News::DialFailed(machine)) => endpoint.uplink.dial_failed(now, machine),
+            Some(News::Packet(packet)) => endpoint.uplink.handle_packet(now, link, &packet).expect("a packet is valid"),
+            Some(News::Closed) => endpoint.link_closed(now, link),
+            None => {}
         }
-        self.connections.push(Connection { client, node, open: true });
-        let connection = self.connections.len() as u64;
-        self.clients[client].connections.insert(node, connection);
-        if self.hosts.get(&node).is_some_and(|host| host.is_up()) {
-            self.give(node, Input::Opened(connection, self.clients[client].holder.clone()));
-        } else {
-            self.close_connection(connection, 2 * self.network.client_delay);
-        }
-        connection
+        self.take_arrivals(client);
+        self.wake_client_at(client, now);
     }
 
-    pub(super) fn is_stream(&self, packet: &Packet) -> bool {
-        [packet.from, packet.to]
-            .iter()
-            .any(|end| matches!(end, Address::Client(client) if !self.clients[*client].lossy))
-    }
-
-    pub(super) fn send_to_client(&mut self, connection: u64, frame: Vec<u8>) {
-        if let Connection { client, node, open: true } = *self.connection(connection) {
-            self.send(Packet { from: node.into(), to: Address::Client(client), frame, connection });
+    fn take_arrivals(&mut self, client: ClientIndex) {
+        while let Some(arrival) = self.clients[client].endpoint.uplink.poll_arrival() {
+            self.take_arrival(Address::Client(client), arrival);
         }
     }
 
-    pub(super) fn arrive_on_connection(&mut self, packet: Packet) {
-        let Connection { client, node, open } = *self.connection(packet.connection);
-        if packet.to == node.into() {
-            if open {
-                self.give(node, Input::Frame(packet.connection, packet.frame));
+    pub(super) fn hand_to_client(&mut self, client: ClientIndex, from: NodeId, item: Item) {
+        let endpoint = &mut self.clients[client].endpoint;
+        match item {
+            Item::Frame(packet) => {
+                endpoint.session.handle_frame(self.now, from, &packet.frame).expect("a frame is valid")
             }
-        } else if open || self.clients[client].lossy {
-            let session = &mut self.clients[client].session;
-            session.handle_frame(self.now, node, &packet.frame).expect("a node's frame is valid");
-            self.wake_client_at(client, self.now);
+            Item::Reset | Item::Opened => endpoint.handle_arrival(self.now, Arrival::Reset(from)),
         }
-    }
-
-    pub(super) fn close_connection(&mut self, connection: u64, noticed_in: Micros) {
-        let Connection { node, open, .. } = self.connection(connection);
-        let node = *node;
-        if std::mem::take(open) {
-            self.give(node, Input::Closed(connection));
-            self.schedule(self.now + noticed_in, Event::Disconnected { connection });
-        }
-    }
-
-    pub(super) fn close_connections_of(&mut self, node: NodeId, noticed_in: Micros) {
-        for client in self.clients() {
-            if let Some(connection) = self.clients[client].connections.get(&node) {
-                self.close_connection(*connection, noticed_in);
-            }
-        }
-    }
-
-    pub(super) fn report_disconnection(&mut self, connection: u64) {
-        let Connection { client, node, .. } = *self.connection(connection);
-        self.trace(format_args!("client {client} loses its connection to node {node}"));
-        self.clients[client].connections.remove(&node);
-        self.clients[client].session.handle_reset(self.now, |it| it == node);
         self.wake_client_at(client, self.now);
     }
 }

@@ -14,22 +14,39 @@ pub fn true_time_of(unix_ms: u64) -> Micros {
     unix_ms % WALL_STEP_MS * MS
 }
 
-#[derive(Clone, Debug)]
-pub struct Clock {
-    /// The true time of the last change, and the reading then.
-    changed_at: Micros,
+/// A stretch of time in which the monotonic clock ran at one rate.
+#[derive(Clone, Copy, Debug)]
+struct Spell {
+    began: Micros,
     reading_then: Micros,
     ticks_per_million: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Clock {
+    spell: Spell,
+    /// The others since the machine started.
+    earlier: Vec<Spell>,
+    boots: u32,
     wall_error_steps: i64,
 }
 
 impl Clock {
     pub fn new(reading: Micros) -> Clock {
-        Clock { changed_at: 0, reading_then: reading, ticks_per_million: MILLION, wall_error_steps: 0 }
+        let spell = Spell { began: 0, reading_then: reading, ticks_per_million: MILLION };
+        Clock { spell, earlier: Vec::new(), boots: 0, wall_error_steps: 0 }
     }
 
-    pub fn monotonic(&self, now: Micros) -> Micros {
-        self.reading_then + (now - self.changed_at) * self.ticks_per_million / MILLION
+    /// The reading at a true time that has come. One before the machine started is reckoned backwards.
+    pub fn monotonic(&self, time: Micros) -> Micros {
+        let spells = self.earlier.iter().chain([&self.spell]);
+        let spell = spells.rev().find(|spell| spell.began <= time).or(self.earlier.first()).unwrap_or(&self.spell);
+        let ticks = time.abs_diff(spell.began) * spell.ticks_per_million / MILLION;
+        if time >= spell.began { spell.reading_then + ticks } else { spell.reading_then.saturating_sub(ticks) }
+    }
+
+    pub fn boots(&self) -> u32 {
+        self.boots
     }
 
     pub fn unix_ms(&self, now: Micros) -> u64 {
@@ -38,13 +55,14 @@ impl Clock {
 
     /// The first true time at which the monotonic clock shows `reading`, or a far one for "never".
     pub fn when(&self, reading: Micros) -> Micros {
-        let ticks = reading.saturating_sub(self.reading_then).min(1 << 42);
-        self.changed_at + (ticks * MILLION).div_ceil(self.ticks_per_million)
+        let ticks = reading.saturating_sub(self.spell.reading_then).min(1 << 42);
+        self.spell.began + (ticks * MILLION).div_ceil(self.spell.ticks_per_million)
     }
 
     pub fn set_drift(&mut self, now: Micros, parts_per_million: i64) {
-        self.reboot(now, self.monotonic(now));
-        self.ticks_per_million = MILLION.strict_add_signed(parts_per_million);
+        let ticks_per_million = MILLION.strict_add_signed(parts_per_million);
+        let next = Spell { began: now, reading_then: self.monotonic(now), ticks_per_million };
+        self.earlier.push(std::mem::replace(&mut self.spell, next));
     }
 
     pub fn set_wall_error(&mut self, steps: i64) {
@@ -53,7 +71,9 @@ impl Clock {
 
     /// A machine's monotonic clock starts anywhere after a reboot.
     pub fn reboot(&mut self, now: Micros, reading: Micros) {
-        (self.changed_at, self.reading_then) = (now, reading);
+        self.spell = Spell { began: now, reading_then: reading, ..self.spell };
+        self.earlier.clear();
+        self.boots += 1;
     }
 }
 

@@ -1,12 +1,16 @@
-//! One machine: its clocks, its disk, and the process that drives a core as the server does.
+//! One node: its disk, and the process that drives a core as the server does.
 
-use super::{Address, Clock, Cluster, Event, Packet, SimDisk};
+use super::meddling::Item;
+use super::packet::Flow;
+use super::{Address, ClientIndex, Cluster, Event, MachineNumber, SimDisk, client, machine};
+use lanternfall_grid::{Class, Commands, Delivery};
 use lanternfall_log::Lane;
-use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND, ShardMap};
+use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, SECOND, Set, ShardMap, wire};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::fmt;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -14,23 +18,27 @@ use std::sync::Arc;
 pub enum Crash {
     /// The process dies. Its unsynced writes stay in the cache, and its connections close.
     Kill,
-    /// The machine stops without a word, and its unsynced writes are lost or torn.
+    /// It stops without a word, and its unsynced writes are lost or torn.
     PowerLoss,
 }
 
+impl fmt::Display for Crash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Crash::Kill { "is killed" } else { "loses power" })
+    }
+}
+
 pub(super) enum Input {
-    Peer(NodeId, Vec<u8>),
-    Opened(u64, Principal),
-    Frame(u64, Vec<u8>),
+    Item(Flow, Item),
+    ResetAll,
     /// A frame that the node may refuse.
-    Raw(u64, Vec<u8>),
-    Closed(u64),
+    Raw(ClientIndex, Vec<u8>),
     Disk(Box<DiskDone>),
     Compiled(u64, Box<Result<Script, Error>>),
 }
 
 pub struct Host {
-    pub clock: Clock,
+    pub machine: MachineNumber,
     pub disk: SimDisk,
     /// Added to every disk job that starts.
     pub disk_slowness: Micros,
@@ -48,6 +56,10 @@ pub struct Host {
 struct Process {
     node: Node,
     inbox: Vec<Input>,
+    unread_bytes: usize,
+    /// The life of the switch that it last attached to.
+    attached_to: Option<u32>,
+    open_clients: Set<ClientIndex>,
     wake_at: Micros,
     rests_until: Micros,
     /// The first job of each lane is running.
@@ -55,12 +67,17 @@ struct Process {
     paused_until: Micros,
     /// A pause that will begin in the next step that has something to send.
     pause_in_step: Option<Micros>,
-    unsent: Vec<Output>,
+    /// With the stamp of their step.
+    unsent: (Vec<Output>, Micros),
 }
 
 impl Host {
     pub fn is_up(&self) -> bool {
         self.process.is_some()
+    }
+
+    pub(super) fn unread_bytes(&self) -> usize {
+        self.process.as_ref().map_or(0, |process| process.unread_bytes)
     }
 
     pub fn map(&self) -> &Arc<ShardMap> {
@@ -81,6 +98,36 @@ impl Host {
     }
 }
 
+impl Process {
+    fn take(&mut self, delivery: Delivery) -> Result<(), Error> {
+        self.node.handle_delivery(delivery, |credentials| wire::decode(credentials))
+    }
+
+    fn take_item(&mut self, flow: Flow, item: Item, credentials: impl Fn(ClientIndex) -> Vec<u8>) -> Result<(), Error> {
+        match (flow.from, item) {
+            (Address::Client(index), item) => {
+                let client = client::station_of(index);
+                let outcome = match &item {
+                    Item::Opened => self.take(Delivery::Opened { client, credentials: &credentials(index) }),
+                    Item::Frame(packet) => self.take(Delivery::ClientFrame { client, frame: &packet.frame }),
+                    Item::Reset => self.take(Delivery::Closed { client }),
+                };
+                match item {
+                    Item::Opened => _ = self.open_clients.insert(index),
+                    Item::Frame(_) if outcome.is_ok() => {}
+                    Item::Frame(_) | Item::Reset => _ = self.open_clients.remove(&index),
+                }
+                outcome
+            }
+            (Address::Node(from), Item::Frame(packet)) => {
+                self.take(Delivery::Frame { from, sent_after: packet.sent_after.0, frame: &packet.frame })
+            }
+            (Address::Node(from), _) => self.take(Delivery::Reset { class: flow.class, nodes: (&[from]).into() }),
+            (Address::Machine(_), _) => unreachable!("a machine is no end"),
+        }
+    }
+}
+
 fn compile(name: Name, source: String) -> Result<Script, Error> {
     type Compiled = Map<(Name, String), Result<Script, Error>>;
     thread_local!(static COMPILED: RefCell<Compiled> = RefCell::default());
@@ -93,7 +140,7 @@ fn compile(name: Name, source: String) -> Result<Script, Error> {
 }
 
 impl Cluster {
-    /// Every machine that has not been scrapped, up or down.
+    /// Every node that has not been scrapped, up or down.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.hosts.iter().filter(|(_, host)| !host.is_scrapped).map(|(node, _)| *node).collect()
     }
@@ -106,14 +153,21 @@ impl Cluster {
         self.hosts.get_mut(&node).expect("the node is in the cluster")
     }
 
-    /// Starts a node on a new machine with an empty disk.
+    /// Whether it is running and the map names it.
+    pub(super) fn is_member(&self, node: NodeId) -> bool {
+        self.map.node(node).is_some() && self.hosts.get(&node).is_some_and(Host::is_up)
+    }
+
+    /// Starts a node with an empty disk, as soon as a map says which machine it is on.
     pub fn add_node(&mut self, node: NodeId) {
-        let clock = Clock::new(self.rng.u64(..1000 * SECOND));
+        self.run_until(SECOND, |cluster| cluster.map.node(node).is_some());
+        let map = self.map.clone();
+        let machine = self.put_on_machine(node, &map.node(node).expect("a node starts once a map names it").address);
         let disk = SimDisk::default();
         self.hosts.insert(
             node,
             Host {
-                clock,
+                machine,
                 disk,
                 disk_slowness: 0,
                 disk_stuck_until: 0,
@@ -127,7 +181,7 @@ impl Cluster {
         self.start(node);
     }
 
-    /// Starts a node that is down. It stays down if it finds its disk full.
+    /// Starts a node that is down, and its machine if that has no power. It stays down if it finds its disk full.
     pub fn start(&mut self, id: NodeId) {
         if self.host(id).is_up() || self.host(id).is_scrapped {
             return;
@@ -140,9 +194,14 @@ impl Cluster {
             capacities: self.setup.capacities,
             watchdog: self.setup.watchdog,
         };
-        let now = self.now;
+        let machine = self.host(id).machine;
+        if !self.machine(machine).has_power {
+            self.start_switch(machine);
+        }
+        self.contract.note_all_reset(id.into());
+        let now = self.machine(machine).clock.monotonic(self.now);
         let host = self.host_mut(id);
-        let mut node = match Node::open(config, &mut host.disk, host.clock.monotonic(now)) {
+        let mut node = match Node::open(config, &mut host.disk, now) {
             Ok(node) => node,
             Err(error) if error.kind() == ErrorKind::StorageFull => {
                 return self.tell(format!("node {id} cannot start on a full disk"));
@@ -153,12 +212,15 @@ impl Cluster {
         host.process = Some(Process {
             node,
             inbox: Vec::new(),
+            unread_bytes: 0,
+            attached_to: None,
+            open_clients: Set::default(),
             wake_at: Micros::MAX,
             rests_until: 0,
             lanes: Default::default(),
             paused_until: 0,
             pause_in_step: None,
-            unsent: Vec::new(),
+            unsent: (Vec::new(), 0),
         });
         if host.life > 0 {
             self.tell(format!("node {id} starts"));
@@ -167,7 +229,21 @@ impl Cluster {
     }
 
     /// Stops a node, and its disk jobs part of the way through. A power loss also hits a node that is down.
+    /// It takes the machine along if the node has that to itself, and is otherwise only its disk's.
     pub fn crash(&mut self, node: NodeId, how: Crash) {
+        let machine = self.host(node).machine;
+        let is_alone = self.machine(machine).nodes.iter().all(|other| *other == node || self.host(*other).is_scrapped);
+        if how == Crash::PowerLoss && is_alone {
+            self.stop_switch(machine, how);
+        }
+        self.stop_node(node, how);
+        self.tell(format!("node {node} {how}"));
+    }
+
+    pub(super) fn stop_node(&mut self, node: NodeId, how: Crash) {
+        if self.is_attached(node) {
+            self.give_switch(self.host(node).machine, machine::Input::Detach(node));
+        }
         let host = self.hosts.get_mut(&node).expect("the node is in the cluster");
         host.life += 1;
         for job in
@@ -179,10 +255,7 @@ impl Cluster {
         }
         if how == Crash::PowerLoss {
             host.disk.lose_power(&mut self.rng);
-            host.clock.reboot(self.now, self.rng.u64(..100 * SECOND));
         }
-        self.close_connections_of(node, if how == Crash::Kill { self.network.client_delay } else { SECOND });
-        self.tell(format!("node {node} {}", if how == Crash::Kill { "is killed" } else { "loses power" }));
     }
 
     /// Freezes a node between two steps. Its clocks run on, and its input waits.
@@ -242,6 +315,9 @@ impl Cluster {
 
     pub(super) fn give(&mut self, node: NodeId, input: Input) {
         let Some(process) = self.process(node) else { return };
+        if let Input::Item(_, Item::Frame(packet)) = &input {
+            process.unread_bytes += packet.frame.len();
+        }
         process.inbox.push(input);
         if process.inbox.len() == 1 {
             self.wake(node);
@@ -260,61 +336,106 @@ impl Cluster {
     pub(super) fn end_pause_if_due(&mut self, node: NodeId) {
         let now = self.now;
         let Some(process) = self.process(node).filter(|process| process.paused_until <= now) else { return };
-        for output in std::mem::take(&mut process.unsent) {
-            self.carry_out(node, output);
-        }
+        let (outputs, stamp) = std::mem::take(&mut process.unsent);
+        self.carry_out_all(node, outputs, stamp);
         self.wake(node);
+    }
+
+    fn is_attached(&self, node: NodeId) -> bool {
+        let host = self.host(node);
+        let attached_to = host.process.as_ref().and_then(|process| process.attached_to);
+        attached_to.is_some() && attached_to == self.machine(host.machine).switch_life()
+    }
+
+    fn attach(&mut self, node: NodeId) {
+        let (machine, life) = (self.host(node).machine, self.host(node).life);
+        let switch_life = self.machine(machine).switch_life();
+        let process = self.process(node).expect("it is about to step");
+        process.attached_to = switch_life;
+        let map = process.node.map().clone();
+        self.give_switch(machine, machine::Input::Attach(node, life, map));
     }
 
     pub(super) fn step_node(&mut self, id: NodeId) {
         let now = self.now;
-        let Some(Host { clock, process: Some(process), .. }) = self.hosts.get_mut(&id) else { return };
-        if process.wake_at != now {
-            return;
-        }
+        let Some(process) = self.process(id).filter(|process| process.wake_at == now) else { return };
         process.wake_at = Micros::MAX;
-        if process.paused_until > now || !process.unsent.is_empty() {
+        if process.paused_until > now || !process.unsent.0.is_empty() {
             return;
         }
-        process.rests_until = now + self.setup.step_gap;
-        let node = &mut process.node;
-        node.set_time(clock.monotonic(now), clock.unix_ms(now));
-        for input in process.inbox.drain(..) {
+        if !self.is_attached(id) {
+            self.attach(id);
+        }
+        let Some(Host { machine, process: Some(process), .. }) = self.hosts.get_mut(&id) else { return };
+        let clock = &self.machines[*machine as usize - 1].clock;
+        let stamp = clock.monotonic(now);
+        (process.rests_until, process.unread_bytes) = (now + self.setup.step_gap, 0);
+        process.node.set_time(stamp, clock.unix_ms(now));
+        for input in std::mem::take(&mut process.inbox) {
+            let credentials = |client: ClientIndex| wire::encode(&self.clients[client].holder);
             match input {
-                Input::Peer(from, frame) => node.handle_peer_frame(from, &frame).expect("a peer's frame is valid"),
-                Input::Opened(client, holder) => node.handle_client_opened(client, holder),
-                Input::Frame(client, frame) => {
-                    node.handle_client_frame(client, &frame).expect("a client's frame is valid")
+                Input::Item(flow, item) => process.take_item(flow, item, credentials).expect("a frame is valid"),
+                Input::ResetAll => {
+                    process.open_clients.clear();
+                    process.take(Delivery::ResetAll).expect("a reset cannot fail");
                 }
                 Input::Raw(client, frame) => {
-                    self.refused_frames.extend(node.handle_client_frame(client, &frame).err());
+                    let flow = Flow::with_client(Address::Client(client), id);
+                    let opening = (!process.open_clients.contains(&client)).then_some(Item::Opened);
+                    let mut items = opening.into_iter().chain([Item::Frame(super::Packet::new(flow, frame))]);
+                    self.refused_frames.extend(items.try_for_each(|it| process.take_item(flow, it, credentials)).err());
                 }
-                Input::Closed(client) => node.handle_client_closed(client),
-                Input::Disk(done) => node.handle_disk_done(*done),
-                Input::Compiled(job, script) => node.handle_compiled(job, *script),
+                Input::Disk(done) => process.node.handle_disk_done(*done),
+                Input::Compiled(job, script) => process.node.handle_compiled(job, *script),
             }
         }
-        node.step();
-        let mut outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
-        let next_step = clock.when(node.deadline());
+        process.node.step();
+        let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
+        let next_step = clock.when(process.node.deadline());
+        outputs.iter_mut().for_each(|output| self.tag(id, output));
+        let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it has just stepped");
         if let Some(span) = process.pause_in_step.take_if(|_| !outputs.is_empty()) {
-            process.unsent = outputs.split_off(if self.rng.bool() { 0 } else { self.rng.usize(..outputs.len()) });
+            let sent = if self.rng.bool() { 0 } else { self.rng.usize(..outputs.len()) };
+            process.unsent = (outputs.split_off(sent), stamp);
             self.pause(id, span);
         }
-        outputs.into_iter().for_each(|output| self.carry_out(id, output));
+        self.carry_out_all(id, outputs, stamp);
         self.wake_at(id, next_step);
+    }
+
+    fn tag(&mut self, node: NodeId, output: &mut Output) {
+        let (to, class, frame): (Vec<Address>, _, _) = match output {
+            Output::Peer { to, class, frame } => (vec![(*to).into()], *class, frame),
+            Output::Peers { to, class, frame } => (to.iter().map(|to| (*to).into()).collect(), *class, frame),
+            Output::Client { to, frame } => (vec![Address::Client(client::index_of(*to))], Class::Requests, frame),
+            _ => return,
+        };
+        self.contract.tag(self.now, class).put(frame);
+        self.note_sent(node.into(), &to, frame);
+    }
+
+    /// Has one node send another a frame with no message in it.
+    pub(super) fn make_contact(&mut self, from: NodeId, to: NodeId, class: Class) {
+        let mut output = Output::Peer { to, class, frame: Vec::new() };
+        self.tag(from, &mut output);
+        self.carry_out_all(from, vec![output], self.machine(self.host(from).machine).clock.monotonic(self.now));
+    }
+
+    /// A node whose switch is down loses its frames.
+    fn carry_out_all(&mut self, node: NodeId, outputs: Vec<Output>, stamp: Micros) {
+        let mut commands = Commands::default();
+        commands.set_stamp(stamp);
+        for output in outputs {
+            output.pass_to(&mut commands).into_iter().for_each(|output| self.carry_out(node, output));
+        }
+        if !commands.batch().is_empty() && self.is_attached(node) {
+            self.give_switch(self.host(node).machine, machine::Input::Commands(node, commands.batch().to_vec()));
+        }
     }
 
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
-            Output::Peer { to, frame, .. } => {
-                self.send(Packet { from: node.into(), to: to.into(), frame, connection: 0 })
-            }
-            Output::Peers { to, class, frame } => {
-                to.into_iter().for_each(|to| self.carry_out(node, Output::Peer { to, class, frame: frame.clone() }))
-            }
-            Output::Client { to, frame } => self.send_to_client(to, frame),
-            Output::CloseClient(_) => {}
+            Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
             Output::Disk(job) => {
                 let lane = job.lane();
                 let queue = &mut self.process(node).expect("it has just stepped").lanes[lane as usize];

@@ -1,13 +1,18 @@
-//! Real cores and real client sessions on virtual time, with a simulated network, clocks and disks between them.
+//! Real cores, switches and clients on virtual time, with simulated links, clocks and disks between them.
 //!
 //! Everything happens by taking the earliest event off one agenda, and all chance comes from one seeded generator, so
 //! the same calls give the same run. Nothing fails here by itself: a test or a fault schedule says what does.
 
 mod client;
 mod clock;
+mod contract;
 mod disk;
 mod host;
+mod links;
+mod machine;
+mod meddling;
 mod network;
+mod packet;
 mod requests;
 mod restore;
 
@@ -15,16 +20,22 @@ pub use client::{Followed, Request, RequestId};
 pub use clock::{Clock, true_time_of};
 pub use disk::{SimDisk, Space};
 pub use host::{Crash, Host};
-pub use network::{Address, ClientIndex, Network, Packet, Weather};
+pub use machine::Machine;
+pub use meddling::Fate;
+pub use network::{Network, Weather};
+pub use packet::{Address, ClientIndex, MachineNumber, Packet};
 pub use requests::{create_op, event_op};
 
-use client::{Client, Connection};
+use client::Client;
+use contract::{Contract, Tag};
 use fastrand::Rng;
+use lanternfall_grid::{LinkId, Settings, StationId};
 use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{Error, MS, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
+use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
 use lanternfall_world::LogLine;
+use packet::Flow;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::sync::Arc;
@@ -46,19 +57,34 @@ pub struct Setup {
     pub step_delay: Micros,
     /// The least time between two steps of a node, as when a busy server lets input gather.
     pub step_gap: Micros,
+    pub grid: Settings,
+    /// A socket that holds this much has no room.
+    pub socket_bytes: usize,
+    /// The check remembers every pair of ends, which is too much for a very large cluster.
+    pub checks_contract: bool,
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
 }
 
 impl Setup {
-    /// Nodes 1 to `nodes`, in one cell.
+    /// Nodes 1 to `nodes`, each on its own machine, in one row.
     pub fn new(nodes: u32, shards_per_node: usize) -> Setup {
-        Setup::with_map(ShardMap::founding((1..=nodes).map(node_info).collect(), shards_per_node))
+        Setup::on_machines(nodes, nodes, shards_per_node)
     }
 
-    /// The same nodes in cells of `size` neighbours.
-    pub fn in_cells(mut self, size: u32) -> Setup {
-        Arc::make_mut(&mut self.map).nodes.iter_mut().for_each(|node| node.cell = (node.id - 1) / size);
+    /// The nodes are dealt out to the machines in turn.
+    pub fn on_machines(nodes: u32, machines: u32, shards_per_node: usize) -> Setup {
+        let nodes = (1..=nodes).map(|id| node_on(id, 1 + (id - 1) % machines));
+        Setup::with_map(ShardMap::founding(nodes.collect(), shards_per_node))
+    }
+
+    /// The same machines in rows of `length` neighbours.
+    pub fn in_cells(mut self, length: u32) -> Setup {
+        let mut ranks = Map::<String, u32>::default();
+        for node in &mut Arc::make_mut(&mut self.map).nodes {
+            let next = ranks.len() as u32;
+            node.cell = *ranks.entry(node.address.clone()).or_insert(next) / length;
+        }
         self
     }
 
@@ -73,6 +99,9 @@ impl Setup {
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,
+            grid: Settings::default(),
+            socket_bytes: 256 << 10,
+            checks_contract: true,
             trace: false,
         }
     }
@@ -80,18 +109,36 @@ impl Setup {
 
 /// A node on a machine of its own.
 pub fn node_info(id: NodeId) -> NodeInfo {
-    NodeInfo {
-        id,
-        address: format!("n{id}:1"),
-        http: String::new(),
-        machine: format!("m{id}"),
-        zone: String::new(),
-        cell: 0,
-    }
+    node_on(id, id)
+}
+
+pub fn node_on(id: NodeId, machine: u32) -> NodeInfo {
+    let (address, http, machine) = (format!("m{machine}:1"), format!("m{machine}:{id}"), format!("m{machine}"));
+    NodeInfo { id, address, http, machine, zone: String::new(), cell: 0 }
+}
+
+/// How often the rare cases came up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mishaps {
+    /// By meddling.
+    pub frames_lost: u64,
+    pub frames_late: u64,
+    /// By the grid itself.
+    pub resets: u64,
 }
 
 enum Event {
-    Arrive(Packet),
+    Pipe {
+        link: LinkId,
+        side: usize,
+    },
+    DialLate {
+        link: LinkId,
+        is_last: bool,
+    },
+    Delayed(Flow, Box<meddling::Item>),
+    Late(Box<Packet>),
+    ResetDue(Flow),
     Wake(Address),
     /// `life` counts a node's crashes, so that work begun before one is not finished after it.
     DiskReady {
@@ -109,22 +156,8 @@ enum Event {
         node: NodeId,
         life: u32,
     },
-    Disconnected {
-        connection: u64,
-    },
 }
 
-/// What a hook does with a frame that is about to be sent.
-pub enum Fate {
-    Pass,
-    Drop,
-    /// Until `Cluster::release_held`.
-    Hold,
-    /// Passes the frame, and holds a copy.
-    PassAndHold,
-}
-
-type Hook = Box<dyn FnMut(&Packet) -> Fate>;
 type Observer = Box<dyn FnMut(&Packet)>;
 
 pub struct Cluster {
@@ -140,18 +173,21 @@ pub struct Cluster {
     pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
     pub story: Vec<(Micros, String)>,
+    pub mishaps: Mishaps,
     now: Micros,
     rng: Rng,
     agenda: BTreeMap<(Micros, u64), Event>,
     events_made: u64,
     hosts: BTreeMap<NodeId, Host>,
     clients: Vec<Client>,
-    connections: Vec<Connection>,
+    machines: Vec<Machine>,
+    machine_numbers: Map<StationId, MachineNumber>,
+    links: links::Links,
+    contract: Contract,
+    meddling: meddling::Meddling,
     /// The newest map that any node has announced.
     map: Arc<ShardMap>,
-    hook: Option<Hook>,
     observer: Option<Observer>,
-    held: Vec<Packet>,
     digest: u64,
 }
 
@@ -166,17 +202,20 @@ impl Cluster {
             logs: Vec::new(),
             refused_frames: Vec::new(),
             story: Vec::new(),
+            mishaps: Mishaps::default(),
             now: setup.begins_at,
             rng: Rng::with_seed(setup.seed),
             agenda: BTreeMap::new(),
             events_made: 0,
             hosts: BTreeMap::new(),
             clients: Vec::new(),
-            connections: Vec::new(),
+            machines: Vec::new(),
+            machine_numbers: Map::default(),
+            links: Default::default(),
+            contract: Contract::default(),
+            meddling: Default::default(),
             map: setup.map.clone(),
-            hook: None,
             observer: None,
-            held: Vec::new(),
             digest: 0,
             setup,
         };
@@ -237,36 +276,9 @@ impl Cluster {
         true
     }
 
-    /// Shows `hook` every frame from now on, in place of any earlier hook. Frames between nodes are first split, so that
-    /// each holds one message.
-    pub fn intercept(&mut self, hook: impl FnMut(&Packet) -> Fate + 'static) {
-        self.hook = Some(Box::new(hook));
-    }
-
     /// Shows `observer` every whole frame that is sent from now on.
     pub fn observe(&mut self, observer: impl FnMut(&Packet) + 'static) {
         self.observer = Some(Box::new(observer));
-    }
-
-    pub fn stop_intercepting(&mut self) {
-        self.hook = None;
-    }
-
-    pub fn held(&self) -> &[Packet] {
-        &self.held
-    }
-
-    pub fn take_held(&mut self) -> Vec<Packet> {
-        std::mem::take(&mut self.held)
-    }
-
-    pub fn release_held(&mut self) {
-        self.take_held().into_iter().for_each(|packet| self.deliver(packet));
-    }
-
-    /// Hands a frame to its receiver now, past any hook.
-    pub fn deliver(&mut self, packet: Packet) {
-        self.schedule(self.now, Event::Arrive(packet));
     }
 
     /// Adds a line to the story.
@@ -295,7 +307,15 @@ impl Cluster {
         // Tables that are made at different moments iterate in different orders, as they do on real servers.
         repeat_hashes_from(self.setup.seed ^ next.key().1.rotate_left(32));
         match next.remove() {
-            Event::Arrive(packet) => self.arrive(packet),
+            Event::Pipe { link, side } => self.move_pipe(link, side),
+            Event::DialLate { link, is_last } => self.give_up_dial(link, is_last),
+            Event::Delayed(flow, item) => self.end_delay(flow, *item),
+            Event::Late(packet) => {
+                self.mishaps.frames_late += 1;
+                self.deliver(*packet);
+            }
+            Event::ResetDue(flow) => self.handle_reset_due(flow),
+            Event::Wake(Address::Machine(machine)) => self.step_switch(machine),
             Event::Wake(Address::Node(node)) => self.step_node(node),
             Event::Wake(Address::Client(client)) => self.step_client(client),
             Event::DiskReady { node, life, lane } if self.host(node).life == life => self.finish_disk_job(node, lane),
@@ -303,59 +323,20 @@ impl Cluster {
                 self.give(node, host::Input::Compiled(job, script));
             }
             Event::Resume { node, life } if self.host(node).life == life => self.end_pause_if_due(node),
-            Event::Disconnected { connection } => self.report_disconnection(connection),
             Event::DiskReady { .. } | Event::Compiled { .. } | Event::Resume { .. } => {}
         }
         true
     }
 
-    fn send(&mut self, packet: Packet) {
-        self.digest = xxh3_64_with_seed(&packet.frame, self.digest ^ self.now);
-        self.observer.iter_mut().for_each(|observer| observer(&packet));
-        let Some(mut hook) = self.hook.take() else { return self.transmit(packet) };
-        for packet in packet.into_single_messages() {
-            let fate = hook(&packet);
-            if matches!(fate, Fate::Hold | Fate::PassAndHold) {
-                self.held.push(packet.clone());
+    /// Takes note of a tagged frame that an end has made.
+    fn note_sent(&mut self, from: Address, to: &[Address], frame: &[u8]) {
+        let (frame, tag) = Tag::split(frame);
+        self.digest = xxh3_64_with_seed(frame, self.digest ^ self.now);
+        for flow in to.iter().map(|to| Flow { from, to: *to, class: tag.class }) {
+            self.observer.iter_mut().for_each(|observer| observer(&Packet::new(flow, frame.to_vec())));
+            if self.setup.checks_contract {
+                self.contract.note_sent(flow, tag);
             }
-            if matches!(fate, Fate::Pass | Fate::PassAndHold) {
-                self.transmit(packet);
-            }
-        }
-        self.hook = Some(hook);
-    }
-
-    fn transmit(&mut self, packet: Packet) {
-        let stream = self.is_stream(&packet);
-        match self.network.arrivals(&packet, stream, self.now, &mut self.rng) {
-            [Some(time), duplicate] => {
-                if let Some(later) = duplicate {
-                    self.schedule(later, Event::Arrive(packet.clone()));
-                }
-                self.schedule(time, Event::Arrive(packet));
-            }
-            [None, _] => self.lose(packet),
-        }
-    }
-
-    fn lose(&mut self, packet: Packet) {
-        self.trace(format_args!("{} -x {}", packet.from, packet.to));
-        if self.is_stream(&packet) {
-            let noticed_in = self.rng.u64(..300 * MS);
-            self.close_connection(packet.connection, noticed_in);
-        }
-    }
-
-    fn arrive(&mut self, packet: Packet) {
-        if self.network.is_cut(packet.from, packet.to) {
-            return self.lose(packet);
-        }
-        if self.setup.trace {
-            self.trace(format_args!("{} -> {}: {}", packet.from, packet.to, packet.describe()));
-        }
-        match (packet.from, packet.to) {
-            (Address::Node(from), Address::Node(to)) => self.give(to, host::Input::Peer(from, packet.frame)),
-            _ => self.arrive_on_connection(packet),
         }
     }
 }

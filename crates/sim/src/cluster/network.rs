@@ -1,82 +1,13 @@
-//! What happens to a frame between two machines.
+//! The state of the network: its delays, its cuts and its weather.
+//!
+//! A cut or a delay between two stations acts on their links, and the grid must cope. One between two ends acts on
+//! their frames alone, whatever way those took: see `meddling`.
 
+use super::Address;
 use fastrand::Rng;
-use lanternfall_model::protocol::{ToClient, ToNode};
-use lanternfall_model::{Map, Micros, NodeId, wire};
-use lanternfall_world::PeerMessage;
-use serde::de::DeserializeOwned;
-use std::fmt;
+use lanternfall_model::{MS, Map, Micros, NodeId};
 
-const DESCRIPTION_BYTES: usize = 1500;
-
-/// A simulated client, numbered from 0.
-pub type ClientIndex = usize;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Address {
-    Node(NodeId),
-    Client(ClientIndex),
-}
-
-impl From<NodeId> for Address {
-    fn from(node: NodeId) -> Address {
-        Address::Node(node)
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Address::Node(node) => write!(f, "node {node}"),
-            Address::Client(client) => write!(f, "client {client}"),
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct Packet {
-    pub from: Address,
-    pub to: Address,
-    pub frame: Vec<u8>,
-    /// The connection, between a client and a node.
-    pub(crate) connection: u64,
-}
-
-impl Packet {
-    /// The frame's messages, if they are of this type.
-    pub fn messages<T: DeserializeOwned>(&self) -> Vec<T> {
-        let mut rest = &self.frame[..];
-        std::iter::from_fn(|| if rest.is_empty() { None } else { wire::take(&mut rest).ok() }).collect()
-    }
-
-    pub fn is_between_nodes(&self) -> bool {
-        matches!((self.from, self.to), (Address::Node(_), Address::Node(_)))
-    }
-
-    /// The first message of a frame between nodes.
-    pub fn peer_message(&self) -> Option<PeerMessage> {
-        self.is_between_nodes().then(|| wire::decode(&self.frame).ok()).flatten()
-    }
-
-    pub(crate) fn into_single_messages(self) -> Vec<Packet> {
-        if !self.is_between_nodes() {
-            return vec![self];
-        }
-        self.messages::<PeerMessage>().iter().map(|message| Packet { frame: wire::encode(message), ..self }).collect()
-    }
-
-    pub(crate) fn describe(&self) -> String {
-        let mut text = match (self.from, self.to) {
-            (Address::Client(_), _) => format!("{:?}", self.messages::<ToNode>()),
-            (_, Address::Client(_)) => format!("{:?}", self.messages::<ToClient>()),
-            _ => format!("{:?}", self.messages::<PeerMessage>()),
-        };
-        text.truncate(text.floor_char_boundary(DESCRIPTION_BYTES));
-        text
-    }
-}
-
-/// Trouble on every link at once. Shares are from 0 to 1.
+/// Trouble everywhere at once. Shares are from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
     pub loss: f32,
@@ -84,87 +15,85 @@ pub struct Weather {
     /// Frames that come up to `lateness` late, so that others pass them. So do all duplicates.
     pub reordering: f32,
     pub lateness: Micros,
+    /// Packets that hold their link up for as much as `lateness`, as when TCP must send them again.
+    pub stalls: f32,
+    /// Packets that break their link.
+    pub breaks: f32,
 }
 
-#[derive(Default)]
-struct Link {
+#[derive(Clone, Copy, Default)]
+pub(super) struct Condition {
     /// A count, so that overlapping faults each undo only themselves.
     cuts: u32,
-    extra_delay: Micros,
-    last_arrival: Micros,
+    pub extra_delay: Micros,
+}
+
+impl Condition {
+    pub fn is_cut(&self) -> bool {
+        self.cuts > 0
+    }
 }
 
 pub struct Network {
-    /// One way, between nodes and between a client and a node.
+    /// One way, on a link between machines and on a client's.
     pub delay: Micros,
     pub client_delay: Micros,
     pub jitter: Micros,
+    /// How long after a frame is lost between two ends its sender is told.
+    pub reset_delay: Micros,
     pub weather: Weather,
-    links: Map<(Address, Address), Link>,
+    conditions: Map<(Address, Address), Condition>,
 }
 
 impl Default for Network {
     fn default() -> Network {
-        Network { delay: 200, client_delay: 200, jitter: 100, weather: Weather::default(), links: Map::default() }
+        let (weather, conditions) = Default::default();
+        Network { delay: 200, client_delay: 200, jitter: 100, reset_delay: 100 * MS, weather, conditions }
     }
 }
 
 impl Network {
-    fn link(&mut self, from: impl Into<Address>, to: impl Into<Address>) -> &mut Link {
-        self.links.entry((from.into(), to.into())).or_default()
+    fn change(&mut self, from: impl Into<Address>, to: impl Into<Address>) -> &mut Condition {
+        self.conditions.entry((from.into(), to.into())).or_default()
     }
 
     pub fn cut_one_way(&mut self, from: impl Into<Address>, to: impl Into<Address>) {
-        self.link(from, to).cuts += 1;
+        self.change(from, to).cuts += 1;
     }
 
     pub fn mend_one_way(&mut self, from: impl Into<Address>, to: impl Into<Address>) {
-        let link = self.link(from, to);
-        link.cuts = link.cuts.saturating_sub(1);
+        let condition = self.change(from, to);
+        condition.cuts = condition.cuts.saturating_sub(1);
     }
 
     pub fn slow_one_way(&mut self, from: impl Into<Address>, to: impl Into<Address>, extra_delay: Micros) {
-        self.link(from, to).extra_delay = extra_delay;
+        self.change(from, to).extra_delay = extra_delay;
     }
 
-    /// Cuts every link between the two sets, both ways.
+    /// Loses every frame between the two sets, both ways. Clients still reach them all.
     pub fn cut(&mut self, these: &[NodeId], those: &[NodeId]) {
         both_ways(these, those).for_each(|(from, to)| self.cut_one_way(from, to));
     }
 
-    /// Adds a delay to every link between the two sets, each way.
+    /// Adds a delay to every frame between the two sets, each way.
     pub fn slow(&mut self, these: &[NodeId], those: &[NodeId], extra_delay: Micros) {
         both_ways(these, those).for_each(|(from, to)| self.slow_one_way(from, to, extra_delay));
     }
 
     pub fn heal(&mut self) {
         self.weather = Weather::default();
-        self.links.clear();
+        self.conditions.clear();
     }
 
-    pub(crate) fn is_cut(&self, from: Address, to: Address) -> bool {
-        self.links.get(&(from, to)).is_some_and(|link| link.cuts > 0)
+    pub(super) fn condition(&self, from: Address, to: Address) -> Condition {
+        if self.conditions.is_empty() { None } else { self.conditions.get(&(from, to)).copied() }.unwrap_or_default()
     }
 
-    /// When a frame sent now arrives, and when its duplicate does. A stream keeps its order, and seldom loses.
-    pub(crate) fn arrivals(
-        &mut self,
-        packet: &Packet,
-        stream: bool,
-        now: Micros,
-        rng: &mut Rng,
-    ) -> [Option<Micros>; 2] {
-        let delay = if packet.is_between_nodes() { self.delay } else { self.client_delay } + rng.u64(..=self.jitter);
-        let weather =
-            if stream { Weather { loss: self.weather.loss / 8.0, ..Weather::default() } } else { self.weather };
-        let link = self.link(packet.from, packet.to);
-        if link.cuts > 0 || rng.f32() < weather.loss {
-            return [None, None];
-        }
-        link.last_arrival = link.last_arrival.max(now + delay + link.extra_delay);
-        let (reordered, duplicated) = (rng.f32() < weather.reordering, rng.f32() < weather.duplication);
-        let mut late = || link.last_arrival + rng.u64(..=weather.lateness);
-        [Some(if reordered { late() } else { link.last_arrival }), duplicated.then(late)]
+    /// How long something takes over a link between two stations.
+    pub(super) fn link_delay(&self, from: Address, to: Address, rng: &mut Rng) -> Micros {
+        let is_between_machines = matches!((from, to), (Address::Machine(_), Address::Machine(_)));
+        let usual = if is_between_machines { self.delay } else { self.client_delay };
+        usual + rng.u64(..=self.jitter) + self.condition(from, to).extra_delay
     }
 }
 

@@ -3,9 +3,9 @@
 use crate::strangers::{Plaza, code, event};
 use crate::world::World;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Admin, Op, Write};
+use lanternfall_model::protocol::{Admin, Op, Reply, Write};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, Packed, SECOND, format_name};
-use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
+use lanternfall_sim::cluster::{Crash, RequestId};
 use serde_json::json;
 
 const TICK: Micros = 10 * MS;
@@ -136,13 +136,14 @@ fn a_refusal_that_the_client_missed_stands_once_a_later_write_is_saved() {
     let set = |n| Op::Write(Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() });
     (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(20_000)));
     plaza.cluster.run_for(120 * MS);
-    let is_lost = |packet: &lanternfall_sim::cluster::Packet| matches!(packet.to, Address::Client(_));
-    plaza.cluster.intercept(move |packet| if is_lost(packet) { Fate::Hold } else { Fate::Pass });
+    plaza.cluster.lose_answers(0, 0..u64::MAX);
     // The first refusal has a record of its own, and the rest are shed.
     let early = [0, 1, 1].map(|n| plaza.cluster.begin(&id, set(n)));
     assert!(plaza.cluster.poll_until(5 * SECOND, |cluster| cluster.host(1).status().unwrap().gauges.queued_tasks == 0));
     let late = plaza.cluster.begin(&id, set(2));
-    plaza.cluster.run_for(50 * MS);
+    plaza.cluster.run_for(250 * MS);
+    let read = plaza.as_mallory(&id, Op::Get { items: false });
+    assert!(matches!(plaza.cluster.wait(read), Ok(Reply::Object(view)) if view.state.to_json()["n"] == 2));
     plaza.cluster.crash(1, Crash::Kill);
     plaza.cluster.stop_intercepting();
 

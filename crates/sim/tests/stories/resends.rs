@@ -118,16 +118,16 @@ fn nor_after_the_senders_later_read() {
     let client = cluster.add_client(Principal::operator(), true);
     let submit = submitter(client, &stall, 20 * MS);
     submit(&mut cluster, Op::Get { items: false });
-    cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
+    cluster.lose_answers(client, 2..3);
     let purchase = submit(&mut cluster, buy(&buyer, json!(null)));
     let restock = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));
     cluster.call(&stall, restock).unwrap();
-    cluster.stop_intercepting();
     let read = submit(&mut cluster, Op::Get { items: true });
     assert!(matches!(cluster.outcome(read), Some(Ok(Reply::Object(view))) if view.items.count(b"apple") == 1));
     assert!(cluster.outcome(purchase).is_none());
 
     cluster.crash(1, Crash::PowerLoss);
+    cluster.stop_intercepting();
     assert_eq!(cluster.wait_for_result(purchase), Ok(json!("sold out")));
 }
 
@@ -138,6 +138,8 @@ fn nor_is_one_that_was_still_running_when_a_later_one_was_logged() {
     let client = cluster.add_client(Principal::operator(), true);
     let submit = submitter(client, &id, 100 * MS);
     submit(&mut cluster, Op::Get { items: false });
+    // The client must go on sending, so it learns of the loss only after the crash.
+    cluster.network.reset_delay = SECOND;
     cluster.intercept(move |packet| if packet.to == Address::Client(client) { Fate::Drop } else { Fate::Pass });
     let mint = Op::Supply(Box::new(Supply { mint: Items::of([("apple", 1)]), ..Supply::default() }));
     let [idle, _, last] =

@@ -212,6 +212,8 @@ fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
             old.begin_event(ids[turn % 5], "lend", json!(ids[(turn + 1 + turn / 10) % 5]));
             old.run_for(random.u64(..MS));
         }
+        // A loan that has had no effect by the freeze is rightly left out.
+        assert!(old.run_until(SECOND, |old| old.answered.len() == old.requests.len()));
         let pages = back_up(&mut old, &mut random);
         for row in pages.iter().flat_map(|page| &page.rows) {
             let Ok(Reply::Transfers(live)) = old.call(&row.id, Op::Transfers { limit: 100 }) else { panic!() };

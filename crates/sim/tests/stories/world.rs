@@ -1,11 +1,12 @@
 //! What the stories share: a cluster that runs `kit.luau`, and short ways to act on it.
 
-use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::protocol::{Op, ToClient, Write};
 use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, SECOND};
-use lanternfall_sim::cluster::{Fate, RequestId, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
+use std::ops::Range;
 
 pub fn world() -> Cluster {
     world_of(Setup::new(5, 1))
@@ -37,6 +38,8 @@ pub trait World {
     fn steer(&mut self, fate: impl FnMut(&PeerMessage) -> Fate + 'static);
     fn hold(&mut self, wanted: fn(&PeerMessage) -> bool);
     fn await_held(&mut self);
+    /// Drops each frame that would answer one of these requests of the client's, by their numbers in its session.
+    fn lose_answers(&mut self, client: ClientIndex, numbers: Range<u64>);
     /// Stops steering, delivers what was held, and lets the world settle.
     fn let_go(&mut self);
 }
@@ -86,6 +89,17 @@ impl World for Cluster {
 
     fn await_held(&mut self) {
         assert!(self.run_until(SECOND, |cluster| !cluster.held().is_empty()), "the message was never sent");
+    }
+
+    fn lose_answers(&mut self, client: ClientIndex, numbers: Range<u64>) {
+        let is_lost = move |message: &ToClient| matches!(message, ToClient::Answers { answers, .. } if answers.iter().any(|(seq, _)| numbers.contains(seq)));
+        self.intercept(move |packet| {
+            if packet.to == Address::Client(client) && packet.messages().iter().any(&is_lost) {
+                Fate::Drop
+            } else {
+                Fate::Pass
+            }
+        });
     }
 
     fn let_go(&mut self) {
