@@ -32,7 +32,7 @@ local common = {}
 common.MAX_AGE_MS = 250
 
 function common.is_passing(code: string): boolean
-    return code == "timeout" or code == "overloaded" or code == "refused" or code == "stale"
+    return code == "timeout" or code == "overloaded" or code == "refused" or code == "stale" or code == "partial"
 end
 
 -- A fault or overload may cost an error, which the driver counts. Any other error is a wrong answer too.

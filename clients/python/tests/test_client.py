@@ -83,6 +83,14 @@ class HealthyCluster(unittest.TestCase):
         ):
             patient.send("den:sulk", "go")
 
+    def test_a_refusal_after_an_effect_is_partial(self) -> None:
+        source = 'return { go = function(self) self.state.n += 1; world.sleep(1); error({ code = "overloaded" }) end }'
+        self.client.deploy("halfway", source)
+        self.client.create("den:halfway", script="halfway", state={"n": 0})
+        with self.assertRaisesRegex(LanternfallError, "^partial: "):
+            self.client.send("den:halfway", "go")
+        self.assertEqual(self.client.get("den:halfway").state, {"n": 1})
+
     def test_a_watch_gives_views_and_emits(self) -> None:
         self.client.deploy("bell", 'return { ring = function(self, event) world.emit("rang", event.args) end }')
         self.client.create("tower:bell", script="bell")

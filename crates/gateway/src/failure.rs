@@ -22,6 +22,7 @@ pub fn status_of(code: Code) -> StatusCode {
         Code::Exists | Code::Conflict | Code::Insufficient => StatusCode::CONFLICT,
         Code::Expired => StatusCode::GONE,
         Code::Limit | Code::ScriptError => StatusCode::UNPROCESSABLE_ENTITY,
+        Code::Partial => StatusCode::FAILED_DEPENDENCY,
         Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Code::Refused | Code::Stale => StatusCode::SERVICE_UNAVAILABLE,
         Code::Timeout => StatusCode::GATEWAY_TIMEOUT,

@@ -18,10 +18,11 @@ pub enum Code {
     Refused,
     Stale,
     Timeout,
+    Partial,
 }
 
 impl Code {
-    const NAMES: [(Code, &str); 13] = [
+    const NAMES: [(Code, &str); 14] = [
         (Code::Invalid, "invalid"),
         (Code::Denied, "denied"),
         (Code::NotFound, "not_found"),
@@ -35,6 +36,7 @@ impl Code {
         (Code::Refused, "refused"),
         (Code::Stale, "stale"),
         (Code::Timeout, "timeout"),
+        (Code::Partial, "partial"),
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -56,6 +58,18 @@ pub struct Error {
     pub code: Code,
     /// Cheap to clone, and short ones take no allocation, so that refusing a request costs little.
     pub message: Name,
+}
+
+impl Error {
+    /// What to answer if something was done before this error. Three codes promise that nothing was.
+    pub fn after_effect(self) -> Error {
+        match self.code {
+            Code::Overloaded | Code::Refused | Code::Stale => {
+                Code::Partial.because(format!("the handler had an effect and then failed with {self}"))
+            }
+            _ => self,
+        }
+    }
 }
 
 impl fmt::Display for Error {

@@ -5,7 +5,7 @@ export type State = { [string]: any }
 
 export type ErrorCode =
     "invalid" | "denied" | "not_found" | "exists" | "conflict" | "insufficient" | "expired"
-    | "limit" | "script_error" | "overloaded" | "refused" | "stale" | "timeout"
+    | "limit" | "script_error" | "overloaded" | "refused" | "stale" | "timeout" | "partial"
 
 --- What a failed call raises.
 export type WorldError = { code: ErrorCode, message: string }

@@ -11,4 +11,5 @@ mod library;
 mod objects;
 mod openapi;
 mod roles;
+mod turns;
 mod world;

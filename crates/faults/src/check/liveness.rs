@@ -39,6 +39,7 @@ fn went_unserved(request: &Request) -> bool {
     let is_ordinary = |bound_ms: Option<u64>| bound_ms.is_none_or(|bound_ms| bound_ms >= 250);
     match &call.outcome {
         Some(Err(error)) if error.code == Code::Stale => is_ordinary(call.bound.map(|bound| bound.max_age_ms.into())),
+        Some(Err(error)) if error.code == Code::Partial => true,
         Some(outcome) if is_final(outcome) => {
             is_unserved(result["failed"].as_str())
                 || is_unserved(result["look_failed"].as_str()) && is_ordinary(args["bound"].as_u64())
@@ -82,6 +83,7 @@ pub fn progress(history: &History, findings: &mut Findings) {
         let is_burn = matches!(request.op, Op::Supply(supply) if !supply.burn.is_empty());
         let has_cause = match code {
             Code::Overloaded | Code::Refused => true,
+            Code::Partial => matches!(request.op, Op::Event { .. }),
             Code::Stale => request.calls[0].bound.is_some() || request.event() == "admit",
             Code::NotFound | Code::Exists => request.kind() == REGISTER,
             // A burn is refused while trades have reserved its items.

@@ -443,6 +443,7 @@ impl Owner {
             self.record(Effect::Finish { handler: handler.id }, cx);
         }
         if let Some(origin) = handler.start.origin.take() {
+            let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });
             self.answer(origin, outcome, (!had_effect && !handler.is_logged).then_some(handler.needs), cx);
         }
         if handler.start.is_init && self.object_of(handler).is_some() {
