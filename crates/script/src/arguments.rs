@@ -85,6 +85,8 @@ impl<'a> Arguments<'a> {
     pub fn map(self, context: &mut Context, slot: Slot, what: &str) -> Result<Packed, Error> {
         let map = self.value(context, slot, what)?;
         match map.value() {
+            // A null that the table came with is no field, and in a patch it would remove one.
+            Value::Map(_) if map.fields().any(|(_, value)| value.is_empty()) => Ok(Packed::EMPTY_MAP.patched(&map)),
             Value::Map(_) | Value::Nil => Ok(map),
             Value::List(elements) if elements.count() == 0 => Ok(Packed::EMPTY_MAP),
             _ => Err(self.refuse(Code::Invalid, format_args!("{what} must be a table of named fields"))),

@@ -1,11 +1,11 @@
 //! Turns a source into a vetted [`Script`].
 
-use crate::budget::BYTECODE_BYTES;
+use crate::budget::{BYTECODE_BYTES, LOAD_COST};
 use crate::bytecode::{Chunk, parameters, rewrite::rewrite, scan};
 use crate::heap::Heap;
 use crate::library::{self, GUARDED_FAST_CALLS};
 use crate::luau::{Kind, Stack};
-use crate::meter::Mode;
+use crate::meter::{Mode, Usage};
 use crate::{Finding, Needs, Script, module};
 use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
@@ -66,6 +66,7 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
         let line = source.lines().position(|line| line.contains("__mode")).unwrap_or(0) + 1;
         return Err(refuse(line as u32, "weak tables (__mode) are not available"));
     }
+    check_constants(heap, &chunk.strings).map_err(|message| refuse(1, message))?;
     rewrite(&mut chunk).map_err(|line| refuse(line, "this block is too long; split it into functions"))?;
     let bytecode = Bytes::from(chunk.write());
     if bytecode.len() > BYTECODE_BYTES {
@@ -105,6 +106,19 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
     findings.sort();
     findings.dedup();
     if findings.is_empty() { Ok(script) } else { Err(findings) }
+}
+
+/// Luau makes all of a script's strings in one step as it loads, where the meter cannot see them collide.
+fn check_constants(heap: &Heap, strings: &[&[u8]]) -> Result<(), &'static str> {
+    let stack = heap.vm.main();
+    stack.meter().begin_slice(Usage::default(), 0, Mode::Live);
+    for string in strings {
+        stack.new_text(string);
+        if stack.meter().spent() > LOAD_COST {
+            return Err("too many of the script's strings have the same hash");
+        }
+    }
+    Ok(())
 }
 
 /// Reads the handlers' names and the staleness bound from the module's table, which is on top. `needs` has those

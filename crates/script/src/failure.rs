@@ -1,6 +1,6 @@
 //! Errors as scripts see them, and scripts' errors as callers see them.
 
-use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
 use crate::run::Run;
 use crate::value;
 use lanternfall_model::limits::LOG_LINE_BYTES;
@@ -26,7 +26,11 @@ pub fn push_error(stack: Stack, error: &Error) {
 
 /// Whether `push_error` made the value on top of the stack.
 pub fn is_from_world(stack: Stack) -> bool {
-    stack.at(-1).table().is_some_and(|table| table.metatable() == stack.known(Known::ErrorMeta).identity())
+    stack.at(-1).table().is_some_and(|table| is_error(stack, table))
+}
+
+pub fn is_error<'a>(stack: Stack<'a>, table: Table<'a>) -> bool {
+    table.metatable().is_some_and(|metatable| stack.is_known(metatable, Known::ErrorMeta))
 }
 
 /// Text for a log line or a message: valid UTF-8, and visibly cut if it is too long.

@@ -7,6 +7,7 @@ use crate::budget::*;
 use crate::context::Context;
 use crate::luau::{Flow, Kind, Known, Native, Slot, Stack};
 use crate::meter::Stop;
+use crate::value::marks::{self, Mark};
 use crate::{failure, order, state, value, world};
 use lanternfall_model::{Code, Error};
 use std::ffi::CStr;
@@ -24,8 +25,8 @@ const KEPT: [(&str, &str); 4] = [
 ];
 
 /// Builtins that the compiler must not turn into fast calls, which would skip their guards.
-pub const GUARDED_FAST_CALLS: [&str; 7] =
-    ["rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
+pub const GUARDED_FAST_CALLS: [&str; 8] =
+    ["getmetatable", "rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
 
 type Guarded = Result<Flow, Error>;
 
@@ -84,7 +85,18 @@ fn find(stack: Stack, context: &mut Context) -> Guarded {
 
 fn split(stack: Stack, _: &mut Context) -> Guarded {
     stack.meter().charge(text_length(stack, 1) * 10);
-    search_plainly(stack)
+    search_plainly(stack)?;
+    // The builtin makes all its pieces in one step. Making them here first pays for any that collide.
+    let separator = if stack.kind(2) == Kind::Nil { b"," } else { stack.coerced_text(2).unwrap_or_default() };
+    if let (Some(text), false) = (stack.text(1), separator.is_empty()) {
+        let mut start = 0;
+        for end in memchr::memmem::find_iter(text, separator) {
+            stack.new_text(&text[start..end]);
+            stack.meter().work(0)?;
+            start = end + separator.len();
+        }
+    }
+    Ok(Flow::Builtin)
 }
 
 /// The allocator would let a result through whose block is a power of two.
@@ -165,6 +177,15 @@ fn unpack(stack: Stack, _: &mut Context) -> Guarded {
 fn shift(stack: Stack, has_position: bool) -> Guarded {
     let position = stack.coerced_integer(2).filter(|position| has_position && *position > 0);
     afford(stack, position.map_or(0, |position| list_length(stack, 1).saturating_sub(position as usize)))
+}
+
+/// A mark is the engine's own.
+fn getmetatable(stack: Stack, _: &mut Context) -> Guarded {
+    if let Some(Mark::List(_) | Mark::Map(_)) = stack.at(1).table().map(|table| Mark::of(stack, table)) {
+        stack.push_nil();
+        return Ok(Flow::Return(1));
+    }
+    Ok(Flow::Builtin)
 }
 
 fn setmetatable(stack: Stack, _: &mut Context) -> Guarded {
@@ -299,6 +320,7 @@ fn guard_tables(stack: Stack) {
 }
 
 fn install_globals(stack: Stack) {
+    guard(stack, c"getmetatable", getmetatable);
     guard(stack, c"rawget", rawget);
     guard(stack, c"setmetatable", setmetatable);
     guard(stack, c"tonumber", scan_text);
@@ -335,9 +357,7 @@ pub fn install(stack: Stack) {
         stack.push_text(text);
         stack.make_known(known);
     }
-    stack.push_table(0, 0);
-    stack.freeze(-1);
-    stack.make_known(Known::ListMark);
+    marks::install(stack);
     state::install(stack);
     failure::install(stack);
 

@@ -122,17 +122,17 @@ fn push_sorted_keys(stack: Stack, context: &mut Context, table: Slot) -> Result<
         for (index, key) in keys.iter().enumerate() {
             key.push(stack);
             stack.set_element(-2, index + 1);
+            stack.meter().work(0)?;
         }
+        Ok(())
     };
     if stack.is(table, Known::StateProxy) {
-        push_all(&context.state_keys(stack)?.iter().map(|key| Key::Text(key.as_bytes())).collect::<Vec<_>>());
-        return Ok(());
+        return push_all(&context.state_keys(stack)?.iter().map(|key| Key::Text(key.as_bytes())).collect::<Vec<_>>());
     }
     let (mut keys, cost) = keys_of(stack, table)?;
     stack.meter().work(cost * keys.len().max(1).ilog2() as usize / 2)?;
     keys.sort_unstable_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
-    push_all(&keys);
-    Ok(())
+    push_all(&keys)
 }
 
 /// Takes a loop's three values, and returns those that it runs with.

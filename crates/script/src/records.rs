@@ -81,12 +81,12 @@ pub fn map(stack: Stack<'_>, fields: usize) -> Table<'_> {
     }
 }
 
-/// An empty table that is encoded as a list even when it stays empty or has gaps.
+/// An empty table that is encoded as a list even when it stays empty.
 #[inline]
 pub fn list(stack: Stack<'_>, elements: usize) -> Table<'_> {
     let list =
         if elements <= LIST_ELEMENTS { lend(stack, elements, elements, 0) } else { stack.new_table(elements, 0) };
-    list.set_metatable(stack, Known::ListMark);
+    list.set_metatable(stack, stack.known_table(Known::ListMark));
     list
 }
 

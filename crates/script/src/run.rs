@@ -10,7 +10,7 @@ use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
-use crate::{Answer, Invocation, Needs, Ticket, budget, failure, parameters, records, world};
+use crate::{Answer, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
 use lanternfall_model::{Code, Error, Name, Packed};
 
 const TURN_COST: usize = 150;
@@ -205,6 +205,7 @@ impl Run {
         let wake = match join.failure {
             None => {
                 stack.push_ref(&join.list);
+                value::keep_nil_results(stack);
                 Wake::With(1)
             }
             Some((_, error, line)) => {

@@ -10,7 +10,7 @@ use crate::fingerprint::Fingerprint;
 use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
 use crate::notes::{Held, Tag};
-use crate::value::{self, look_alike};
+use crate::value::{self, Met, look_alike};
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
 use std::ops::Range;
@@ -65,19 +65,10 @@ impl Field {
     }
 
     /// The field's value now, with any changes made in place.
-    fn current(&self, stack: Stack) -> Result<Packed, Error> {
+    fn current(&self, stack: Stack, met: &mut Met) -> Result<Packed, Error> {
         let Some(table) = &self.table else { return Ok(self.value.clone()) };
-        stack.push_ref(table);
-        let encoded = encode_field(stack, -1, &self.key);
-        stack.pop(1);
-        encoded
+        value::encode_field(stack, stack.kept(table), &self.key, met)
     }
-}
-
-#[inline(always)]
-fn encode_field(stack: Stack, slot: Slot, key: &str) -> Result<Packed, Error> {
-    value::encode(stack, stack.at(slot), 1, None)
-        .map_err(|refusal| refusal.into_error(format_args!("self.state.{}", value::excerpt(key.as_bytes()))))
 }
 
 /// Finds fields in the state as it was at the start of the turn.
@@ -225,7 +216,7 @@ impl Context<'_> {
 
     #[inline(always)]
     fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
-        let value = encode_field(stack, slot, key)?;
+        let value = value::encode_field(stack, stack.at(slot), key, &mut Met::default())?;
         stack.meter().allocated_outside(value.bytes().len());
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;
@@ -306,7 +297,7 @@ impl Context<'_> {
         let keys = self.state_keys(stack)?;
         let (mut fields, mut bytes) = (Vec::with_capacity(keys.len()), 0);
         for key in &keys {
-            let value = self.read_field(stack, key)?.current(stack)?;
+            let value = self.read_field(stack, key)?.current(stack, &mut Met::default())?;
             bytes += key.len() + value.bytes().len();
             check_state_size(bytes)?;
             fields.push((key.as_str(), value));
@@ -359,9 +350,10 @@ impl Context<'_> {
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
+        let mut met = Met::default();
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
-                let value = field.current(stack)?;
+                let value = field.current(stack, &mut met)?;
                 if !look_alike(value.bytes(), field.value.bytes()) {
                     let sightings = field.earlier.iter_mut().chain(&mut field.latest);
                     sightings.filter(|seen| seen.turn == turn).for_each(|seen| seen.value = value.clone());

@@ -3,9 +3,9 @@
 //! A call to the C API costs 15 to 60 instructions, and an event would make hundreds. These structs copy the leading
 //! fields of those in `lobject.h` and `lstate.h`. [`check`] compares them with the C API's answers in every new VM.
 
-use super::{Kind, Known, Stack, ends};
+use super::{Kind, Stack, ends};
 use mlua::ffi;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::{ptr, slice};
 
@@ -26,15 +26,24 @@ pub(super) struct RawThread {
     header: [u8; 8],
     pub top: *mut Val<'static>,
     pub base: *mut Val<'static>,
-    global: *mut c_void,
+    /// The VM's state starts with its strings.
+    pub strings: *const Strings,
     /// Its base, its function, and the end of its room.
     pub frame: *const [*mut Val<'static>; 3],
 }
 
 #[repr(C)]
-struct RawString {
-    header: [u64; 2],
-    hash: u32,
+pub(super) struct Strings {
+    pub buckets: *const *const RawString,
+    pub count: u32,
+    pub bucket_count: c_int,
+}
+
+#[repr(C)]
+pub(super) struct RawString {
+    header: u64,
+    pub next_in_bucket: *const RawString,
+    pub hash: u32,
     length: u32,
 }
 
@@ -103,7 +112,7 @@ impl<'a> Val<'a> {
         (self.tagged >> 32) as c_int
     }
 
-    fn pointer<T>(self) -> *mut T {
+    pub(super) fn pointer<T>(self) -> *mut T {
         ptr::with_exposed_provenance_mut(self.bits as usize)
     }
 
@@ -195,9 +204,10 @@ impl<'a> Table<'a> {
         unsafe { (*self.raw).frozen != 0 }
     }
 
-    /// Its identity, or 0.
-    pub fn metatable(self) -> usize {
-        unsafe { (*self.raw).metatable.addr() }
+    #[inline]
+    pub fn metatable(self) -> Option<Table<'a>> {
+        let raw = unsafe { (*self.raw).metatable };
+        (!raw.is_null()).then_some(Table { raw, vm: PhantomData })
     }
 
     /// The size of the list part, gaps included.
@@ -256,7 +266,23 @@ impl<'a> Table<'a> {
                 (*node).link = (*node).link & !15 | ffi::LUA_TSTRING;
                 (*self.raw).absent_metamethods = 0;
             },
-            None => self.set_slowly(stack, key, value),
+            None => {
+                stack.charge_for_chain(unsafe { self.chain_length(key) }, 0);
+                self.set(stack, key, value)
+            }
+        }
+    }
+
+    /// How many nodes Luau may pass in adding a key: those of the chain that runs through the key's home.
+    unsafe fn chain_length(self, key: Val) -> usize {
+        unsafe {
+            if key.tag() != ffi::LUA_TSTRING {
+                return 0;
+            }
+            let home = self.home(key.bits);
+            let is_text = (*home).link & 15 == ffi::LUA_TSTRING && !(*home).value.is_nil();
+            let next = |node: &*mut Node| ((**node).link >> 4 != 0).then(|| node.offset(((**node).link >> 4) as isize));
+            std::iter::successors(Some(if is_text { self.home((*home).key_bits) } else { home }), next).count()
         }
     }
 
@@ -295,26 +321,26 @@ impl<'a> Table<'a> {
         if at < self.element_count() && !unsafe { is_black(self.raw) } {
             unsafe { *(*self.raw).elements.add(at) = value.rebound() }
         } else {
-            self.set_slowly(stack, Val::of_number((at + 1) as f64), value);
+            self.set(stack, Val::of_number((at + 1) as f64), value);
         }
     }
 
     #[inline(never)]
-    fn set_slowly(self, stack: Stack<'a>, key: Val<'a>, value: Val<'a>) {
+    pub fn set(self, stack: Stack<'a>, key: Val<'a>, value: Val<'a>) {
         [self.value(), key, value].into_iter().for_each(|value| stack.push(value));
         stack.set(-3);
         stack.pop(1);
     }
 
     #[inline]
-    pub fn set_metatable(self, stack: Stack<'a>, known: Known) {
+    pub fn set_metatable(self, stack: Stack<'a>, metatable: Table<'a>) {
         if unsafe { is_black(self.raw) } {
             stack.push(self.value());
-            stack.push_known(known);
+            stack.push(metatable.value());
             stack.set_metatable(-2);
             return stack.pop(1);
         }
-        unsafe { (*self.raw).metatable = stack.known(known).table().expect("a metatable is a table").raw }
+        unsafe { (*self.raw).metatable = metatable.raw }
     }
 
     /// Makes the table like a new one with the same room. Its named part must be absent, or of two nodes or more.
@@ -354,6 +380,7 @@ pub(super) fn check(stack: Stack) {
     for (at, key) in KEYS.into_iter().enumerate() {
         stack.push_text(key);
         agrees &= stack.text(-1) == Some(key.as_bytes()) && table.field(stack.at(-1)).number() == Some(at as f64);
+        agrees &= stack.bucket_of(stack.at(-1)).any(|string| string.addr() == stack.identity(-1));
         stack.get(1);
         agrees &= unsafe { ffi::lua_tonumber(stack.raw, -1) } == at as f64;
     }

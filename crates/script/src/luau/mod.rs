@@ -10,6 +10,7 @@
 //!   run. Allocations are refused only inside [`Vm::resume`], which catches the exception.
 #![allow(unsafe_code)]
 
+mod collisions;
 mod keys;
 mod layout;
 mod stack;
@@ -45,6 +46,8 @@ pub enum Known {
     StateProxy,
     /// The metatable of decoded lists, which tells `[]` from `{}`.
     ListMark,
+    /// The metatable of the marks that record nulls.
+    MarkOfMarks,
     ErrorMeta,
     World,
     Next,

@@ -195,6 +195,12 @@ impl<'a> Stack<'a> {
         (is_number != 0).then_some(number.into())
     }
 
+    /// The same for text, into which a number is changed.
+    pub fn coerced_text(self, slot: Slot) -> Option<&'a [u8]> {
+        unsafe { ffi::lua_tolstring(self.raw, slot, std::ptr::null_mut()) };
+        self.text(slot)
+    }
+
     #[inline]
     pub fn text(self, slot: Slot) -> Option<&'a [u8]> {
         self.at(slot).text()
@@ -207,6 +213,16 @@ impl<'a> Stack<'a> {
     #[inline]
     pub fn known(self, known: Known) -> Val<'a> {
         self.shared.known[known as usize].get()
+    }
+
+    #[inline]
+    pub fn known_table(self, known: Known) -> Table<'a> {
+        self.known(known).table().expect("the caller names a table")
+    }
+
+    #[inline]
+    pub fn is_known(self, table: Table<'a>, known: Known) -> bool {
+        table.value().identity() == self.known(known).identity()
     }
 
     #[inline]
@@ -226,11 +242,6 @@ impl<'a> Stack<'a> {
     #[inline]
     pub fn push_number(self, value: f64) {
         self.push(Val::of_number(value));
-    }
-
-    pub fn push_text(self, text: impl AsRef<[u8]>) {
-        let text = text.as_ref();
-        unsafe { ffi::lua_pushlstring_(self.raw, text.as_ptr().cast(), text.len()) }
     }
 
     #[inline]

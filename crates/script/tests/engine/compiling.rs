@@ -81,7 +81,6 @@ fn a_change_that_deploy_cannot_see_fails_when_it_runs() {
         ("", "getmetatable('').__index = {}"),
         ("", "getmetatable(vector.zero).__index = nil"),
         ("", "getmetatable(world).__index = nil"),
-        ("", "getmetatable(world.all({})).__index = {}"),
         ("", "getmetatable(select(2, pcall(world.read))).__tostring = nil"),
     ] {
         assert_error(Rig::module(&with_variable(declaration, body), json!({})).run(), Code::ScriptError, "self.state");

@@ -1,71 +1,16 @@
-//! Turns [`Packed`] values into Luau values and back.
+//! Turns Luau values into [`Packed`] ones, or says why and where it cannot.
 
+use super::marks::Mark;
+use super::{TABLE_COST, VALUE_COST, decode, excerpt};
+use crate::failure;
 use crate::luau::{Kind, Known, Stack, Table, Val};
 use crate::meter::Stop;
-use crate::records;
 use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
-use lanternfall_model::packed::{Elements, Fields, Writer};
-use lanternfall_model::{Code, Error, Packed, Value};
+use lanternfall_model::packed::Writer;
+use lanternfall_model::{Code, Error, Packed, Set, Value};
 use smallvec::SmallVec;
 use std::fmt::Display;
 use std::sync::LazyLock;
-
-const VALUE_COST: usize = 15;
-const TABLE_COST: usize = 30;
-/// Longer text counts as memory even if the VM already holds it, because it can make a single step slow.
-const LONG_TEXT_BYTES: usize = 1 << 10;
-
-/// Makes a private copy of an encoded value.
-#[inline(always)]
-pub fn decode<'a>(stack: Stack<'a>, bytes: &[u8]) -> Result<Val<'a>, Stop> {
-    Ok(match Value::read(bytes) {
-        Value::Nil => Val::NIL,
-        Value::Bool(value) => Val::of_bool(value),
-        Value::Number(value) => Val::of_number(value),
-        Value::Text(text) => {
-            if text.len() > LONG_TEXT_BYTES {
-                stack.meter().allocated(text.len(), true);
-            }
-            stack.new_text(text)
-        }
-        Value::List(elements) => decode_list(stack, elements)?.value(),
-        Value::Map(fields) => decode_map(stack, fields)?.value(),
-    })
-}
-
-fn decode_list<'a>(stack: Stack<'a>, elements: Elements) -> Result<Table<'a>, Stop> {
-    let count = elements.count();
-    stack.meter().work(TABLE_COST + count * VALUE_COST)?;
-    let list = records::list(stack, count);
-    for (at, element) in elements.enumerate() {
-        list.set_element(stack, at, decode(stack, element)?);
-    }
-    Ok(list)
-}
-
-pub fn decode_map<'a>(stack: Stack<'a>, fields: Fields) -> Result<Table<'a>, Stop> {
-    let count = fields.count();
-    stack.meter().work(TABLE_COST + count * 3 * VALUE_COST)?;
-    let map = records::map(stack, count);
-    for (key, value) in fields.filter(|(_, value)| !value.is_empty()) {
-        map.insert(stack, stack.key(key), decode(stack, value)?);
-    }
-    Ok(map)
-}
-
-#[inline]
-pub fn push(stack: Stack, bytes: &[u8]) -> Result<(), Stop> {
-    stack.push(decode(stack, bytes)?);
-    Ok(())
-}
-
-/// Pushes a table that is encoded as a list even when it is empty or has gaps.
-pub fn push_list(stack: Stack, capacity: usize) {
-    // Not a record, because a script's top-level code gets here too, and has no end at which to give one back.
-    let list = stack.new_table(capacity, 0);
-    list.set_metatable(stack, Known::ListMark);
-    stack.push(list.value());
-}
 
 #[derive(Debug)]
 enum Cause {
@@ -73,6 +18,9 @@ enum Cause {
     NotFinite,
     NotUtf8,
     Keys,
+    Gap(usize),
+    Metatable,
+    SecondName,
     Cycle,
     SelfProxy,
     StateProxy,
@@ -117,6 +65,14 @@ impl Refusal {
             Cause::NotFinite => "is not a finite number",
             Cause::NotUtf8 => "is not UTF-8 text",
             Cause::Keys => "must be either a list without gaps or a table whose keys are all strings",
+            Cause::Gap(index) => &format!(
+                "has a gap at [{index}]; keep a list without gaps (use false for an empty place, or table.remove), or \
+                 use strings as keys"
+            ),
+            Cause::Metatable => "has a metatable, which would not be stored; keep plain data in self.state",
+            Cause::SecondName => {
+                "is stored under another name too, and the two would come apart; store a table.clone of it, or its key"
+            }
             Cause::Cycle => "contains itself",
             Cause::SelfProxy => "is self; pass self.id or self.state",
             Cause::StateProxy => "is self.state itself; store table.clone(self.state)",
@@ -141,13 +97,34 @@ pub fn encode<'a>(
     match value.kind() {
         Kind::Nil => Ok(Packed::NIL),
         Kind::Bool => Ok(BOOLS[usize::from(value.is_true())].clone()),
-        _ => write(stack, value, depth, state),
+        _ => write(stack, value, depth, state, None),
     }
 }
 
-fn write<'a>(stack: Stack<'a>, value: Val<'a>, depth: usize, state: Option<&Packed>) -> Result<Packed, Box<Refusal>> {
+/// The tables of one state that have been encoded so far.
+#[derive(Default)]
+pub struct Met(Option<Set<usize>>);
+
+/// Encodes a field of `self.state`. The script goes on using the very tables that it stored, so this refuses any that
+/// would behave otherwise once they have been decoded again.
+#[inline(always)]
+pub fn encode_field<'a>(stack: Stack<'a>, value: Val<'a>, key: &str, met: &mut Met) -> Result<Packed, Error> {
+    let encoded = match value.kind() {
+        Kind::Table => write(stack, value, 1, None, Some(met)),
+        _ => encode(stack, value, 1, None),
+    };
+    encoded.map_err(|refusal| refusal.into_error(format_args!("self.state.{}", excerpt(key.as_bytes()))))
+}
+
+fn write<'a>(
+    stack: Stack<'a>,
+    value: Val<'a>,
+    depth: usize,
+    state: Option<&Packed>,
+    stored: Option<&mut Met>,
+) -> Result<Packed, Box<Refusal>> {
     let mut outcome = Ok(());
-    let packed = Packed::build(|writer| outcome = Encoder { stack, writer, state, depth }.value(value, None));
+    let packed = Packed::build(|writer| outcome = Encoder { stack, writer, state, stored, depth }.value(value, None));
     stack.meter().charge(packed.bytes().len() / 4);
     if packed.bytes().len() > VALUE_BYTES {
         outcome = Err(Cause::Large.into());
@@ -156,12 +133,19 @@ fn write<'a>(stack: Stack<'a>, value: Val<'a>, depth: usize, state: Option<&Pack
 }
 
 /// The tables that are being written, innermost first.
-struct Within<'a>(usize, Option<&'a Within<'a>>);
+struct Within<'a> {
+    identity: usize,
+    /// Whether it or one around it is frozen, and so is stored as a copy.
+    is_copied: bool,
+    outer: Option<&'a Within<'a>>,
+}
 
 struct Encoder<'a, 'w> {
     stack: Stack<'a>,
     writer: &'w mut Writer,
     state: Option<&'w Packed>,
+    /// Given if the value is being stored.
+    stored: Option<&'w mut Met>,
     depth: usize,
 }
 
@@ -208,8 +192,18 @@ impl<'a> Encoder<'a, '_> {
         if identity == stack.known(Known::SelfProxy).identity() {
             return Err(Cause::SelfProxy.into());
         }
-        if std::iter::successors(within, |outer| outer.1).any(|outer| outer.0 == identity) {
+        if std::iter::successors(within, |it| it.outer).any(|it| it.identity == identity) {
             return Err(Cause::Cycle.into());
+        }
+        let (mark, is_copied) = (Mark::of(stack, table), table.is_frozen() || within.is_some_and(|it| it.is_copied));
+        if let Some(Met(met)) = &mut self.stored {
+            // An error's metatable only shows it as text, and scripts keep errors.
+            if matches!(mark, Mark::Foreign) && !failure::is_error(stack, table) {
+                return Err(Cause::Metatable.into());
+            }
+            if !is_copied && !met.get_or_insert_default().insert(identity) {
+                return Err(Cause::SecondName.into());
+            }
         }
         let mut fields: SmallVec<[(Val, Val); 8]> = SmallVec::new();
         let (mut elements, mut last_index, mut key_bytes) = (0, 0, 0);
@@ -228,43 +222,85 @@ impl<'a> Encoder<'a, '_> {
                 _ => return Err(Cause::Keys.into()),
             }
         }
-        let fields = &mut fields[..];
         let sort_cost = fields.len() * 8 * fields.len().max(1).ilog2() as usize;
         let cost = TABLE_COST + (elements + fields.len()) * 3 * VALUE_COST + sort_cost;
         stack.meter().work(cost).map_err(Cause::Stopped)?;
-        let marked = table.metatable() == stack.known(Known::ListMark).identity();
-        if elements > 0 && (!fields.is_empty() || (elements < last_index && !marked)) {
+        if elements > 0 && !fields.is_empty() {
             return Err(Cause::Keys.into());
         }
-        if key_bytes.max(last_index) > VALUE_BYTES {
+        if key_bytes > VALUE_BYTES {
             return Err(Cause::Large.into());
         }
-        let within = &Within(identity, within);
+        let within = &Within { identity, is_copied, outer: within };
         self.depth += 1;
-        if elements > 0 || (marked && fields.is_empty()) {
-            self.writer.list();
-            stack.meter().charge((last_index - elements) * VALUE_COST);
-            for index in 1..=last_index {
-                let element = stack.element(table, index);
-                self.nested(element, within).map_err(|refusal| refusal.inside(format_args!("[{index}]")))?;
-            }
-        } else {
-            self.writer.map();
-            fields.sort_unstable_by_key(|(key, _)| key.text());
-            for (key, value) in fields {
-                let key = key.utf8().ok_or(Cause::NotUtf8)?.as_bytes();
-                self.writer.chunk(key);
-                self.nested(*value, within).map_err(|refusal| refusal.inside(format_args!(".{}", excerpt(key))))?;
-            }
+        match mark {
+            Mark::List(nulls) if fields.is_empty() => self.list(table, last_index, nulls, within)?,
+            _ if elements > 0 => self.list(table, last_index, &[], within)?,
+            Mark::Map(nulls) => self.map(table, &mut fields, nulls.map(|(key, _)| key), within)?,
+            _ => self.map(table, &mut fields, std::iter::empty(), within)?,
         }
         self.depth -= 1;
         Ok(())
     }
 
+    /// A script cannot make a gap. The `nulls` that the list came with stay until they are filled.
+    fn list(&mut self, list: Table<'a>, last_index: usize, nulls: &[u8], within: &Within) -> Result<(), Box<Refusal>> {
+        self.writer.list();
+        self.stack.meter().charge(nulls.len() * VALUE_COST);
+        let kept_places = if nulls.last() == Some(&1) { nulls.len() } else { 0 };
+        for index in 1..=last_index.max(kept_places) {
+            let element = self.stack.element(list, index);
+            if element.is_nil() && index < last_index && nulls.get(index - 1) != Some(&1) {
+                return Err(Cause::Gap(index).into());
+            }
+            let written = self.nested(list, Val::of_number(index as f64), element, within);
+            written.map_err(|refusal| refusal.inside(format_args!("[{index}]")))?;
+        }
+        Ok(())
+    }
+
+    /// `nulls` are the keys, in order, that were null when the table was decoded.
+    fn map(
+        &mut self,
+        map: Table<'a>,
+        fields: &mut [(Val<'a>, Val<'a>)],
+        nulls: impl Iterator<Item = &'a [u8]>,
+        within: &Within,
+    ) -> Result<(), Box<Refusal>> {
+        self.writer.map();
+        fields.sort_unstable_by_key(|(key, _)| key.text());
+        let mut nulls = nulls.peekable();
+        for &mut (key, value) in fields {
+            let name = key.utf8().ok_or(Cause::NotUtf8)?.as_bytes();
+            while let Some(null) = nulls.next_if(|null| *null <= name) {
+                if null != name {
+                    self.null_field(null);
+                }
+            }
+            self.writer.chunk(name);
+            let written = self.nested(map, key, value, within);
+            written.map_err(|refusal| refusal.inside(format_args!(".{}", excerpt(name))))?;
+        }
+        nulls.for_each(|null| self.null_field(null));
+        Ok(())
+    }
+
+    fn null_field(&mut self, key: &[u8]) {
+        self.stack.meter().charge(VALUE_COST);
+        self.writer.chunk(key);
+        self.writer.chunk(&[]);
+    }
+
+    /// Writes `parent[key]`, which is `value`.
     #[inline(always)]
-    fn nested(&mut self, value: Val<'a>, within: &Within) -> Result<(), Box<Refusal>> {
-        let opened = self.writer.open();
+    fn nested(&mut self, parent: Table<'a>, key: Val<'a>, value: Val<'a>, within: &Within) -> Result<(), Box<Refusal>> {
+        let (opened, start) = (self.writer.open(), self.writer.bytes().len());
         self.value(value, Some(within))?;
+        // A module's constant is frozen, and what later events decode is not. So this event gets such a copy too.
+        if value.table().is_some_and(Table::is_frozen) && self.stored.is_some() && !within.is_copied {
+            let copy = decode(self.stack, &self.writer.bytes()[start..]).map_err(Cause::Stopped)?;
+            parent.set(self.stack, key, copy);
+        }
         self.writer.close(opened);
         Ok(())
     }
@@ -277,55 +313,4 @@ fn height(bytes: &[u8]) -> usize {
         _ => None,
     };
     tallest.map_or(0, |height| height + 1)
-}
-
-/// The start of a script's text, for a message.
-pub fn excerpt(text: &[u8]) -> impl Display {
-    String::from_utf8_lossy(&text[..text.len().min(64)])
-}
-
-/// Whether a script could not tell two values apart: it sees no nulls, and `[]` is `{}`.
-#[inline]
-pub fn look_alike(one: &[u8], other: &[u8]) -> bool {
-    match (Value::read(one), Value::read(other)) {
-        (Value::Bool(one), Value::Bool(other)) => one == other,
-        (Value::Number(one), Value::Number(other)) => one == other,
-        values => one == other || tables_look_alike(values),
-    }
-}
-
-fn tables_look_alike(values: (Value, Value)) -> bool {
-    fn present<'a>(fields: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
-        fields.filter(|(_, value)| !value.is_empty())
-    }
-    match values {
-        (Value::List(mut one), Value::List(mut other)) => loop {
-            match (one.next(), other.next()) {
-                (None, None) => break true,
-                (one, other) if look_alike(one.unwrap_or_default(), other.unwrap_or_default()) => {}
-                _ => break false,
-            }
-        },
-        (Value::Map(one), Value::Map(other)) => {
-            present(one).count() == present(other).count()
-                && present(one).zip(present(other)).all(|(one, other)| one.0 == other.0 && look_alike(one.1, other.1))
-        }
-        (Value::List(mut list), Value::Map(map)) | (Value::Map(map), Value::List(mut list)) => {
-            list.all(<[u8]>::is_empty) && present(map).next().is_none()
-        }
-        _ => false,
-    }
-}
-
-/// Freezes the table on top and every table in it. It must have been encoded, so it is small and has no cycle.
-pub fn freeze_encoded(stack: Stack) {
-    stack.reserve(3);
-    stack.freeze(-1);
-    let mut cursor = 0;
-    while stack.next_entry(-1, &mut cursor) {
-        if stack.kind(-1) == Kind::Table {
-            freeze_encoded(stack);
-        }
-        stack.pop(2);
-    }
 }

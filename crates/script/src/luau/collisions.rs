@@ -1,0 +1,50 @@
+//! Charges for strings that collide.
+//!
+//! Luau's hash of a string has no seed, so anyone can choose thousands with one hash. Each then costs a walk past all
+//! the others, both in the VM's table of strings and in a table that has them as keys. One value can hold enough to
+//! stall a node, so every string and key that the engine makes pays for the chain that it met.
+
+use super::layout::{RawString, RawThread};
+use super::{Stack, Val};
+use mlua::ffi;
+
+/// Chance makes no longer chain, so honest work costs the same whatever else the VM holds.
+const FREE_LINKS: usize = 16;
+/// Luau's step to the next string or node, and ours in counting it.
+const LINK_COST: usize = 8;
+
+impl<'a> Stack<'a> {
+    #[inline]
+    pub fn push_text(self, text: impl AsRef<[u8]>) {
+        self.intern(text.as_ref());
+    }
+
+    fn intern(self, text: &[u8]) {
+        let strings = unsafe { (*self.raw.cast::<RawThread>()).strings };
+        let before = unsafe { (*strings).count };
+        unsafe { ffi::lua_pushlstring_(self.raw, text.as_ptr().cast(), text.len()) };
+        // Luau has passed the whole bucket for a new string, and stopped at an old one.
+        let (string, is_new) = (self.at(-1), unsafe { (*strings).count } != before);
+        let passed = self.bucket_of(string).take_while(|other| is_new || other.addr() != string.identity());
+        self.charge_for_chain(passed.count(), text.len());
+    }
+
+    /// The strings that share a bucket with this one, in Luau's order.
+    #[inline]
+    pub(super) fn bucket_of(self, string: Val<'a>) -> impl Iterator<Item = *const RawString> {
+        let present = |string: *const RawString| (!string.is_null()).then_some(string);
+        let first = unsafe {
+            let strings = &*(*self.raw.cast::<RawThread>()).strings;
+            *strings.buckets.add((*string.pointer::<RawString>()).hash as usize & (strings.bucket_count as usize - 1))
+        };
+        std::iter::successors(present(first), move |string| present(unsafe { (**string).next_in_bucket }))
+    }
+
+    /// `bytes` is how much may have been compared at each link.
+    #[inline]
+    pub(super) fn charge_for_chain(self, links: usize, bytes: usize) {
+        if links > FREE_LINKS {
+            self.meter().charge(links * (LINK_COST + bytes / 16));
+        }
+    }
+}
