@@ -118,14 +118,11 @@ impl Owner {
         let mut handler = Handler::new(Start::clone(&saved.start), script, true);
         (handler.id, handler.is_logged, handler.has_logged_start) = (id, true, true);
         (handler.progress, handler.frame) = (saved.progress.clone(), Frame::ToReplay(saved.clone()));
-        let Start { event, origin, is_init, .. } = &saved.start.as_ref();
-        origin.iter().for_each(|origin| self.restore_origin(origin));
+        saved.start.origin.iter().for_each(|origin| self.restore_origin(origin));
         for name in &handler.progress.locks {
             self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
         }
-        if *is_init && self.object_of(&handler).is_some() {
-            self.queues.park(&event.object);
-        }
+        self.timer_began(&saved.start);
         self.handlers.last_id = id;
         self.keep(Box::new(handler));
     }
@@ -442,13 +439,10 @@ impl Owner {
         if handler.is_logged {
             self.record(Effect::Finish { handler: handler.id }, cx);
         }
+        self.timer_ended(&handler.start, outcome.as_ref().err(), cx);
         if let Some(origin) = handler.start.origin.take() {
             let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });
             self.answer(origin, outcome, (!had_effect && !handler.is_logged).then_some(handler.needs), cx);
-        }
-        if handler.start.is_init && self.object_of(handler).is_some() {
-            let creator = self.ahead.kinds[handler.start.kind as usize].creator.clone();
-            self.unpark(&handler.start.event.object, &creator, cx.link.now);
         }
     }
 

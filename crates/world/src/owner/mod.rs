@@ -18,6 +18,7 @@ mod gate;
 mod guests;
 mod handlers;
 mod holds;
+mod init;
 mod keys;
 mod listing;
 mod order;
@@ -303,7 +304,9 @@ impl Owner {
     pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {
         let Ledger { holds, verdicts, plans, outbox, objects, .. } = &self.ahead;
         let count = |count: usize| count as u64;
-        gauges.queued_tasks += count(self.queues.len() + self.readers.waiting());
+        // An object whose `_init` has failed is parked, but what it waits for is a timer.
+        let queued = self.queues.len().saturating_sub(self.timers.retries.len());
+        gauges.queued_tasks += count(queued + self.readers.waiting());
         gauges.suspended_handlers += count(self.handlers.len());
         gauges.gated_outputs += count(self.gate.len());
         gauges.unsaved_bytes += count(self.unsaved_bytes + self.entry.len());

@@ -285,7 +285,10 @@ impl Owner {
                 if let Some(kind) = self.ahead.objects.get(&object).map(|object| object.kind) {
                     self.log_line(kind, &object, true, error.to_string(), cx);
                 }
-                self.cancel_timer(&object, &name, cx);
+                match name == INIT_TIMER {
+                    true => self.init_failed(&object, &error, cx),
+                    false => self.cancel_timer(&object, &name, cx),
+                }
             }
             Work::Watch { .. } => unreachable!("only a script can have set a watch"),
         }

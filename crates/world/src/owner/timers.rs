@@ -1,23 +1,44 @@
-//! Timers, on the shard's clock. `_init` is one too, so that it survives a failover like any other.
+//! Timers, on the shard's clock. A repeating one keeps its beat, and runs one tick at a time.
 
 use super::Owner;
 use super::handlers::Handler;
+use super::init::Retries;
 use super::queue::Work;
 use crate::context::Context;
 use crate::ledger::{Effect, INIT_TIMER, Start, Timer};
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Error, Map, Name};
 use lanternfall_script::Invocation;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, hash_map::Entry};
 
-/// An alarm for each timer that is not yet queued: when, whose and which.
-///
-/// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
 #[derive(Default)]
-pub struct Timers(BTreeSet<(u64, Name, Name)>);
+pub struct Timers {
+    /// One for each timer that is neither queued nor waiting for its last tick: when, whose and which.
+    ///
+    /// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
+    alarms: BTreeSet<(u64, Name, Name)>,
+    /// By object, life and timer.
+    running: Map<(Name, u32, Name), Running>,
+    pub retries: Retries,
+}
+
+/// The handlers of one timer that have not ended.
+#[derive(Default)]
+struct Running {
+    count: usize,
+    /// Whether a tick has come due meanwhile.
+    is_awaited: bool,
+}
+
+/// Where a handler counts as running, if a timer started it.
+#[inline]
+fn timer_of(Start { event, life, origin, is_init, .. }: &Start) -> Option<(Name, u32, Name)> {
+    let has_no_sender = origin.is_none() && event.from.is_none() && event.view.is_none();
+    (has_no_sender && !is_init).then(|| (event.object.clone(), *life, event.name.clone()))
+}
 
 impl Timers {
     pub fn next_ms(&self) -> Option<u64> {
-        self.0.first().map(|(due_ms, ..)| *due_ms)
+        self.alarms.first().map(|(due_ms, ..)| *due_ms)
     }
 }
 
@@ -26,8 +47,8 @@ impl Owner {
         let plans = self.ahead.plans.iter();
         let timers = plans
             .flat_map(|(id, plans)| plans.timers.iter().map(|timer| (timer.due_ms, id.clone(), timer.name.clone())));
-        self.timers.0 = timers.collect();
-        for (_, id, _) in self.timers.0.iter().filter(|(_, _, name)| *name == INIT_TIMER) {
+        self.timers.alarms = timers.collect();
+        for (_, id, _) in self.timers.alarms.iter().filter(|(_, _, name)| *name == INIT_TIMER) {
             self.queues.park(id);
         }
     }
@@ -39,7 +60,7 @@ impl Owner {
     /// Says whether there is such a timer.
     fn disarm(&mut self, id: &Name, name: &Name) -> bool {
         let due_ms = self.timer(id, name).map(Timer::alarm_ms);
-        due_ms.map(|due_ms| self.timers.0.remove(&(due_ms, id.clone(), name.clone()))).is_some()
+        due_ms.map(|due_ms| self.timers.alarms.remove(&(due_ms, id.clone(), name.clone()))).is_some()
     }
 
     pub(super) fn set_timer(&mut self, id: &Name, mut timer: Timer, cx: &Context) {
@@ -50,7 +71,7 @@ impl Owner {
             _ => {
                 self.disarm(id, &timer.name);
                 timer.alarm_lead_ms = 0;
-                self.timers.0.insert((timer.due_ms, id.clone(), timer.name.clone()));
+                self.timers.alarms.insert((timer.due_ms, id.clone(), timer.name.clone()));
             }
         }
         self.record(Effect::Timer { id: id.clone(), timer }, cx);
@@ -63,18 +84,10 @@ impl Owner {
     }
 
     pub(super) fn drop_timers(&mut self, id: &Name) {
+        self.timers.retries.forget(id);
         for timer in self.ahead.plans.get(id).iter().flat_map(|plans| &plans.timers) {
-            self.timers.0.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
+            self.timers.alarms.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
         }
-    }
-
-    /// The object's events wait until its `_init` has ended.
-    pub(super) fn plan_init(&mut self, id: &Name, cx: &Context) {
-        let timer = Timer { name: INIT_TIMER, due_ms: 0, every_ms: None, args: Packed::NIL, alarm_lead_ms: 0 };
-        self.record(Effect::Timer { id: id.clone(), timer }, cx);
-        self.queues.park(id);
-        let queue = self.queue_of(id).expect("it was just made");
-        self.queues.push(queue, Work::Timer { object: id.clone(), name: INIT_TIMER, due_ms: 0 }, cx.link.now);
     }
 
     pub(super) fn fire_timers(&mut self, cx: &Context) {
@@ -82,13 +95,13 @@ impl Owner {
             if self.timers.next_ms().is_none_or(|due_ms| due_ms > self.clock_ms) {
                 return;
             }
-            let (_, object, name) = self.timers.0.pop_first().expect("just seen");
+            let (_, object, name) = self.timers.alarms.pop_first().expect("just seen");
             let mut timers = self.ahead.plans.get_mut(&object).into_iter().flat_map(|plans| &mut plans.timers);
             let timer = timers.find(|timer| timer.name == name).expect("an alarm goes with its timer");
             let due_ms = timer.due_ms;
             timer.alarm_lead_ms = 0;
             if due_ms > self.clock_ms {
-                self.timers.0.insert((due_ms, object, name));
+                self.timers.alarms.insert((due_ms, object, name));
                 continue;
             }
             let queue = self.queue_of(&object).expect("timers go with their object");
@@ -115,21 +128,56 @@ impl Owner {
         match timer.every_ms {
             // Missed ticks fire once, and the timer keeps its beat.
             Some(every_ms) => {
+                if let Some(running) = self.timers.running.get_mut(&(id.clone(), life, name.clone())) {
+                    running.is_awaited = true;
+                    return None;
+                }
                 let due_ms = due_ms + (self.clock_ms - due_ms + 1).next_multiple_of(every_ms);
                 self.set_timer(&id, Timer { due_ms, ..timer.clone() }, cx);
             }
             None => self.cancel_timer(&id, &name, cx),
         }
         if is_init && !script.has_handler("_init") {
-            self.unpark(&id, &self.ahead.kinds[kind as usize].creator.clone(), cx.link.now);
+            self.init_succeeded(&id, cx);
             return None;
         }
         let name = if is_init { Name::new_static("_init") } else { name };
         let event = Invocation { object: id, name, args: timer.args, ..Invocation::default() };
-        Some(Handler::new(
-            Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init },
-            script,
-            true,
-        ))
+        let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init };
+        self.timer_began(&start);
+        Some(Handler::new(start, script, true))
+    }
+
+    /// A handler has begun, here or under an earlier owner. It may be a timer's.
+    pub(super) fn timer_began(&mut self, start: &Start) {
+        if let Some(timer) = timer_of(start) {
+            self.timers.running.entry(timer).or_default().count += 1;
+        } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
+            self.queues.park(&start.event.object);
+        }
+    }
+
+    /// Any handler has ended, and its caller has not yet been answered.
+    #[inline]
+    pub(super) fn timer_ended(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
+        if let Some(timer) = timer_of(start) {
+            self.let_next_tick_go(timer);
+        } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
+            match error {
+                None => self.init_succeeded(&start.event.object, cx),
+                Some(error) => self.init_failed(&start.event.object, error, cx),
+            }
+        }
+    }
+
+    fn let_next_tick_go(&mut self, timer: (Name, u32, Name)) {
+        let Entry::Occupied(mut running) = self.timers.running.entry(timer) else { return };
+        running.get_mut().count -= 1;
+        if running.get().count == 0
+            && let ((id, _, name), Running { is_awaited: true, .. }) = running.remove_entry()
+            && let Some(alarm_ms) = self.timer(&id, &name).map(Timer::alarm_ms)
+        {
+            self.timers.alarms.insert((alarm_ms, id, name));
+        }
     }
 }
