@@ -329,26 +329,59 @@ paths:
                   unreachable: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The live tokens, without their secrets. Operators only.
+      parameters:
+        - { name: after, in: query, description: An earlier answer's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: A page of tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens, next]
+                properties:
+                  next: { type: [string, "null"] }
+                  tokens:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/Holder"
+                      required: [id, made_by, unix_ms]
+                      properties: { id: { type: string }, made_by: { type: [string, "null"] }, unix_ms: { type: [integer, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: issueToken
       summary: Make a token. Operators only.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Holder" } } } }
       responses:
-        "200":
-          description: The token, and an id that names it without giving it away.
-          content:
-            application/json:
-              schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
+        "200": { $ref: "#/components/responses/Token" }
         default: { $ref: "#/components/responses/Error" }
   /v1/tokens/{id}:
     delete:
       operationId: revokeToken
-      summary: Revoke a token on every node, and end its connections. Operators only.
-      parameters:
-        - { name: id, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{16}$" } }
-        - $ref: "#/components/parameters/timeout"
+      summary: Revoke a token and all that were made with it, short of the caller's own. Operators only.
+      parameters: [$ref: "#/components/parameters/token", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: The ids of the tokens that have ended.
+          content:
+            application/json:
+              schema: { type: object, required: [revoked], properties: { revoked: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{id}/rotate:
+    post:
+      operationId: rotateToken
+      summary: Replace a token with a new one for the same holder. The tokens that it made keep working. Operators only.
+      parameters: [$ref: "#/components/parameters/token", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        description: Needed only for a token that is not listed.
+        content: { application/json: { schema: { $ref: "#/components/schemas/Holder" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Token" }
         default: { $ref: "#/components/responses/Error" }
   /v1/whoami:
     get:
@@ -391,7 +424,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: This node's metrics. Operators only.
+      summary: This node's metrics. Needs a metrics token or an operator's.
       responses:
         "200": { description: Prometheus text., content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -418,6 +451,7 @@ components:
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     region: { name: region, in: path, required: true, schema: { type: string } }
+    token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
     key:
       name: Idempotency-Key
       in: header
@@ -431,6 +465,11 @@ components:
     since: { name: since_ms, in: query, description: Unix time., schema: { type: integer } }
   responses:
     Done: { description: Done., content: { application/json: { schema: { type: object, maxProperties: 0 } } } }
+    Token:
+      description: The token, and an id that names it without giving it away.
+      content:
+        application/json:
+          schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
     Deployed:
       description: Saved.
       content:
@@ -462,7 +501,7 @@ components:
     Holder:
       type: object
       required: [role, name]
-      properties: { role: { enum: [operator, game, creator] }, name: { type: string } }
+      properties: { role: { enum: [operator, game, creator, metrics] }, name: { type: string } }
     NewObject:
       type: object
       additionalProperties: false

@@ -165,9 +165,14 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 
         let cluster = Cluster::start_in(folder, &[]);
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
-        for (token, status) in [("kept", 200), ("revoked", 401)] {
+        let status = |token: &str| {
             let bearer = format!("Bearer {}", get(&cluster, "tokens")["state"][token]["token"].as_str().unwrap());
-            assert_eq!(cluster.request(1, "GET", "/v1/whoami", &[("authorization", &bearer)], "").0, status);
+            cluster.request(1, "GET", "/v1/whoami", &[("authorization", &bearer)], "").0
+        };
+        assert_eq!((status("kept"), status("revoked")), (200, 401));
+        if archive.ends_with("world-0.1.0.tar.gz") {
+            cluster.ok(1, "DELETE", "/v1/tokens/unlisted", "");
+            assert_eq!(status("kept"), 401);
         }
         // The other members would make up for a file that one could not read.
         assert!(!format!("{:?}", node_files(cluster.dir())).contains("damaged-"));

@@ -1,15 +1,16 @@
 //! What every request shares: its token, deadline, key and body, and its way to an owner.
 
 use crate::failure::{Answer, Failure};
-use crate::{Gateway, keys};
+use crate::{Gateway, Grant, keys};
 use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, Query};
-use axum::http::{StatusCode, header, request::Parts};
+use axum::http::{HeaderMap, StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Extra, Key, Op, Reply};
+use lanternfall_model::tokens::{TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
@@ -25,7 +26,8 @@ const BOM: &[u8] = "\u{feff}".as_bytes();
 pub struct Caller {
     pub gateway: Arc<Gateway>,
     pub holder: Principal,
-    pub token_id: u64,
+    pub token_id: TokenId,
+    pub asker: Option<TokenId>,
     pub key: Option<Key>,
     timeout_ms: Option<u32>,
 }
@@ -44,17 +46,22 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     }
 }
 
-fn bearer_token(parts: &Parts) -> Option<&str> {
-    let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+pub fn identify(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, TokenId)> {
+    bearer_token(headers)
+        .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
+        .and_then(|token| gateway.config.tokens.identify(token))
+        .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 impl Caller {
     fn new(parts: &Parts, deadline: Deadline, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        let grant = bearer_token(parts)
-            .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
-            .and_then(|token| gateway.config.tokens.check(token))
-            .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })?;
+        let (holder, token_id) = identify(&parts.headers, gateway)?;
+        let grant = Grant::new(holder, token_id)?;
         let timeout_ms = match deadline.timeout_ms {
             Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
             Some(ms) if ms > limits::TIMEOUT_MS.into() => {
@@ -63,7 +70,14 @@ impl Caller {
             ms => ms.map(|ms| ms as u32),
         };
         let key = parts.headers.get(keys::HEADER).map(keys::parse).transpose()?;
-        Ok(Caller { gateway: gateway.clone(), holder: grant.holder, token_id: grant.id, key, timeout_ms })
+        Ok(Caller {
+            gateway: gateway.clone(),
+            asker: grant.asker(),
+            holder: grant.holder,
+            token_id: grant.id,
+            key,
+            timeout_ms,
+        })
     }
 
     pub fn timeout_ms(&self) -> u32 {

@@ -94,14 +94,10 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     Ok(json!({ "nodes": nodes.collect::<Vec<_>>(), "shards": map.shards.len(), "map_version": map.version }))
 }
 
-/// Safe to repeat, as all of the directory's changes are.
-pub async fn administer(caller: &Caller, admin: Admin) -> Answer<Json<Value>> {
-    caller.read(MAP_OBJECT, Op::Admin(Box::new(admin))).await?;
-    Ok(Json(json!({})))
-}
-
+/// Safe to repeat.
 pub async fn drain(caller: Caller, Path(node): Path<NodeId>) -> Answer<Json<Value>> {
-    administer(&caller, Admin::Drain(node)).await
+    caller.read(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node)))).await?;
+    Ok(Json(json!({})))
 }
 
 pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {

@@ -14,13 +14,14 @@ mod log_ring;
 mod logs;
 mod metrics;
 mod objects;
+mod register;
 mod routes;
 mod scripts;
 mod tokens;
 mod watch;
 
 pub use log_ring::LogRing;
-pub use tokens::{Grant, Tokens};
+pub use tokens::{Grant, Tokens, claims_of};
 
 use lanternfall_client::{Client, ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};

@@ -2,11 +2,13 @@
 //!
 //! The core's counters and gauges are named after their fields, so a new field appears here by itself.
 
-use crate::caller::Caller;
+use crate::Shared;
+use crate::caller::identify;
 use crate::failure::Answer;
-use axum::http::header;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use lanternfall_model::Role;
+use lanternfall_model::{Code, tokens::TokenRole};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde_json::json;
@@ -108,9 +110,11 @@ impl Page {
     }
 }
 
-pub async fn scrape(caller: Caller) -> Answer {
-    caller.require(Role::Operator, "read metrics")?;
-    let status = caller.gateway.status().await?;
+pub async fn scrape(State(gateway): Shared, headers: HeaderMap) -> Answer {
+    if !matches!(identify(&headers, &gateway)?.0.role, TokenRole::Metrics | TokenRole::Operator) {
+        Err(Code::Denied.because("only a metrics token or an operator's can read metrics"))?;
+    }
+    let status = gateway.status().await?;
     let mut page = Page::default();
     page.fields("counter", "_total", &status.counters);
     page.fields("gauge", "", &status.gauges);
@@ -119,7 +123,7 @@ pub async fn scrape(caller: Caller) -> Answer {
     page.value("gauge", "lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>());
     let age_bounds = (1..).map(|bucket| (bucket * AGE_BUCKET_MS) as f64);
     page.histogram("lanternfall_replica_age_ms", age_bounds, &status.counters.ages, None);
-    let timings = caller.gateway.latency.timings();
+    let timings = gateway.latency.timings();
     let (bounds, sum_ms) = (LATENCY_BOUNDS_MS.into_iter(), timings.sum.as_secs_f64() * 1e3);
     page.histogram("lanternfall_http_request_ms", bounds, &timings.total, Some(sum_ms));
     page.value("counter", "process_cpu_seconds_total", cpu_seconds());

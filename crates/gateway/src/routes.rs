@@ -1,19 +1,14 @@
 //! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
 
-use crate::caller::{Caller, read_json};
-use crate::failure::{Answer, Failure};
-use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, scripts, tokens, watch};
-use axum::body::Body;
-use axum::extract::{Path, Request, State};
+use crate::failure::Failure;
+use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, register, scripts, watch};
+use axum::Router;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
-use lanternfall_model::protocol::Admin;
-use lanternfall_model::{Code, Name, Principal, Role};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use lanternfall_model::Code;
 use std::{sync::Arc, time::Instant};
 
 const OPENAPI: &str = include_str!("../openapi.yaml");
@@ -36,9 +31,10 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/logs", get(logs::recent))
         .route("/v1/logs/watch", get(logs::follow))
         .route("/v1/usage", get(logs::usage))
-        .route("/v1/tokens", post(issue_token))
-        .route("/v1/tokens/{id}", delete(revoke_token))
-        .route("/v1/whoami", get(whoami))
+        .route("/v1/tokens", get(register::list).post(register::make))
+        .route("/v1/tokens/{id}", delete(register::revoke))
+        .route("/v1/tokens/{id}/rotate", post(register::rotate))
+        .route("/v1/whoami", get(register::whoami))
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route(gather::PATH, post(gather::answer_peer))
@@ -78,31 +74,4 @@ async fn finish(State(gateway): Shared, request: Request, next: Next) -> Respons
         gateway.latency.record(started.elapsed());
     }
     response
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct NewToken {
-    role: Role,
-    name: Name,
-}
-
-async fn issue_token(caller: Caller, body: Body) -> Answer<Json<Value>> {
-    caller.require(Role::Operator, "make tokens")?;
-    let NewToken { role, name } = read_json(body).await?;
-    let (token, id) = caller.gateway.config.tokens.issue(&Principal { role, name })?;
-    Ok(Json(json!({ "token": token, "id": format!("{id:016x}") })))
-}
-
-/// Other nodes refuse the token as soon as the new map reaches them.
-async fn revoke_token(caller: Caller, Path(id): Path<String>) -> Answer<Json<Value>> {
-    caller.require(Role::Operator, "revoke tokens")?;
-    let id = tokens::revocable_id(&id)?;
-    let answer = cluster::administer(&caller, Admin::Revoke(id)).await?;
-    caller.gateway.config.tokens.revoke([id]);
-    Ok(answer)
-}
-
-async fn whoami(caller: Caller) -> Json<Value> {
-    Json(json!({ "role": caller.holder.role, "name": caller.holder.name, "id": format!("{:016x}", caller.token_id) }))
 }

@@ -1,119 +1,175 @@
 //! Bearer tokens: `role.name.id.signature`, signed with the cluster's secret so that any node can check one alone.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use lanternfall_model::{Code, Error, OPERATOR, Principal, Role, Set, check_name};
+use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
+use lanternfall_model::{Code, Error, OPERATOR, Principal, Set};
 use ring::hmac;
 use std::sync::RwLock;
 
-const ROLES: [(Role, &str); 3] = [(Role::Operator, "operator"), (Role::Game, "game"), (Role::Creator, "creator")];
-/// The id of the tokens that come from the secret alone. They cannot be revoked, because the nodes use them.
-const ROOT_ID: u64 = 0;
+/// The id that the root token shows.
+const ROOT_SHOWN: u64 = 0;
+/// The id of the nodes' own operator token.
+const NODES: u64 = 1;
+/// Signed in front of the claims of every token that the register knows. Older tokens lack it.
+const LISTED: &str = "listed:";
 
 /// What a good token says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     pub holder: Principal,
-    pub id: u64,
+    pub id: TokenId,
+}
+
+impl Grant {
+    pub(crate) fn new(TokenHolder { role, name }: TokenHolder, id: TokenId) -> Result<Grant, Error> {
+        let role = role.in_world().ok_or_else(|| Code::Denied.because("a metrics token can only read /metrics"))?;
+        Ok(Grant { holder: Principal { role, name }, id })
+    }
+
+    /// The token as the register knows it. What the nodes' own token makes has no maker.
+    pub fn asker(&self) -> Option<TokenId> {
+        Some(self.id).filter(|id| id.number != NODES)
+    }
 }
 
 pub struct Tokens {
     key: hmac::Key,
+    signer: u64,
     revoked: RwLock<Set<u64>>,
 }
 
 impl Tokens {
     pub fn new(secret: &[u8]) -> Tokens {
-        Tokens { key: hmac::Key::new(hmac::HMAC_SHA256, secret), revoked: RwLock::default() }
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        let signer = *hmac::sign(&key, b"signer").as_ref().first_chunk().expect("a tag has 32 bytes");
+        Tokens { key, signer: u64::from_le_bytes(signer), revoked: RwLock::default() }
     }
 
-    /// The cluster's own operator token, which is the same on every node and at every start.
+    /// Names the secret. It is also the root token's number, so that a backup which revokes one cluster's root token
+    /// spares another's.
+    pub fn signer(&self) -> u64 {
+        self.signer
+    }
+
+    /// A new cluster's first operator token.
     pub fn root(&self) -> String {
-        self.sign(format!("operator.{OPERATOR}.{ROOT_ID:016x}"))
+        self.sign("", format!("operator.{OPERATOR}.{ROOT_SHOWN:016x}"))
+    }
+
+    /// The operator token of a node's own clients. It is written nowhere, and cannot be revoked.
+    pub fn nodes(&self) -> String {
+        self.token_of(&Tokens::root_holder(), NODES)
+    }
+
+    pub fn root_holder() -> TokenHolder {
+        TokenHolder { role: TokenRole::Operator, name: OPERATOR.into() }
     }
 
     /// The token that nodes show each other. No client can get it, not even an operator.
     pub fn peer(&self) -> String {
-        self.sign("peer".into())
+        self.sign("", "peer".into())
     }
 
     pub fn check_peer(&self, token: &str) -> Result<(), Error> {
-        if self.verify(token)? == "peer" { Ok(()) } else { Err(Code::Denied.because("the token is not a node's")) }
+        match self.verify(token)? {
+            ("peer", false) => Ok(()),
+            _ => Err(Code::Denied.because("the token is not a node's")),
+        }
     }
 
-    /// A new token, with its id.
-    pub fn issue(&self, holder: &Principal) -> Result<(String, u64), Error> {
-        check_name("token holder", &holder.name)?;
-        if holder.role == Role::Creator && holder.name == OPERATOR {
-            return Err(Code::Invalid.because(format!("the creator name {OPERATOR:?} belongs to the operators")));
-        }
-        let (_, role) = ROLES.iter().find(|(role, _)| *role == holder.role).expect("every role is listed");
-        let id = getrandom::u64().expect("the system has randomness").max(ROOT_ID + 1);
-        Ok((self.sign(format!("{role}.{}.{id:016x}", holder.name)), id))
+    /// The token for one of the register's records.
+    pub(crate) fn token_of(&self, holder: &TokenHolder, number: u64) -> String {
+        self.sign(LISTED, format!("{}.{}.{number:016x}", holder.role.as_str(), holder.name))
     }
 
     pub fn check(&self, token: &str) -> Result<Grant, Error> {
-        let grant = parse(self.verify(token)?).ok_or_else(|| Code::Denied.because("the token is not a client's"))?;
-        if self.is_revoked(grant.id) {
-            return Err(Code::Denied.because("the token has been revoked"));
-        }
-        Ok(grant)
+        self.identify(token).and_then(|(holder, id)| Grant::new(holder, id))
     }
 
-    pub fn is_revoked(&self, id: u64) -> bool {
-        id != ROOT_ID && self.revoked.read().expect("no holder of the lock panics").contains(&id)
+    pub(crate) fn identify(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
+        let (claims, is_listed) = self.verify(token)?;
+        let (holder, shown) = parse(claims).ok_or_else(|| Code::Denied.because("the token is not a client's"))?;
+        let id = TokenId { number: self.number_of(shown), is_unlisted: !is_listed && shown != ROOT_SHOWN };
+        if self.is_revoked(id) {
+            return Err(Code::Denied.because("the token has been revoked"));
+        }
+        Ok((holder, id))
+    }
+
+    pub fn is_revoked(&self, id: TokenId) -> bool {
+        let revoked = self.revoked.read().expect("no holder of the lock panics");
+        id.number != NODES && id.is_among(|number| revoked.contains(number))
     }
 
     /// Refuses these tokens from now on, on this node.
-    pub fn revoke(&self, ids: impl IntoIterator<Item = u64>) {
-        self.revoked.write().expect("no holder of the lock panics").extend(ids);
+    pub fn revoke(&self, numbers: impl IntoIterator<Item = u64>) {
+        self.revoked.write().expect("no holder of the lock panics").extend(numbers);
     }
 
-    fn sign(&self, claims: String) -> String {
-        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&self.key, claims.as_bytes()));
-        format!("{claims}.{signature}")
+    /// A token's id, as the token itself and the API show it.
+    pub(crate) fn format_id(&self, number: u64) -> String {
+        match number {
+            UNLISTED_TOKENS => "unlisted".into(),
+            _ => format!("{:016x}", if number == self.signer { ROOT_SHOWN } else { number }),
+        }
     }
 
-    fn verify<'a>(&self, token: &'a str) -> Result<&'a str, Error> {
-        let signed = token.rsplit_once('.').filter(|(claims, signature)| {
-            let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
-            hmac::verify(&self.key, claims.as_bytes(), &signature).is_ok()
-        });
-        signed.map(|(claims, _)| claims).ok_or_else(|| Code::Denied.because("the token is not one of this cluster's"))
+    pub(crate) fn parse_id(&self, text: &str) -> Result<u64, Error> {
+        match u64::from_str_radix(text, 16) {
+            _ if text == "unlisted" => Ok(UNLISTED_TOKENS),
+            Ok(NODES) => Err(Code::Invalid.because("that is the nodes' own token, which never leaves them")),
+            Ok(shown) if text.len() == 16 && !text.starts_with('+') => Ok(self.number_of(shown)),
+            _ => Err(Code::Invalid.because("a token's id is the 16 hex digits before its last dot")),
+        }
+    }
+
+    fn number_of(&self, shown: u64) -> u64 {
+        if shown == ROOT_SHOWN { self.signer } else { shown }
+    }
+
+    fn sign(&self, prefix: &str, claims: String) -> String {
+        let signature = hmac::sign(&self.key, [prefix, &claims].concat().as_bytes());
+        format!("{claims}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
+    }
+
+    /// The claims, and whether they were signed as listed.
+    fn verify<'a>(&self, token: &'a str) -> Result<(&'a str, bool), Error> {
+        let (claims, signature) = token.rsplit_once('.').unwrap_or_default();
+        let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
+        let fits = |prefix: &&str| hmac::verify(&self.key, [prefix, claims].concat().as_bytes(), &signature).is_ok();
+        let prefix = [LISTED, ""].into_iter().find(fits);
+        let signed = prefix.map(|prefix| (claims, prefix == LISTED));
+        signed.ok_or_else(|| Code::Denied.because("the token is not one of this cluster's"))
     }
 }
 
-/// Reads a token's id, as `POST /v1/tokens` gave it.
-pub fn revocable_id(text: &str) -> Result<u64, Error> {
-    match u64::from_str_radix(text, 16) {
-        Ok(ROOT_ID) => Err(Code::Invalid.because("the cluster's own token changes only with its credentials")),
-        Ok(id) if text.len() == 16 => Ok(id),
-        _ => Err(Code::Invalid.because("a token's id is the 16 hex digits before its last dot")),
-    }
+/// Reads a token's holder and shown id, without checking it.
+pub fn claims_of(token: &str) -> Option<(TokenHolder, u64)> {
+    parse(token.rsplit_once('.')?.0)
 }
 
-fn parse(claims: &str) -> Option<Grant> {
+fn parse(claims: &str) -> Option<(TokenHolder, u64)> {
     let (role, rest) = claims.split_once('.')?;
     let (name, id) = rest.rsplit_once('.')?;
-    let (role, _) = ROLES.into_iter().find(|(_, text)| *text == role)?;
-    Some(Grant { holder: Principal { role, name: name.into() }, id: u64::from_str_radix(id, 16).ok()? })
+    let role = TokenRole::ALL.into_iter().find(|known| known.as_str() == role)?;
+    Some((TokenHolder { role, name: name.into() }, u64::from_str_radix(id, 16).ok()?))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn creator(name: &str) -> Principal {
-        Principal { role: Role::Creator, name: name.into() }
-    }
+    use lanternfall_model::Role;
 
     #[test]
     fn a_token_works_until_it_is_changed_or_revoked() {
         let tokens = Tokens::new(b"secret");
-        let (token, id) = tokens.issue(&creator("ann.b")).unwrap();
-        assert_eq!(tokens.check(&token), Ok(Grant { holder: creator("ann.b"), id }));
+        let token = tokens.token_of(&TokenHolder { role: TokenRole::Creator, name: "ann.b".into() }, 77);
+        let holder = Principal { role: Role::Creator, name: "ann.b".into() };
+        assert_eq!(tokens.check(&token), Ok(Grant { holder, id: TokenId::listed(77) }));
         assert!(tokens.check(&token.replace("creator", "operator")).is_err());
+        assert!(tokens.check(&format!("{LISTED}{token}")).is_err());
         assert!(Tokens::new(b"another").check(&token).is_err());
-        tokens.revoke([id]);
+        tokens.revoke([77]);
         assert!(tokens.check(&token).is_err());
     }
 
@@ -123,8 +179,17 @@ mod tests {
         assert_eq!(tokens.check(&tokens.root()).unwrap().holder, Principal::operator());
         assert_eq!(tokens.check_peer(&tokens.peer()), Ok(()));
         assert!(tokens.check_peer(&tokens.root()).is_err());
+        assert!(tokens.check_peer(&tokens.nodes()).is_err());
         assert!(tokens.check(&tokens.peer()).is_err());
-        assert!(tokens.issue(&creator(OPERATOR)).is_err());
-        assert!(tokens.issue(&creator("a/b")).is_err());
+    }
+
+    #[test]
+    fn no_revocation_reaches_the_nodes_own_token_or_another_clusters_root() {
+        let [tokens, others] = [b"secret", b"others"].map(|secret| Tokens::new(secret));
+        for each in [&tokens, &others] {
+            each.revoke([NODES, UNLISTED_TOKENS, tokens.signer()]);
+        }
+        assert!(tokens.check(&tokens.root()).is_err());
+        assert!(tokens.check(&tokens.nodes()).is_ok() && others.check(&others.root()).is_ok());
     }
 }

@@ -12,6 +12,7 @@ mod name;
 pub mod packed;
 pub mod protocol;
 mod routes;
+pub mod tokens;
 pub mod wire;
 
 pub use error::{Code, Error};

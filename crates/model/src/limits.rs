@@ -35,6 +35,8 @@ pub const WATCHED_PER_CREATOR: usize = 10_000;
 pub const KEY_OUTCOME_BYTES_PER_HOLDER: usize = 128 << 20;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
 pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
+/// Live tokens in a cluster.
+pub const TOKENS: usize = 100_000;
 pub const LIST_PAGE: usize = 1_000;
 pub const CLIENT_FRAME_BYTES: usize = 1 << 20;
 /// Messages, requests and ids together.

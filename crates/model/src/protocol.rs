@@ -227,6 +227,8 @@ pub enum Admin {
     Drain(NodeId),
     /// Takes a token's id.
     Revoke(u64),
+    /// Answered with `Reply::Tokens`. Making and rotating are safe to repeat only under a key.
+    Tokens(crate::tokens::TokenRequest),
 }
 
 pub type Outcome = Result<Reply, Error>;
@@ -255,6 +257,7 @@ pub enum Reply {
     },
     Captured(Box<backup::Captured>),
     Page(Box<backup::Page>),
+    Tokens(crate::tokens::TokenReply),
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

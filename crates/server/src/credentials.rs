@@ -52,7 +52,7 @@ impl Credentials {
         getrandom::fill(&mut secret)?;
         let credentials = Credentials { dir: dir.into(), secret };
         credentials.write_certificates(hosts)?;
-        write_private(&dir.join(TOKEN_FILE), &(credentials.tokens().root() + "\n"))?;
+        credentials.write_operator_token(&credentials.tokens().root())?;
         // Last, because it marks the folder as complete.
         write_private(&dir.join(SECRET_FILE), &(hex::encode(&credentials.secret) + "\n"))?;
         Ok(credentials)
@@ -88,6 +88,18 @@ impl Credentials {
 
     pub fn tokens(&self) -> Tokens {
         Tokens::new(&self.secret)
+    }
+
+    /// The root token, or the one that has replaced it. A node's copy of the folder need not have the file.
+    pub fn operator_token(&self) -> Result<String> {
+        if !self.dir.join(TOKEN_FILE).exists() {
+            return Ok(self.tokens().root());
+        }
+        Ok(read_text(&self.dir, TOKEN_FILE)?.trim().into())
+    }
+
+    pub fn write_operator_token(&self, token: &str) -> Result<()> {
+        write_private(&self.dir.join(TOKEN_FILE), &format!("{token}\n"))
     }
 
     /// What nodes derive their datagrams' keys from. Unlike a token, it is never sent anywhere.

@@ -136,7 +136,7 @@ fn find_membership(config: &Config, folder: &mut Folder) -> Result<Membership> {
 fn way_in(config: &Config, addresses: impl IntoIterator<Item = String>) -> Result<ClusterFile> {
     let nodes = addresses.into_iter().map(|address| ClusterNode { address, ..ClusterNode::default() }).collect();
     let ca = config.tls.then(|| config.credentials.authority()).transpose()?;
-    Ok(ClusterFile { token: config.credentials.tokens().root(), nodes, ca })
+    Ok(ClusterFile { token: config.credentials.tokens().nodes(), nodes, ca })
 }
 
 fn own_address(mut listen: SocketAddr) -> String {

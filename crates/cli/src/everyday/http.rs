@@ -1,4 +1,4 @@
-//! Asks the first node that answers. Only for requests that change nothing, so any may be sent twice.
+//! Asks the first node that answers. A change carries a key, so any request may be sent twice.
 
 use lanternfall_client::{ClusterFile, transport};
 use lanternfall_model::{Code, Error};
@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 use ureq::Body;
-use ureq::http::Response;
+use ureq::http::{Method, Request, Response};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
@@ -44,9 +44,19 @@ impl Http {
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<T> {
-        read_json(
-            self.ask(path, |url, bearer| self.agent.post(url).header("Authorization", bearer).send(body.to_string()))?,
-        )
+        self.change(Method::POST, path, &body.to_string())
+    }
+
+    pub fn delete<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        self.change(Method::DELETE, path, "")
+    }
+
+    fn change<T: DeserializeOwned>(&self, method: Method, path: &str, body: &str) -> anyhow::Result<T> {
+        let key = format!("{:016x}", getrandom::u64().expect("the system has randomness"));
+        read_json(self.ask(path, |url, bearer| {
+            let request = Request::builder().method(&method).uri(url).header("Authorization", bearer);
+            self.agent.run(request.header("Idempotency-Key", &key).body(body)?)
+        })?)
     }
 
     /// The names and data of server-sent events, until the connection ends.

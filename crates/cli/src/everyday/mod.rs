@@ -11,6 +11,7 @@ pub mod load;
 mod logs;
 pub mod objects;
 mod status;
+mod tokens;
 
 use crate::terminal::{escaped, say, say_json};
 use anyhow::Context;
@@ -53,8 +54,8 @@ pub enum Command {
     Logs(With<logs::Args>),
     /// Print the nodes' health, and each script's CPU, suspensions and errors
     Status(With<status::Args>),
-    /// Make a token for a creator, a game server or an operator
-    Token(With<status::Token>),
+    /// Make, list, rotate and revoke tokens
+    Token(With<tokens::Args>),
     /// Move a node's copies to other nodes, and take it out of the cluster
     Drain(With<drain::Args>),
     /// Save a running world to a file, with no transfer in half
@@ -76,22 +77,22 @@ pub struct With<T: clap::Args> {
 #[command(next_help_heading = "Common options")]
 pub struct Common {
     /// The cluster's file [default: .lanternfall/cluster.json, in this folder or the nearest above]
-    #[arg(long, value_name = "FILE", env = "LANTERNFALL_CLUSTER")]
+    #[arg(long, global = true, value_name = "FILE", env = "LANTERNFALL_CLUSTER")]
     cluster: Option<PathBuf>,
     /// Use this token instead of the one in the cluster's file
-    #[arg(long, env = "LANTERNFALL_TOKEN", hide_env_values = true)]
+    #[arg(long, global = true, env = "LANTERNFALL_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to wait for each answer
-    #[arg(long, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    #[arg(long, global = true, value_name = "MS", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
     timeout_ms: u64,
     /// Print answers and errors as JSON, one to a line
-    #[arg(long)]
+    #[arg(long, global = true)]
     json: bool,
 }
 
 impl Common {
-    fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
-        let path = match &self.cluster {
+    fn cluster_path(&self) -> anyhow::Result<PathBuf> {
+        Ok(match &self.cluster {
             Some(path) => path.clone(),
             None => std::env::current_dir()?
                 .ancestors()
@@ -100,8 +101,15 @@ impl Common {
                 .context(
                     "no cluster is running here: start `lanternfall demo` or `lanternfall up`, or pass --cluster",
                 )?,
-        };
-        let file = ClusterFile::read(path)?;
+        })
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
+    fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
+        let file = ClusterFile::read(self.cluster_path()?)?;
         Ok(self.token.as_ref().map_or_else(|| file.clone(), |token| file.with_token(token)))
     }
 
@@ -110,11 +118,11 @@ impl Common {
             Code::Refused => error.code.because(format!("{}; is the cluster running?", error.message)),
             _ => error,
         })?;
-        Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
+        Ok(client.with_timeout(self.timeout()))
     }
 
     fn http(&self) -> anyhow::Result<http::Http> {
-        http::Http::new(self.cluster_file()?, Duration::from_millis(self.timeout_ms))
+        http::Http::new(self.cluster_file()?, self.timeout())
     }
 
     /// Prints an answer in the form that was asked for. `text` must be safe to show.
@@ -166,7 +174,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Status(with) => with.run(status::run),
         Command::Backup(with) => with.run(backup::take::run),
         Command::Restore(with) => with.run(backup::restore::run),
-        Command::Token(with) => with.run(status::token),
+        Command::Token(with) => with.run(tokens::run),
         Command::Drain(with) => with.run(drain::run),
     }
 }

@@ -1,4 +1,4 @@
-//! `lanternfall status` and `lanternfall token`.
+//! `lanternfall status`.
 
 use super::Common;
 use crate::terminal::{say, say_json, say_table};
@@ -116,20 +116,4 @@ fn mention_the_rest(total: usize, rows: usize) {
     if total > rows {
         say(format_args!("and {} more; --all prints them", total - rows));
     }
-}
-
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  export LANTERNFALL_TOKEN=$(lanternfall token creator mia)")]
-pub struct Token {
-    /// A creator has their own scripts, objects and logs; a game server speaks for avatars; an operator may do anything
-    #[arg(value_parser = ["creator", "game", "operator"])]
-    role: String,
-    /// Who will hold it
-    name: String,
-}
-
-pub async fn token(args: Token, common: &Common) -> anyhow::Result<()> {
-    let answer: Json = common.http()?.post("/v1/tokens", &json!({ "role": args.role, "name": args.name }))?;
-    common.answer(&answer, answer["token"].as_str().unwrap_or_default());
-    Ok(())
 }

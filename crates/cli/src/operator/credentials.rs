@@ -32,6 +32,8 @@ pub fn run(args: Args) -> Result<()> {
         Credentials::create(&args.dir, &names)?;
     }
     println!("Copy {} to every host, and keep it private.", args.dir.display());
-    println!("Clients need only a token, such as the one in {TOKEN_FILE}, and {CA_FILE}.");
+    println!(
+        "Operators need only {TOKEN_FILE} and {CA_FILE}. Give others `lanternfall token ROLE NAME --client-file FILE`."
+    );
     Ok(())
 }

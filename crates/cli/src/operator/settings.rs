@@ -49,7 +49,7 @@ fn milliseconds(text: &str) -> Result<f64> {
 }
 
 impl Founding {
-    /// How clients reach the cluster.
+    /// How operators reach the cluster.
     pub fn cluster_file(&self, hosts: &Hosts) -> Result<ClusterFile> {
         let credentials = Credentials::read(&self.credentials)?;
         let nodes = hosts.nodes(self.cell_size, !self.plaintext).into_iter();
@@ -60,7 +60,7 @@ impl Founding {
             ..ClusterNode::default()
         });
         let ca = (!self.plaintext).then(|| credentials.authority()).transpose()?;
-        Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), ca })
+        Ok(ClusterFile { token: credentials.operator_token()?, nodes: nodes.collect(), ca })
     }
 
     /// Fills in a founder's folder under `dir`, and its command.

@@ -11,5 +11,6 @@ mod library;
 mod objects;
 mod openapi;
 mod roles;
+mod tokens;
 mod turns;
 mod world;

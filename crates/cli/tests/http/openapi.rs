@@ -47,6 +47,8 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/logs/watch", "", ""),
         ("get", "/v1/usage", "", ""),
         ("post", "/v1/tokens", "", r#"{"role": "game", "name": "north"}"#),
+        ("get", "/v1/tokens", "", ""),
+        ("post", "/v1/tokens/{id}/rotate", "/v1/tokens/00000000000000fe/rotate", r#"{"role": "game", "name": "old"}"#),
         ("get", "/v1/whoami", "", ""),
         ("get", "/v1/cluster", "", ""),
         ("get", "/metrics", "", ""),

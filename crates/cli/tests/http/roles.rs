@@ -106,6 +106,8 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("og", "POST /v1/regions/r/announce", json!({ "ids": ["ann"] }), None);
     row("o", "POST /v1/tokens", json!({ "role": "game", "name": "south" }), None);
     row("o", "DELETE /v1/tokens/00000000000000ff", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(255)))));
+    let list = Admin::Tokens(lanternfall_model::tokens::TokenRequest::List { after: 0 });
+    row("o", "GET /v1/tokens", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(list))));
     row("o", "GET /v1/cluster", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
     row("o", "POST /internal/gather", json!({ "question": "Load", "nodes": [] }), None);
@@ -213,6 +215,6 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
         assert_eq!((status(&cluster, node, revoked), status(&cluster, node, &kept)), (401, 200));
     }
     assert_eq!(Client::connect(&cluster.file.with_token(revoked)).await.err().unwrap().code, Code::Denied);
-    let root = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000000", "");
-    assert_eq!(root.failure(), (400, "invalid"));
+    let nodes_own = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000001", "");
+    assert_eq!(nodes_own.failure(), (400, "invalid"));
 }

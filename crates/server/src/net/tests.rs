@@ -323,7 +323,7 @@ fn a_client_is_closed_for_a_huge_frame_or_for_not_reading() {
 #[test]
 fn a_revoked_token_loses_its_idle_connection() {
     let identity = identity(1);
-    let (token, id) = identity.tokens.issue(&Principal::operator()).unwrap();
+    let (token, id) = (identity.tokens.root(), identity.tokens.signer());
     let mut node = End::new(identity);
     let _caller = node.call(&hello(Hello::Client { token }));
     node.run_until(|node| node.seen.clients.len() == 1);

@@ -6,10 +6,12 @@
 
 mod layout;
 mod planner;
+mod register;
 #[cfg(test)]
 mod tests;
 
 pub use layout::{drain, join};
+pub use register::{Register, TOKENS_ID};
 
 use crate::{Report, ShardReport};
 use lanternfall_model::{Map, Micros, Name, NodeId, Packed, SECOND, ShardId, ShardMap, Value, wire};

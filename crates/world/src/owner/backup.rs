@@ -6,7 +6,7 @@ use super::Owner;
 use super::export;
 use super::queue::Job;
 use crate::context::Context;
-use crate::directory::{self, MAP_ID};
+use crate::directory::{self, MAP_ID, TOKENS_ID};
 use crate::ledger::Ledger;
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, LetterId};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -38,7 +38,7 @@ impl Backups {
 }
 
 fn count(ledger: &Ledger) -> u64 {
-    ledger.objects.len() as u64 - u64::from(ledger.objects.get(&MAP_ID).is_some())
+    (ledger.objects.len() - [MAP_ID, TOKENS_ID].iter().filter_map(|id| ledger.objects.get(id)).count()) as u64
 }
 
 impl Owner {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail};
 use lanternfall_model::backup::{self, Body, LetterId};
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Name, Packed, tokens::TokenRecord};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,6 +22,8 @@ pub enum Line {
         format: u32,
         unix_ms: i64,
         revoked_tokens: Vec<u64>,
+        #[serde(default)]
+        tokens: Vec<TokenRecord>,
     },
     Script(backup::Script),
     Object {
@@ -200,7 +202,9 @@ mod tests {
         let mut writer = Writer::create(file.path()).unwrap();
         let (state, items) = (Packed::map([("n", Packed::number(1.5))]), Items::of([("coins", 7)]));
         let contents = backup::Object { creator: "alice".into(), script: None, state, items, version: 3 };
-        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms: 1, revoked_tokens: vec![2] }).unwrap();
+        writer
+            .write(&Line::LanternfallBackup { format: FORMAT, unix_ms: 1, revoked_tokens: vec![2], tokens: vec![] })
+            .unwrap();
         writer.write(&Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
         writer.finish().unwrap();
         let sound = std::fs::read(file.path()).unwrap();

@@ -1,6 +1,7 @@
 //! `lanternfall backup` and `lanternfall restore`. `lanternfall_model::backup` has the protocol.
 
 mod file;
+mod register;
 pub mod restore;
 pub mod take;
 

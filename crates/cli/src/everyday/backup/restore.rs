@@ -1,15 +1,15 @@
 //! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
 use super::file::{self, Line, Summary};
-use super::{call, count, progress};
+use super::{call, count, progress, register};
 use crate::everyday::Common;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanternfall_client::{Call, Client, Pipeline};
 use lanternfall_model::backup::{Backup, Mail, Plans, Script, Source, Transfer};
 use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
-use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, MAP_OBJECT, Map, Name, OPERATOR, Principal, Role, Set, limits, script_object_id};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Map, Name, OPERATOR, Principal, Role, Set, limits, script_object_id};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -39,7 +39,8 @@ fn deploy(script: &Script, source: &str) -> Call {
 /// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
 #[derive(Default)]
 struct Outline {
-    revocations: Vec<u64>,
+    /// The calls that bring back the register of tokens, and the revocations.
+    tokens: Vec<Call>,
     scripts: Vec<Script>,
     sources: Map<u128, Source>,
     mail: Mail,
@@ -55,7 +56,9 @@ impl Outline {
         let mut outline = Outline::default();
         for line in file::read(path)? {
             match line? {
-                Line::LanternfallBackup { revoked_tokens, .. } => outline.revocations = revoked_tokens,
+                Line::LanternfallBackup { revoked_tokens, tokens, .. } => {
+                    outline.tokens = register::restore(&tokens, &revoked_tokens)
+                }
                 Line::Script(script) => outline.scripts.push(script),
                 Line::Object { id, plans: Some(plans), .. } => {
                     outline.timers += plans.timers.len();
@@ -91,8 +94,7 @@ fn calls_of(
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let Outline { revocations, scripts, sources, mail, transfers, timers, dormant, summary } =
-        Outline::read(&args.file)?;
+    let Outline { tokens, scripts, sources, mail, transfers, timers, dormant, summary } = Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
@@ -100,8 +102,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
 
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
-    let revoked = revocations.iter().map(|token| Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(*token)))));
-    let (first, map): (Vec<Call>, _) = (revoked.chain(previous).collect(), client.map());
+    let (first, map): (Vec<Call>, _) = (tokens.into_iter().chain(previous).collect(), client.map());
     let rounds: Vec<_> = history_rounds(transfers, &map).into_iter().chain(mail.rounds()).collect();
     let others = first.len() + dormant.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
     let progress =

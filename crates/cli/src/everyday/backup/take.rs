@@ -1,7 +1,7 @@
 //! Taking a backup: freeze every shard, capture each, and then read the captures at leisure.
 
 use super::file::{FORMAT, Line, Summary, Writer};
-use super::{ask_all, call, count, progress, unexpected};
+use super::{ask_all, call, count, progress, register, unexpected};
 use crate::everyday::Common;
 use lanternfall_client::Client;
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Handler, Page, Row, Settlement};
@@ -21,7 +21,7 @@ const PAGES_IN_FLIGHT: usize = 16;
 
 #[derive(clap::Args)]
 #[command(after_help = "It holds objects, items, scripts, timers, watches, suspended handlers, scripts' messages that
-are on their way, transfer history, idempotency keys and revocations.")]
+are on their way, transfer history, idempotency keys, the list of tokens and revocations.")]
 pub struct Args {
     /// Where to write it. An existing file is replaced only by a complete backup
     file: PathBuf,
@@ -93,8 +93,9 @@ impl Attempt<'_> {
         let captures = self.capture(freeze_ms).await?;
         writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
         let map = captures.iter().find_map(|it| it.map.clone()).map_or_else(|| self.client.map(), Arc::new);
+        let tokens = register::read(self.client).await?;
         let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), map.revoked.clone());
-        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens })?;
+        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens, tokens })?;
         let total = captures.iter().map(|it| it.objects).sum();
         let (settlement, mut sources) = (Settlement::of(captures), Set::default());
 

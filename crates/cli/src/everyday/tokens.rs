@@ -1,0 +1,188 @@
+//! `lanternfall token`: makes, lists, rotates and revokes tokens, and writes the files that clients use.
+
+use super::Common;
+use super::http::Http;
+use crate::terminal::{say_json, say_table, time};
+use anyhow::Context;
+use lanternfall_client::{ClusterFile, ClusterNode};
+use lanternfall_gateway::claims_of;
+use lanternfall_model::tokens::{TokenHolder, TokenRole};
+use lanternfall_server::credentials::Credentials;
+use lanternfall_server::files::write_private;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  export LANTERNFALL_TOKEN=$(lanternfall token creator mia)
+  lanternfall token game north --client-file north.json
+  lanternfall token rotate 0000000000000000")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token for a creator, who has their own scripts, objects and logs
+    Creator(New),
+    /// Make a token for a game server, which speaks for avatars
+    Game(New),
+    /// Make a token that may do anything
+    Operator(New),
+    /// Make a token that can only read /metrics
+    Metrics(New),
+    /// Print the live tokens' ids, holders and makers
+    List,
+    /// Replace a token with a new one for the same holder. The tokens that it made keep working
+    Rotate {
+        /// The token or its id. If it is the one in the cluster's file, that file is rewritten
+        target: String,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// End a token and all that were made with it, except the one that you are using
+    Revoke {
+        /// The token or its id, or `unlisted` for all that are older than the list
+        target: String,
+    },
+    /// Make an operator token when none is left, and write it to the credentials folder and the cluster's file
+    Recover {
+        /// The folder that holds cluster.secret
+        credentials: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct New {
+    /// Who will hold it
+    name: String,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+struct Delivery {
+    /// Also write a cluster file that holds only the new token, the nodes' addresses and their authority
+    #[arg(long, value_name = "FILE")]
+    client_file: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Made {
+    token: String,
+    id: String,
+}
+
+pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
+    let (role, New { name, delivery }) = match action {
+        Action::Creator(new) => (TokenRole::Creator, new),
+        Action::Game(new) => (TokenRole::Game, new),
+        Action::Operator(new) => (TokenRole::Operator, new),
+        Action::Metrics(new) => (TokenRole::Metrics, new),
+        Action::List => return list(common),
+        Action::Rotate { target, delivery } => return rotate(&target, &delivery, common),
+        Action::Revoke { target } => return revoke(&target, common),
+        Action::Recover { credentials } => return recover(&credentials, common),
+    };
+    let made: Made = common.http()?.post("/v1/tokens", &json!({ "role": role, "name": name }))?;
+    common.answer(&made, &made.token);
+    delivery.write(&made, common)
+}
+
+impl Delivery {
+    fn write(&self, made: &Made, common: &Common) -> anyhow::Result<()> {
+        let Some(path) = &self.client_file else { return Ok(()) };
+        let ClusterFile { nodes, ca, .. } = common.cluster_file()?;
+        let address = |ClusterNode { id, http, address, .. }| json!({ "id": id, "http": http, "address": address });
+        let mut file = json!({ "token": made.token, "nodes": Vec::from_iter(nodes.into_iter().map(address)) });
+        if let Some(ca) = ca {
+            file["ca"] = ca.into();
+        }
+        write_private(path, &format!("{file:#}\n"))
+    }
+}
+
+/// The path of a token's route.
+fn route_of(token_or_id: &str) -> anyhow::Result<String> {
+    let id = claims_of(token_or_id).map_or_else(|| token_or_id.into(), |(_, id)| format!("{id:016x}"));
+    anyhow::ensure!(!id.is_empty() && id.bytes().all(|byte| byte.is_ascii_alphanumeric()), "give a token or its id");
+    Ok(format!("/v1/tokens/{id}"))
+}
+
+fn list(common: &Common) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Page {
+        tokens: Vec<Json>,
+        next: Option<String>,
+    }
+    let (http, mut tokens, mut query) = (common.http()?, Vec::new(), Vec::new());
+    loop {
+        let page: Page = http.get("/v1/tokens", &query)?;
+        tokens.extend(page.tokens);
+        let Some(next) = page.next else { break };
+        query = vec![("after", next)];
+    }
+    tokens.sort_by_key(|token| token["unix_ms"].as_u64());
+    if common.json {
+        tokens.iter().for_each(say_json);
+        return Ok(());
+    }
+    let row = |token: &Json| {
+        let [id, role, name, maker] =
+            ["id", "role", "name", "made_by"].map(|it| token[it].as_str().unwrap_or("-").into());
+        [id, role, name, maker, token["unix_ms"].as_u64().map_or("-".into(), time)]
+    };
+    say_table(["ID", "ROLE", "NAME", "MADE BY", "MADE AT"], tokens.iter().map(row));
+    Ok(())
+}
+
+fn revoke(token: &str, common: &Common) -> anyhow::Result<()> {
+    let answer: Json = common.http()?.delete(&route_of(token)?)?;
+    let ids = Vec::<String>::deserialize(&answer["revoked"])?;
+    common.answer(&answer, format_args!("revoked {}", ids.join(", ")));
+    Ok(())
+}
+
+fn rotate(token: &str, delivery: &Delivery, common: &Common) -> anyhow::Result<()> {
+    let (route, path) = (route_of(token)?, common.cluster_path()?);
+    let in_file = ClusterFile::read(&path)?.token;
+    let is_in_file = route_of(&in_file).is_ok_and(|own| own.eq_ignore_ascii_case(&route));
+    let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
+    let made: Made = common.http()?.post(&format!("{route}/rotate"), &holder)?;
+    // First, so that a file that cannot be written does not lose the token.
+    common.answer(&made, &made.token);
+    if is_in_file {
+        rewrite(&path, &made.token)?;
+        // `up` writes the cluster's file anew at each start, from the credentials beside it.
+        let beside = Credentials::read(&path.canonicalize()?.with_file_name("credentials")).ok();
+        if let Some(credentials) = beside.filter(|it| it.operator_token().is_ok_and(|token| token == in_file)) {
+            credentials.write_operator_token(&made.token)?;
+        }
+    }
+    delivery.write(&made, common)
+}
+
+fn recover(folder: &Path, common: &Common) -> anyhow::Result<()> {
+    let (credentials, path) = (Credentials::read(folder)?, common.cluster_path()?);
+    let http = Http::new(ClusterFile::read(&path)?.with_token(credentials.tokens().nodes()), common.timeout())?;
+    let made: Made = http.post("/v1/tokens", &json!({ "role": "operator", "name": "operator" }))?;
+    common.answer(&made, &made.token);
+    credentials.write_operator_token(&made.token)?;
+    // A client's file must never gain an operator's token.
+    let is_operators = |(holder, _): (TokenHolder, _)| holder.role == TokenRole::Operator;
+    if claims_of(&ClusterFile::read(&path)?.token).is_some_and(is_operators) {
+        rewrite(&path, &made.token)
+    } else {
+        Ok(())
+    }
+}
+
+/// Changes a cluster file's token, and nothing else in it.
+fn rewrite(path: &Path, token: &str) -> anyhow::Result<()> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut file: Json = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+    file["token"] = token.into();
+    write_private(&path.canonicalize()?, &format!("{file:#}\n"))
+}

@@ -1,0 +1,151 @@
+//! Making, listing, rotating and revoking tokens on a running cluster.
+
+use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::library::connect;
+use crate::world::Visitor;
+use lanternfall_client::ClusterFile;
+use serde_json::{Value, json};
+
+const ROOT: &str = "0000000000000000";
+
+fn id_of(token: &str) -> &str {
+    token.rsplit('.').nth(1).unwrap()
+}
+
+fn make(cluster: &Cluster, maker: &str, role: &str, name: &str) -> String {
+    let made = Visitor::holding(cluster, 2, maker).send("POST /v1/tokens", json!({ "role": role, "name": name })).ok();
+    made["token"].as_str().unwrap().into()
+}
+
+#[track_caller]
+fn expect(cluster: &Cluster, working: &[&str], refused: &[&str]) {
+    let works = |node, token| {
+        cluster.request(node, "GET", "/v1/whoami", &[("authorization", &format!("Bearer {token}"))], "").0 == 200
+    };
+    for node in cluster.ids() {
+        wait_for("tokens to be refused", || refused.iter().all(|token| !works(node, token)).then_some(()));
+        working.iter().for_each(|token| assert!(works(node, token), "node {node} refuses {token}"));
+    }
+}
+
+#[track_caller]
+fn run(cluster: &Cluster, arguments: &[&str]) -> String {
+    let mut command = lanternfall();
+    let output =
+        command.args(arguments).args(["--cluster", "cluster.json"]).current_dir(cluster.dir()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+/// Each listed token's name, with its maker's id.
+fn makers(cluster: &Cluster, token: &str) -> Value {
+    let listed = Visitor::holding(cluster, 3, token).get("/v1/tokens");
+    let rows = listed["tokens"].as_array().unwrap().iter();
+    Value::Object(rows.map(|row| (row["name"].as_str().unwrap().into(), row["made_by"].clone())).collect())
+}
+
+#[test]
+fn revoking_an_operator_ends_all_that_it_made() {
+    let mut cluster = Cluster::start(4);
+    let root = cluster.file.token.clone();
+    let (ops, other) = (make(&cluster, &root, "operator", "ops"), make(&cluster, &root, "operator", "other"));
+    let deputy = make(&cluster, &ops, "operator", "deputy");
+    let game = make(&cluster, &deputy, "game", "north");
+    let tree = json!({ "operator": null, "ops": ROOT, "other": ROOT, "deputy": id_of(&ops), "north": id_of(&deputy) });
+    assert_eq!(makers(&cluster, &root), tree);
+    assert_eq!(run(&cluster, &["token", "revoke", &ops]).matches(',').count(), 2);
+    expect(&cluster, &[&root, &other], &[&ops, &deputy, &game]);
+
+    let (kept, lost) = (make(&cluster, &other, "creator", "kept"), make(&cluster, &root, "creator", "lost"));
+    Visitor::holding(&cluster, 4, &other).send(&format!("DELETE /v1/tokens/{ROOT}"), "").ok();
+    expect(&cluster, &[&other, &kept], &[&root, &lost]);
+    cluster.kill_all_and_restart();
+    expect(&cluster, &[&other, &kept], &[&root, &lost, &ops, &deputy, &game]);
+    assert_eq!(makers(&cluster, &other), json!({ "other": null, "kept": id_of(&other) }));
+}
+
+#[test]
+fn rotating_the_root_token_spares_its_children_and_the_nodes() {
+    let mut cluster = Cluster::start_with(&["--nodes", "4"]);
+    let root = cluster.file.token.clone();
+    let game = make(&cluster, &root, "game", "north");
+    let new_root = run(&cluster, &["token", "rotate", ROOT]);
+    expect(&cluster, &[&new_root, &game], &[&root]);
+    assert_eq!(ClusterFile::read(cluster.path()).unwrap().token, new_root);
+    assert_eq!(makers(&cluster, &new_root), json!({ "operator": null, "north": id_of(&new_root) }));
+
+    cluster.kill_all_and_restart();
+    assert_eq!(cluster.file.token, new_root);
+    let joiner = cluster.join();
+    cluster.ok(joiner, "PUT", "/v1/objects/ann", "");
+    wait_for("nodes to hear each other", || {
+        let overview = cluster.ok(joiner, "GET", "/v1/cluster", "");
+        overview["nodes"].as_array().unwrap().iter().all(|node| node["up"] == true).then_some(())
+    });
+    expect(&cluster, &[&new_root, &game], &[&root]);
+
+    run(&cluster, &["token", "revoke", id_of(&new_root)]);
+    let recovered = run(&cluster, &["token", "recover", "credentials"]);
+    expect(&cluster, &[&recovered], &[&root, &new_root, &game]);
+    assert_eq!(run(&cluster, &["token", "list"]).lines().count(), 2);
+}
+
+#[test]
+fn a_token_is_made_or_rotated_once_under_its_key() {
+    let cluster = Cluster::start(4);
+    let at = |node, key| Visitor::operator(&cluster, node).keyed(key);
+    let north = json!({ "role": "game", "name": "north" });
+    let made = at(1, "make").send("POST /v1/tokens", &north).ok();
+    assert_eq!(at(2, "make").send("POST /v1/tokens", &north).ok(), made);
+    let other = at(3, "make").send("POST /v1/tokens", json!({ "role": "operator", "name": "north" }));
+    assert_eq!(other.failure(), (400, "invalid"));
+
+    let rotate = format!("POST /v1/tokens/{}/rotate", made["id"].as_str().unwrap());
+    let rotated = at(1, "rotate").send(&rotate, "").ok();
+    assert_eq!(at(4, "rotate").send(&rotate, "").ok(), rotated);
+    assert_eq!(at(4, "again").send(&rotate, &north).failure(), (404, "not_found"));
+    expect(&cluster, &[rotated["token"].as_str().unwrap()], &[made["token"].as_str().unwrap()]);
+    assert_eq!(cluster.ok(1, "GET", "/v1/tokens", "")["tokens"].as_array().unwrap().len(), 2);
+    let reserved = at(1, "reserved").send("POST /v1/tokens", json!({ "role": "creator", "name": "operator" }));
+    assert_eq!(reserved.failure(), (400, "invalid"));
+}
+
+#[tokio::test]
+async fn a_client_file_holds_only_its_own_token() {
+    let cluster = Cluster::start_with(&["--nodes", "4", "--tls"]);
+    let token = run(&cluster, &["token", "game", "north", "--client-file", "north.json"]);
+    let path = cluster.dir().join("north.json");
+    let text = std::fs::read_to_string(&path).unwrap();
+    assert!(text.contains(&token) && !text.contains("operator") && !text.contains("credentials"), "{text}");
+    assert_eq!(connect(&ClusterFile::read(path).unwrap()).await.holder().name, "north");
+}
+
+#[test]
+fn a_metrics_token_reads_only_metrics() {
+    let cluster = Cluster::start(4);
+    let scraper = Visitor::holding(&cluster, 1, &run(&cluster, &["token", "metrics", "prometheus"]));
+    assert!(scraper.get("/metrics").as_str().unwrap().contains("lanternfall_ready"));
+    for line in ["GET /v1/cluster", "GET /v1/objects/ann", "PUT /v1/objects/r:a", "GET /v1/tokens"] {
+        assert_eq!(scraper.send(line, "").failure(), (403, "denied"));
+    }
+}
+
+#[test]
+fn a_restored_cluster_knows_who_made_each_token() {
+    let old = Cluster::start(4);
+    let ops = make(&old, &old.file.token, "operator", "ops");
+    let game = make(&old, &ops, "game", "north");
+    let new_root = run(&old, &["token", "rotate", ROOT]);
+    let backup = old.dir().join("world.jsonl");
+    run(&old, &["backup", backup.to_str().unwrap()]);
+
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(old.dir().join("credentials"), folder.path().join("credentials")).unwrap();
+    let (heir, stranger) = (Cluster::start_in(folder, &["--nodes", "4"]), Cluster::start(4));
+    for cluster in [&heir, &stranger] {
+        run(cluster, &["restore", backup.to_str().unwrap()]);
+    }
+    run(&heir, &["token", "revoke", &ops]);
+    expect(&heir, &[&new_root], &[&old.file.token, &ops, &game]);
+    assert_eq!(makers(&stranger, &stranger.file.token), json!({ "operator": null }));
+}

@@ -1,0 +1,101 @@
+//! The register of tokens, which the director keeps. It holds no secret: only a node can sign a token.
+
+use crate::{Name, Role};
+use serde::{Deserialize, Serialize};
+
+/// The object that holds the register. It shares the map's region, so one log entry can change both.
+pub const TOKENS_OBJECT: &str = "$map:tokens";
+/// Revoking this number ends every token that was made before there was a register.
+pub const UNLISTED_TOKENS: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenId {
+    pub number: u64,
+    /// Whether it was made before there was a register.
+    pub is_unlisted: bool,
+}
+
+impl TokenId {
+    pub fn listed(number: u64) -> TokenId {
+        TokenId { number, is_unlisted: false }
+    }
+
+    pub fn is_among(self, has: impl Fn(&u64) -> bool) -> bool {
+        has(&self.number) || (self.is_unlisted && has(&UNLISTED_TOKENS))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenRole {
+    Operator,
+    Game,
+    Creator,
+    /// Reads `/metrics`, and never reaches an owner.
+    Metrics,
+}
+
+impl TokenRole {
+    pub const ALL: [TokenRole; 4] = [TokenRole::Operator, TokenRole::Game, TokenRole::Creator, TokenRole::Metrics];
+
+    pub fn as_str(self) -> &'static str {
+        ["operator", "game", "creator", "metrics"][self as usize]
+    }
+
+    pub fn in_world(self) -> Option<Role> {
+        [Some(Role::Operator), Some(Role::Game), Some(Role::Creator), None][self as usize]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenHolder {
+    pub role: TokenRole,
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub number: u64,
+    pub holder: TokenHolder,
+    /// Revoking that token revokes this one.
+    pub made_by: Option<TokenId>,
+    pub unix_ms: u64,
+    /// Names the secret that signs it. A backup can bring the record to a cluster where the token is worthless.
+    pub signer: u64,
+}
+
+/// What is asked of the register. `asker` is the token that an operator showed, if the request came with one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TokenRequest {
+    /// A page of records, in order of number.
+    List {
+        after: u64,
+    },
+    Make {
+        holder: TokenHolder,
+        asker: Option<TokenId>,
+        signer: u64,
+    },
+    /// Revokes one token and makes another for its holder. `holder` stands in for a record that is not there.
+    Rotate {
+        number: u64,
+        holder: Option<TokenHolder>,
+        asker: Option<TokenId>,
+        signer: u64,
+    },
+    /// Also revokes all that the token made, and that those made. It stops short of the asker.
+    Revoke {
+        number: u64,
+        asker: Option<TokenId>,
+    },
+    /// Puts back records from a backup.
+    Restore(Vec<TokenRecord>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TokenReply {
+    /// Those that were listed, or the one that was made.
+    pub records: Vec<TokenRecord>,
+    pub revoked: Vec<u64>,
+}

@@ -1,0 +1,147 @@
+//! The register of live tokens: a table from each token's number to its record, kept as the object [`TOKENS_ID`].
+//!
+//! Nodes check tokens alone, against the map's list of revoked numbers. The register is what lets the director put a
+//! token's descendants on that list, in the same log entry as the token itself.
+
+use lanternfall_model::tokens::{TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest};
+use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
+
+pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
+/// Lower numbers are the nodes' own.
+const FIRST_NUMBER: u64 = 1 << 32;
+
+pub struct Register<'a> {
+    pub table: &'a Packed,
+    /// The map's list, in order.
+    pub revoked: &'a [u64],
+    pub unix_ms: u64,
+}
+
+/// What a request does. Its reply says which tokens end.
+#[derive(Default)]
+pub struct Amendment {
+    pub reply: TokenReply,
+    written: Vec<TokenRecord>,
+}
+
+fn field_of(number: u64) -> String {
+    format!("{number:016x}")
+}
+
+fn decode(value: &[u8]) -> Option<TokenRecord> {
+    let Value::Text(bytes) = Value::read(value) else { return None };
+    Some(wire::decode(bytes).expect("the director encoded this record"))
+}
+
+impl Amendment {
+    pub fn patch(&self) -> Packed {
+        let encode = |record| Packed::build(|writer| writer.text(&wire::encode(record)));
+        let written = self.written.iter().map(|record| (field_of(record.number), encode(record)));
+        let removed = self.reply.revoked.iter().map(|number| (field_of(*number), Packed::NIL));
+        let fields: std::collections::BTreeMap<_, _> = written.chain(removed).collect();
+        Packed::map(fields.iter().map(|(field, value)| (field.as_str(), value.clone())))
+    }
+}
+
+impl Register<'_> {
+    pub fn answer(&self, request: &TokenRequest, random: &mut fastrand::Rng) -> Result<Amendment, Error> {
+        let mut amendment = Amendment::default();
+        match request {
+            TokenRequest::List { after } => {
+                let after = field_of(*after);
+                let later = self.table.fields().filter(|(field, _)| *field > after.as_bytes());
+                amendment.reply.records =
+                    later.filter_map(|(_, value)| decode(value)).take(limits::LIST_PAGE).collect();
+            }
+            TokenRequest::Make { holder, asker, signer } => {
+                self.check_asker(*asker)?;
+                if self.table.fields().count() >= limits::TOKENS {
+                    return Err(Code::Limit.because(format!("a cluster may have {} live tokens", limits::TOKENS)));
+                }
+                self.make(holder.clone(), *asker, *signer, random, &mut amendment);
+            }
+            TokenRequest::Rotate { number, holder, asker, signer } => {
+                self.check_asker(*asker)?;
+                let old = self.record(*number);
+                let holder = old.as_ref().map(|old| &old.holder).or(holder.as_ref());
+                let holder = holder.filter(|_| !self.is_revoked(number)).ok_or_else(|| unknown(*number))?;
+                // The asker has seen the new token. But one that comes from the old token cannot also be its maker.
+                let is_above_asker = asker.is_some_and(|it| self.family(*number, None).contains(&it.number));
+                let maker = if is_above_asker { old.as_ref().and_then(|old| old.made_by) } else { *asker };
+                let made_by = Some(self.make(holder.clone(), maker, *signer, random, &mut amendment));
+                let children = self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number));
+                amendment.written.extend(children.map(|child| TokenRecord { made_by, ..child }));
+                amendment.reply.revoked = vec![*number];
+            }
+            TokenRequest::Revoke { number, asker } => {
+                self.check_asker(*asker)?;
+                let family = self.family(*number, *asker);
+                let spared = asker.and_then(|asker| self.record(asker.number));
+                let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
+                let made_by = self.record(*number).and_then(|record| record.made_by);
+                amendment.written.extend(orphan.map(|orphan| TokenRecord { made_by, ..orphan }));
+                amendment.reply.revoked = family.into_iter().collect();
+                amendment.reply.revoked.sort_unstable();
+            }
+            TokenRequest::Restore(records) => {
+                amendment.written.extend(records.iter().filter(|record| !self.is_revoked(&record.number)).cloned());
+            }
+        }
+        Ok(amendment)
+    }
+
+    fn records(&self) -> impl Iterator<Item = TokenRecord> {
+        self.table.fields().filter_map(|(_, value)| decode(value))
+    }
+
+    fn record(&self, number: u64) -> Option<TokenRecord> {
+        decode(self.table.field(field_of(number).as_bytes()))
+    }
+
+    fn is_revoked(&self, number: &u64) -> bool {
+        self.revoked.binary_search(number).is_ok()
+    }
+
+    /// The asker's node may not have the newest map.
+    fn check_asker(&self, asker: Option<TokenId>) -> Result<(), Error> {
+        match asker.is_some_and(|asker| asker.is_among(|number| self.is_revoked(number))) {
+            true => Err(Code::Denied.because("the token has been revoked")),
+            false => Ok(()),
+        }
+    }
+
+    /// A token and its descendants, but for those from `spared` down.
+    fn family(&self, head: u64, spared: Option<TokenId>) -> Set<u64> {
+        let others = self.records().filter(|record| spared.is_none_or(|spared| spared.number != record.number));
+        let links: Vec<_> = others.filter_map(|record| Some((record.made_by?, record.number))).collect();
+        let mut family = Set::from_iter([head]);
+        loop {
+            let children = links.iter().filter(|(maker, _)| maker.is_among(|number| family.contains(number)));
+            let new: Vec<_> = children.map(|(_, child)| *child).filter(|child| !family.contains(child)).collect();
+            if new.is_empty() {
+                return family;
+            }
+            family.extend(new);
+        }
+    }
+
+    fn make(
+        &self,
+        holder: TokenHolder,
+        made_by: Option<TokenId>,
+        signer: u64,
+        random: &mut fastrand::Rng,
+        amendment: &mut Amendment,
+    ) -> TokenId {
+        let number = random.u64(FIRST_NUMBER..u64::MAX);
+        let record = TokenRecord { number, holder, made_by, unix_ms: self.unix_ms, signer };
+        amendment.written.push(record.clone());
+        amendment.reply.records.push(record);
+        TokenId::listed(number)
+    }
+}
+
+fn unknown(number: u64) -> Error {
+    let advice = "to rotate one that is not listed, also give its role and name";
+    Code::NotFound.because(format!("no live token is listed as {}; {advice}", field_of(number)))
+}
