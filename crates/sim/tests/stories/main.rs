@@ -14,5 +14,6 @@ mod restore;
 mod shares;
 mod strangers;
 mod takeover;
+mod timers;
 mod trades;
 mod world;

@@ -128,6 +128,10 @@ pub enum Effect {
     },
     /// Transfers from a backup.
     History(Vec<Transfer>),
+    /// The shard's clock lost this much in a failover, so repeating timers come due that much sooner.
+    KeepBeats {
+        lost_ms: i64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,6 +198,17 @@ impl Ledger {
             }
         }
         Ok(None)
+    }
+
+    fn keep_beats(&mut self, lost_ms: i64) {
+        let ids: Vec<Name> = self.plans.iter().filter(|(_, plans)| plans.repeats()).map(|(id, _)| id.clone()).collect();
+        for id in ids {
+            self.plans
+                .get_mut(&id)
+                .into_iter()
+                .flat_map(|plans| &mut plans.timers)
+                .for_each(|it| it.keep_beat(lost_ms));
+        }
     }
 
     #[cold]
@@ -265,6 +280,7 @@ impl Ledger {
                 }
                 self.resize_plans(&id, old, new)?;
             }
+            Effect::KeepBeats { lost_ms } => self.keep_beats(lost_ms),
             Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name))?,
             Effect::Watch { id, watch } => {
                 let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;

@@ -54,6 +54,10 @@ pub struct Plans {
 }
 
 impl Plans {
+    pub fn repeats(&self) -> bool {
+        self.timers.iter().any(|timer| timer.every_ms.is_some())
+    }
+
     #[inline]
     pub fn touch(&self) -> u64 {
         self.timers.first().map_or(0, |timer| timer.due_ms ^ timer.name.len() as u64 ^ timer.args.touch())
@@ -74,6 +78,14 @@ pub struct Timer {
 impl Timer {
     pub fn alarm_ms(&self) -> u64 {
         self.due_ms - self.alarm_lead_ms
+    }
+
+    pub fn keep_beat(&mut self, lost_ms: i64) {
+        if let Some(every_ms) = self.every_ms {
+            let due_ms = i128::from(self.due_ms) - i128::from(lost_ms);
+            // In a young shard, that can be before its clock began.
+            self.due_ms = if due_ms < 0 { due_ms.rem_euclid(every_ms.max(1).into()) } else { due_ms } as u64;
+        }
     }
 }
 

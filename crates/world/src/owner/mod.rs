@@ -136,6 +136,7 @@ impl Owner {
             backups: Default::default(),
         };
         owner.set_time(cx.link.now);
+        owner.keep_beats(cx);
         owner.restore_scripts(cx);
         owner.restore_outbox(cx);
         owner.restore_trades(cx);

@@ -10,6 +10,9 @@ use lanternfall_model::{Error, Map, Name};
 use lanternfall_script::Invocation;
 use std::collections::{BTreeSet, hash_map::Entry};
 
+/// More than this is more likely a wrong wall clock than a failover, and a tick must not come hours early.
+const LOST_MS_MAX: u64 = 60_000;
+
 #[derive(Default)]
 pub struct Timers {
     /// One for each timer that is neither queued nor waiting for its last tick: when, whose and which.
@@ -43,6 +46,16 @@ impl Timers {
 }
 
 impl Owner {
+    /// A reign's first record. The shard's clock counts only time that has surely passed, so it falls behind at each
+    /// takeover. The wall clocks say by how much, and repeating timers make that up.
+    pub(super) fn keep_beats(&mut self, cx: &Context) {
+        let by_wall_ms = cx.link.unix_ms.wrapping_sub(self.ahead.unix_ms) as i64;
+        let lost_ms = by_wall_ms.saturating_sub_unsigned(self.clock_ms - self.ahead.clock_ms);
+        if lost_ms.unsigned_abs() <= LOST_MS_MAX && self.ahead.plans.iter().any(|(_, plans)| plans.repeats()) {
+            self.record(Effect::KeepBeats { lost_ms }, cx);
+        }
+    }
+
     pub(super) fn restore_timers(&mut self) {
         let plans = self.ahead.plans.iter();
         let timers = plans

@@ -1,0 +1,130 @@
+//! `_init` when it fails, and repeating timers when ticks are slow or owners change.
+
+use crate::world::{World, world};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Code, MS, Name, Packed, SECOND};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::Crash;
+use serde_json::{Value as Json, json};
+
+const SOURCE: &str = include_str!("clockwork.luau");
+
+fn clockwork(state: Json) -> (Cluster, Name) {
+    let mut cluster = world();
+    cluster.deploy("clockwork", SOURCE).unwrap();
+    let id = cluster.id_on(1, "clock");
+    cluster.create(&id, Some("clockwork"), state, &[]).unwrap();
+    (cluster, id)
+}
+
+fn fail_over(cluster: &mut Cluster, id: &str) {
+    let owner = cluster.owner_of(id).unwrap();
+    cluster.crash(owner, Crash::Kill);
+    cluster.run_for(2 * SECOND);
+    cluster.start(owner);
+    cluster.run_for(3 * SECOND);
+}
+
+fn give_name(cluster: &mut Cluster, id: &str) {
+    cluster.call(id, Op::Write(Write { set: Packed::from_json(&json!({ "name": "a" })), ..Write::default() })).unwrap();
+}
+
+#[track_caller]
+fn assert_not_started(cluster: &mut Cluster, id: &str) {
+    let began = cluster.now();
+    let events = [(); 3].map(|()| cluster.begin_event(id, "label", json!(null)));
+    for event in events {
+        let error = cluster.wait_for_result(event).unwrap_err();
+        assert!(error.code == Code::ScriptError && error.message.contains("clockwork:8:"), "{error}");
+    }
+    assert!(cluster.now() - began < 500 * MS, "the events waited for a later try");
+}
+
+fn ticks(cluster: &mut Cluster, id: &str) -> Vec<u64> {
+    serde_json::from_value(cluster.field(id, "ticks")).unwrap()
+}
+
+#[test]
+fn events_get_the_error_of_a_failed_init_until_it_succeeds() {
+    for state in [json!({}), json!({ "slow_start": 50 })] {
+        let (mut cluster, id) = clockwork(state);
+        assert_not_started(&mut cluster, &id);
+        cluster.run_for(20 * SECOND);
+        fail_over(&mut cluster, &id);
+        assert_not_started(&mut cluster, &id);
+        give_name(&mut cluster, &id);
+        assert_eq!(cluster.event(&id, "label", json!(null)), Ok(json!({ "label": "A", "starts": 1 })));
+        fail_over(&mut cluster, &id);
+        cluster.run_for(70 * SECOND);
+        assert_eq!(cluster.event(&id, "label", json!(null)), Ok(json!({ "label": "A", "starts": 1 })));
+    }
+}
+
+#[test]
+fn a_fixed_script_starts_its_objects_with_no_event() {
+    let (mut cluster, id) = clockwork(json!({ "every": 100 }));
+    cluster.run_for(10 * SECOND);
+    cluster.deploy("clockwork", &SOURCE.replace("self.state.name:upper()", "'fixed'")).unwrap();
+    cluster.run_for(10 * SECOND);
+    assert!(!ticks(&mut cluster, &id).is_empty());
+}
+
+#[test]
+fn an_object_that_was_spawned_before_its_script_was_deployed_still_gets_its_init() {
+    let mut cluster = world();
+    let source = "return { go = function() return world.spawn({ name = 'c', script = 'clockwork', state = { name = 'a' } }) end }";
+    cluster.deploy("maker", source).unwrap();
+    cluster.create("town:maker", Some("maker"), json!({}), &[]).unwrap();
+    cluster.event("town:maker", "go", json!(null)).unwrap();
+    assert_eq!(cluster.event("town:c", "label", json!(null)).unwrap_err().code, Code::NotFound);
+    cluster.deploy("clockwork", SOURCE).unwrap();
+    assert_eq!(cluster.event("town:c", "label", json!(null)), Ok(json!({ "label": "A", "starts": 1 })));
+}
+
+#[test]
+fn an_object_whose_init_failed_can_be_deleted_and_made_again() {
+    let (mut cluster, id) = clockwork(json!({}));
+    assert_not_started(&mut cluster, &id);
+    cluster.call(&id, Op::Delete).unwrap();
+    cluster.create(&id, Some("clockwork"), json!({ "name": "b" }), &[]).unwrap();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.event(&id, "label", json!(null)), Ok(json!({ "label": "B", "starts": 1 })));
+}
+
+#[test]
+fn a_slow_tick_holds_back_the_next_even_through_failovers() {
+    for ticks_fail in [false, true] {
+        let (mut cluster, id) =
+            clockwork(json!({ "name": "a", "every": 100, "lasts": 1_000, "ticks_fail": ticks_fail }));
+        cluster.run_for(2_500 * MS);
+        (0..2).for_each(|_| fail_over(&mut cluster, &id));
+        let ticks = ticks(&mut cluster, &id);
+        assert!(ticks.len() >= 9 && ticks.windows(2).all(|pair| pair[1] - pair[0] >= 1_000), "{ticks:?}");
+        assert!(ticks_fail || cluster.field(&id, "most") == 1);
+    }
+}
+
+#[test]
+fn ticks_keep_their_phase_through_failovers() {
+    let (mut cluster, id) = clockwork(json!({ "name": "a", "every": 1_000 }));
+    cluster.run_for(1_100 * MS);
+    for round in 0..8 {
+        // Some crashes come just after a tick, before the other members know that its entry is saved.
+        let next_tick = (1_000 - (cluster.unix_ms() - ticks(&mut cluster, &id)[0]) % 1_000) * MS;
+        cluster.run_for(next_tick + round * round * MS);
+        fail_over(&mut cluster, &id);
+    }
+    cluster.run_for(5 * SECOND);
+    let ticks = ticks(&mut cluster, &id);
+    let shift = (ticks.last().unwrap() - ticks[0] + 500) % 1_000;
+    assert!(shift.abs_diff(500) <= 10, "the beat has moved by {} ms", shift as i64 - 500);
+}
+
+#[test]
+fn a_wall_clock_that_is_hours_ahead_brings_no_tick_forward() {
+    let (mut cluster, id) = clockwork(json!({ "name": "a", "every": 600_000 }));
+    (2..=5).for_each(|node| cluster.host_mut(node).clock.set_wall_error(3));
+    cluster.run_for(SECOND);
+    fail_over(&mut cluster, &id);
+    assert_eq!(cluster.field(&id, "ticks"), json!({}));
+}
