@@ -29,12 +29,25 @@ function regionList(region) {
   return h("div", {}, h("h3", {}, `Region ${region}`), list, more);
 }
 
+/**
+ * Refuses a number that parsing may have rounded, since the server would never see its true digits.
+ * @param {string} _key
+ * @param {unknown} value
+ */
+function exact(_key, value) {
+  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) {
+    throw new RangeError("a whole number of 2^53 or more cannot be held exactly; write it as a string, in quotes");
+  }
+  return value;
+}
+
 /** @param {HTMLInputElement} field */
 function jsonIn(field) {
   try {
-    return field.value.trim() ? JSON.parse(field.value) : undefined;
+    return field.value.trim() ? JSON.parse(field.value, exact) : undefined;
   } catch (cause) {
-    throw new Error(`${field.ariaLabel} is not JSON: ${cause}`, { cause });
+    const problem = cause instanceof RangeError ? "is invalid" : "is not JSON";
+    throw new Error(`${field.ariaLabel} ${problem}: ${cause}`, { cause });
   }
 }
 

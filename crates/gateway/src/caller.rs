@@ -158,5 +158,5 @@ pub fn parse_object<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
     if !text.trim_ascii_start().starts_with(b"{") {
         return Err(serde::de::Error::custom("expected a JSON object"));
     }
-    serde_json::from_slice(text)
+    lanternfall_model::whole::parse_json(text)
 }

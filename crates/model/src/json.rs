@@ -6,7 +6,8 @@ use serde::{Serialize, Serializer};
 use serde_json::Value as Json;
 
 impl Packed {
-    /// Nulls are kept, because in a patch they remove fields.
+    /// Nulls are kept, because in a patch they remove fields. A whole number beyond 2^53 makes a value that fails
+    /// [`Packed::check`], so whatever it is sent to answers `invalid`.
     pub fn from_json(json: &Json) -> Packed {
         Packed::build(|writer| write_json(writer, json))
     }
@@ -20,6 +21,9 @@ fn write_json(writer: &mut Writer, json: &Json) {
     match json {
         Json::Null => {}
         Json::Bool(value) => writer.bool(*value),
+        Json::Number(number) if !number.is_f64() && number.as_i64().is_none_or(|it| it.unsigned_abs() > COUNT_END) => {
+            writer.too_large(&number.to_string())
+        }
         Json::Number(number) => writer.number(number.as_f64().unwrap_or(f64::NAN)),
         Json::String(text) => writer.text(text.as_bytes()),
         Json::Array(elements) => {

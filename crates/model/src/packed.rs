@@ -10,7 +10,7 @@
 //!
 //! Readers never panic on malformed bytes. Bytes from a client must still pass [`Packed::check`] before use.
 
-use crate::{Code, Error, limits};
+use crate::{Code, Error, limits, whole};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{cmp::Ordering, fmt, sync::Arc};
 
@@ -21,6 +21,8 @@ const FLOAT: u8 = 4;
 const TEXT: u8 = 5;
 const LIST: u8 = 6;
 const MAP: u8 = 7;
+/// The digits of a whole number that cannot be held. It reads as nil, and is never stored, since `check` refuses it.
+const TOO_LARGE: u8 = 0x7f;
 
 const INLINE_BYTES: usize = 22;
 
@@ -177,6 +179,11 @@ impl Writer {
             self.0.push(FLOAT);
             self.0.extend_from_slice(&value.to_le_bytes());
         }
+    }
+
+    pub fn too_large(&mut self, digits: &str) {
+        self.0.push(TOO_LARGE);
+        self.0.extend_from_slice(digits.as_bytes());
     }
 
     #[inline]
@@ -429,6 +436,10 @@ fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
         return Err(Code::Limit.because(format!("{what} is nested deeper than {} levels", limits::VALUE_DEPTH)));
     }
     let sound = match Value::try_read(bytes) {
+        None if let [TOO_LARGE, digits @ ..] = bytes => {
+            let error = whole::too_large(String::from_utf8_lossy(digits));
+            return Err(error.code.because(format!("{what}: {}", error.message)));
+        }
         None => false,
         Some(Value::Nil | Value::Bool(_)) => true,
         Some(Value::Number(number)) => number.is_finite(),

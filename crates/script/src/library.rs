@@ -9,7 +9,7 @@ use crate::luau::{Flow, Kind, Known, Native, Slot, Stack};
 use crate::meter::Stop;
 use crate::value::marks::{self, Mark};
 use crate::{failure, order, state, value, world};
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Code, Error, whole};
 use std::ffi::CStr;
 
 /// What is kept of Luau's libraries. Everything else is removed, so a new Luau adds nothing unseen.
@@ -55,6 +55,16 @@ fn span(stack: Stack, first: Slot, last: Slot) -> usize {
 
 fn scan_text(stack: Stack, _: &mut Context) -> Guarded {
     afford(stack, text_length(stack, 1))
+}
+
+/// A long id that was sent as a string must not be rounded after all.
+fn tonumber(stack: Stack, context: &mut Context) -> Guarded {
+    let flow = scan_text(stack, context)?;
+    let digits = stack.at(1).utf8().map(str::trim_ascii).filter(|_| stack.coerced_integer(2).unwrap_or(10) == 10);
+    match digits.filter(|digits| whole::loses_digits(digits)) {
+        Some(digits) => Err(whole::too_large(digits)),
+        None => Ok(flow),
+    }
 }
 
 /// For builtins that take any number of numbers, each of which may be long text.
@@ -323,7 +333,7 @@ fn install_globals(stack: Stack) {
     guard(stack, c"getmetatable", getmetatable);
     guard(stack, c"rawget", rawget);
     guard(stack, c"setmetatable", setmetatable);
-    guard(stack, c"tonumber", scan_text);
+    guard(stack, c"tonumber", tonumber);
     guard(stack, c"tostring", tostring);
     guard(stack, c"unpack", unpack);
     define(stack, c"print", print_texts);

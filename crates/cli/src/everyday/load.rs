@@ -81,7 +81,8 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     if !line.trim_start().starts_with('{') {
         return Err(Code::Invalid.because("each line must be one JSON object, from { to }, with no list around them"));
     }
-    let mut fields: serde_json::Map<String, Json> = serde_json::from_str(line).map_err(invalid)?;
+    let mut fields: serde_json::Map<String, Json> =
+        lanternfall_model::whole::parse_json(line.as_bytes()).map_err(invalid)?;
     let Some(Json::String(id)) = fields.remove("id") else {
         return Err(Code::Invalid.because(r#"an object needs an "id", which is a string"#));
     };

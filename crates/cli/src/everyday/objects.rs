@@ -5,7 +5,7 @@ use crate::terminal::{self, say, say_json, say_table};
 use console::style;
 use lanternfall_client::{Call, Peek, Update};
 use lanternfall_model::protocol::{self, Create, Key, ObjectView, Op, Reply, Supply};
-use lanternfall_model::{Items, Name, Offer, Packed, limits};
+use lanternfall_model::{Items, Name, Offer, Packed, limits, whole};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -13,7 +13,9 @@ type Count = (String, u64);
 
 fn parse_json(text: &str) -> Result<Packed, String> {
     let hint = r#"quote it for the shell, like '{"price": 10}' or '"text"'"#;
-    serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))
+    let value = serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))?;
+    // The request is then `invalid`, as it would be from any client.
+    Ok(whole::too_large_in(text.as_bytes()).map_or(value, |digits| Packed::build(|writer| writer.too_large(digits))))
 }
 
 fn parse_count(text: &str) -> Result<Count, &'static str> {

@@ -13,4 +13,5 @@ mod openapi;
 mod roles;
 mod tokens;
 mod turns;
+mod values;
 mod world;

@@ -2,9 +2,11 @@
 
 mod budgets;
 mod calls;
+mod collisions;
 mod compiling;
 mod determinism;
 mod fuzz;
 mod rig;
 mod shortcuts;
 mod state;
+mod values;

@@ -7,7 +7,7 @@ use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Start};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
-use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, Value, limits, region_of};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, Value, limits, region_of, whole};
 use lanternfall_script::Invocation;
 
 /// About what it costs to scan a shard's ids or its transfers, in the engine's units.
@@ -30,15 +30,19 @@ fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
     let patch = write.set.merge(&write.add, |field, _, amount, writer| {
         while fields.next_if(|(name, _)| *name < field).is_some() {}
         let old = fields.next_if(|(name, _)| *name == field).map_or(&[][..], |(_, old)| old);
-        match (Value::read(old), Value::read(amount)) {
-            (Value::Nil, Value::Number(amount)) => writer.number(amount),
-            (Value::Number(old), Value::Number(amount)) if (old + amount).is_finite() => writer.number(old + amount),
-            _ => failed = Some(String::from_utf8_lossy(field).into_owned()),
+        let sum = match (Value::read(old), Value::read(amount)) {
+            (Value::Nil, Value::Number(amount)) => whole::add(0.0, amount),
+            (Value::Number(old), Value::Number(amount)) => whole::add(old, amount),
+            _ => return failed = Some((field.to_vec(), "it does not hold a number".into())),
+        };
+        match sum {
+            Some(sum) => writer.number(sum),
+            None => failed = Some((field.to_vec(), whole::too_large("the sum").message)),
         }
     });
     match failed {
-        Some(field) => {
-            Err(Code::Invalid.because(format!("cannot add to `{field}`: the result is not a finite number")))
+        Some((field, why)) => {
+            Err(Code::Invalid.because(format!("cannot add to `{}`: {why}", String::from_utf8_lossy(&field))))
         }
         None => Ok(patch),
     }

@@ -1,0 +1,75 @@
+//! Strings that all have the same hash in Luau.
+
+use crate::rig::*;
+use lanternfall_model::{Code, Error};
+use lanternfall_script::{budget, compile};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+
+const COUNT: usize = 3_500;
+const BLOCKS: usize = 4;
+
+/// Luau hashes short text from its end, a byte at a time. So blocks that lead from one hash to the same other can be
+/// joined in any combination.
+fn colliding() -> Vec<String> {
+    let letters = || ('0'..='9').chain('A'..='Z').chain('a'..='z');
+    let step = |hash: u32, byte: u8| hash ^ (hash << 5).wrapping_add(hash >> 2).wrapping_add(byte.into());
+    let (mut hash, mut strings) = (3 * BLOCKS as u32, vec![String::new()]);
+    for _ in 0..BLOCKS {
+        let mut classes = BTreeMap::<u32, Vec<String>>::new();
+        for block in letters().flat_map(|a| letters().flat_map(move |b| letters().map(move |c| format!("{a}{b}{c}")))) {
+            classes.entry(block.bytes().rev().fold(hash, step)).or_default().push(block);
+        }
+        let (next, blocks) = classes.into_iter().max_by_key(|(_, blocks)| blocks.len()).unwrap();
+        strings = strings.iter().flat_map(|end| blocks.iter().map(move |block| format!("{block}{end}"))).collect();
+        hash = next;
+    }
+    strings[..COUNT].to_vec()
+}
+
+fn ordinary() -> Vec<String> {
+    (0..COUNT).map(|number| format!("user{number:08}")).collect()
+}
+
+#[test]
+fn a_value_that_is_full_of_them_spends_its_budget_and_no_more() {
+    let list: fn(&[String]) -> Json = |strings| json!(strings);
+    let map: fn(&[String]) -> Json = |strings| strings.iter().map(|key| (key.clone(), json!(1))).collect();
+    let joined: fn(&[String]) -> Json = |strings| json!(strings.join(","));
+    let (colliding, ordinary) = (colliding(), ordinary());
+    for (body, shape) in [
+        ("return #event.args", list),
+        ("return type(event.args)", map),
+        ("return #self.state.names", list),
+        ("return type(self.state.names)", map),
+        ("return #string.split(event.args, ',')", joined),
+    ] {
+        let run = |strings: &[String]| -> (Result<Json, Error>, u64) {
+            let mut rig = Rig::new(body, json!({ "names": shape(strings) }));
+            if body.contains("args") {
+                rig.event.args = packed(shape(strings));
+            }
+            (rig.run(), rig.slice_costs.into_iter().max().unwrap_or(0))
+        };
+        assert!(run(&ordinary).0.is_ok(), "{body}");
+        let (outcome, cost) = run(&colliding);
+        assert_error(outcome, Code::Limit, "CPU");
+        assert!(cost < budget::STRETCH_COST + budget::SLICE_COST, "{body}: {cost}");
+    }
+}
+
+#[test]
+fn so_does_an_answer() {
+    let mut rig = Rig::new("return #world.call('a', 'f')", json!({}));
+    let handler = rig.start().waits();
+    let answer = Ok(lanternfall_script::Answered::Value(packed(json!(colliding()))));
+    let turn = rig.engine.resume(handler, rig.host.waiting[0].0, answer, &mut rig.host);
+    assert_error(rig.settle(turn).outcome(), Code::Limit, "CPU");
+}
+
+#[test]
+fn a_script_that_is_full_of_them_is_refused() {
+    let source = |strings: Vec<String>| handler(&format!("return {{ '{}' }}", strings.join("','")));
+    assert!(compile("s", &source(ordinary())).is_ok());
+    assert_error(compile("s", &source(colliding())), Code::Invalid, "same hash");
+}

@@ -1,0 +1,116 @@
+//! What is stored comes back the same, and what is not touched does not change.
+
+use crate::rig::*;
+use lanternfall_model::Code;
+use serde_json::{Value as Json, json};
+
+#[track_caller]
+fn state_after(body: &str, state: Json) -> Json {
+    let mut rig = Rig::new(body, state);
+    rig.run().unwrap();
+    rig.state()
+}
+
+#[test]
+fn a_script_cannot_make_a_gap_in_a_new_list_or_a_stored_one() {
+    for state in [json!({}), json!({"slots": []}), json!({"slots": ["a"]}), json!({"slots": ["a", null]})] {
+        let mut rig = Rig::new("self.state.slots = self.state.slots or {}; self.state.slots[5] = 'gem'", state.clone());
+        assert_error(rig.run(), Code::Invalid, "self.state.slots has a gap");
+        assert_eq!(rig.state(), state);
+    }
+    for body in
+        ["self.state.l[2] = nil", "local l = table.clone(self.state.l); l[2] = nil; return l", "return { 1, nil, 3 }"]
+    {
+        assert_error(Rig::new(body, json!({"l": [1, 2, 3]})).run(), Code::Invalid, "has a gap at [2]");
+    }
+    assert_eq!(state_after("self.state.l[3] = nil", json!({"l": [1, 2, 3]})), json!({"l": [1, 2]}));
+}
+
+#[test]
+fn nulls_stay_until_they_are_filled() {
+    let kept = json!({"bar": ["axe", null, null], "gaps": [null, 1], "none": [null], "m": {"a": null, "b": 1, "c": null},
+        "empty": [[], {}], "large": 7.6561198e16});
+    let save = |visits| json!({"save": {"visits": visits, "kept": kept}});
+    assert_eq!(state_after("self.state.save.visits += 1", save(0)), save(1));
+    assert_eq!(state_after("table.remove(self.state.l, 1)", json!({"l": [1, kept]})), json!({"l": [kept]}));
+    assert_eq!(state_after("self.state.b, self.state.a = self.state.a, nil", json!({"a": kept})), json!({"b": kept}));
+
+    let filled = state_after("local k = self.state.k; k.bar[2] = 'bow'; k.m.a = 0; k.m.b = nil", json!({"k": kept}));
+    assert_eq!((&filled["k"]["bar"], &filled["k"]["m"]), (&json!(["axe", "bow", null]), &json!({"a": 0, "c": null})));
+
+    let mut rig = Rig::new("self.state.k = event.args; return event.args", json!({}));
+    rig.event.args = packed(kept.clone());
+    assert_eq!((rig.run().unwrap(), rig.state()), (kept.clone(), json!({"k": kept})));
+}
+
+#[test]
+fn a_null_in_a_scripts_write_removes_nothing() {
+    let mut rig = Rig::new("world.write('a', { set = event.args })", json!({}));
+    rig.event.args = packed(json!({"a": null, "b": [null, 1]}));
+    rig.run().unwrap();
+    let lanternfall_script::Call::Write { write, .. } = &rig.host.calls[0] else { panic!("it made another call") };
+    assert_eq!(write.set.to_json(), json!({"b": [null, 1]}));
+}
+
+#[test]
+fn branches_that_return_nothing_leave_nulls() {
+    let body = "local function none() end; return world.all({ none, function() return 1 end, none })";
+    assert_eq!(result_of(body), json!([null, 1]));
+}
+
+#[test]
+fn scripts_see_no_metatable_on_what_was_decoded() {
+    let body = "local s = self.state.s; local mine = {}
+        return { getmetatable(s.list) == nil, getmetatable(s.gaps) == nil, getmetatable(s) == nil,
+            getmetatable(world.all({})) == nil, getmetatable(setmetatable({}, mine)) == mine }";
+    let mut rig = Rig::new(body, json!({"s": {"list": [1], "gaps": [null, 1], "null": null}}));
+    assert_eq!(rig.run().unwrap(), json!([true, true, true, true, true]));
+}
+
+#[test]
+fn a_table_that_would_behave_otherwise_later_is_not_stored() {
+    let state = json!({"t": {"inner": {}}, "u": {}});
+    for (body, part) in [
+        ("self.state.pet = setmetatable({}, { __index = { hp = 1 } })", "self.state.pet has a metatable"),
+        ("self.state.t.pet = setmetatable({}, {})", "self.state.t.pet has a metatable"),
+        ("setmetatable(self.state.t.inner, {})", "self.state.t.inner has a metatable"),
+        ("local purse = {}; self.state.a, self.state.b = purse, purse", "self.state.b is stored under another name"),
+        ("local purse = {}; self.state = { a = purse, b = purse }", "self.state.b is stored under another name"),
+        ("self.state.rows = table.create(2, {})", "self.state.rows[2] is stored under another name"),
+        ("self.state.u.alias = self.state.t.inner", "self.state.u.alias is stored under another name"),
+    ] {
+        let mut rig = Rig::new(body, state.clone());
+        assert_error(rig.run(), Code::Invalid, part);
+        assert_eq!(rig.state(), state, "{body}");
+    }
+}
+
+#[test]
+fn tables_can_still_be_swapped_copied_and_sent_twice() {
+    let body = "local s = self.state; s.a, s.b = s.b, s.a; s.c = table.clone(s.a); s.c.n += 1
+        s.why = select(2, pcall(world.read, 'gone'))
+        return { s.a, s.a, setmetatable({}, {}) }";
+    let mut rig = Rig::new(body, json!({"a": {"n": 1}, "b": {"n": 2}}));
+    assert_eq!(rig.run().unwrap(), json!([{"n": 2}, {"n": 2}, {}]));
+    let why = json!({"code": "not_found", "message": "no such object"});
+    assert_eq!(rig.state(), json!({"a": {"n": 2}, "b": {"n": 1}, "c": {"n": 3}, "why": why}));
+}
+
+#[test]
+fn a_constant_inside_an_assigned_table_is_copied_at_once() {
+    let source = "local FULL = { hp = 10 }
+        return { go = function(self)
+            self.state.team = self.state.team or { a = FULL, b = FULL }
+            self.state.team.a.hp -= 1
+            return { self.state.team.a.hp, self.state.team.b.hp, FULL.hp }
+        end }";
+    let mut rig = Rig::module(source, json!({}));
+    assert_eq!([rig.run().unwrap(), rig.run().unwrap()], [json!([9, 10, 10]), json!([8, 10, 10])]);
+}
+
+#[test]
+fn tonumber_does_not_round_a_long_id() {
+    assert_fails("return tonumber('76561198000000001')", Code::Invalid, "76561198000000001 is beyond 2^53");
+    let body = "return { tonumber('9007199254740992'), tonumber('1e300'), tonumber('1111111111111111111', 2) }";
+    assert_eq!(result_of(body), json!([9007199254740992_u64, 1e300, 524287]));
+}
