@@ -12,11 +12,8 @@ mod name;
 pub mod packed;
 pub mod protocol;
 mod routes;
-<<<<<<< HEAD
 pub mod tokens;
-=======
 pub mod whole;
->>>>>>> 1fc9efb (Refuse whole numbers that cannot be held exactly)
 pub mod wire;
 
 pub use error::{Code, Error};
