@@ -84,7 +84,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     get:
       operationId: getObject
-      summary: Read an object, from its owner or, with max_age_ms, from this node's replica.
+      summary: Read an object, from its owner or, with both max_age_ms and min_version, from this node's replica.
       parameters:
         - { name: max_age_ms, in: query, schema: { type: integer, minimum: 0 } }
         - { name: min_version, in: query, schema: { type: integer, minimum: 0 } }
@@ -193,7 +193,7 @@ paths:
     get:
       operationId: watchObject
       summary: Follow an object, starting with a fresh view.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -203,6 +203,19 @@ paths:
       summary: Follow up to 1,000 objects on one stream. They need not exist yet.
       parameters:
         - { name: ids, in: query, required: true, explode: false, schema: { type: array, items: { type: string } } }
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": { $ref: "#/components/responses/Updates" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: watchManyObjects
+      summary: The same, for ids that do not fit in a URL of 64 KiB.
+      parameters: [$ref: "#/components/parameters/resume"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 1000, items: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -452,6 +465,7 @@ components:
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     region: { name: region, in: path, required: true, schema: { type: string } }
     token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
+    resume: { name: Last-Event-ID, in: header, description: "Any value says that this is a reconnection, so each object gets `missed`.", schema: { type: string } }
     key:
       name: Idempotency-Key
       in: header
@@ -482,6 +496,7 @@ components:
       content: { text/event-stream: { schema: { type: string } } }
     Error:
       description: Any failure.
+      headers: { Retry-After: { description: "Seconds, with 429 and 503.", schema: { type: integer } } }
       content:
         application/json:
           schema:

@@ -1,6 +1,6 @@
 """A client for Lanternfall's HTTP API, with safe resends."""
 
 from .client import Client
-from .values import Emit, Items, LanternfallError, Object, Offer, Reply, Transfer, View
+from .values import Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
 
-__all__ = ["Client", "Emit", "Items", "LanternfallError", "Object", "Offer", "Reply", "Transfer", "View"]
+__all__ = ["Client", "Emit", "Items", "LanternfallError", "Missed", "Object", "Offer", "Reply", "Transfer", "View"]

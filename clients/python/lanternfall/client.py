@@ -10,7 +10,7 @@ from typing import Any, Self
 from urllib.parse import quote
 
 from .transport import Transport
-from .values import Emit, Items, LanternfallError, Object, Offer, Reply, Transfer, View
+from .values import Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
 
 
 def _present(**values: Any) -> dict[str, Any]:
@@ -48,10 +48,11 @@ class Client:
         token: str | None = None,
         timeout_s: float = 10.0,
     ) -> Self:
-        """Uses the nodes that `lanternfall up` listed, and the operator's token unless given another."""
+        """Uses the file's nodes and authority, and its token unless given another."""
         cluster = json.loads(Path(path).read_bytes())
         nodes = [node["http"] for node in cluster["nodes"]]
-        return cls(nodes, cluster["token"] if token is None else token, timeout_s=timeout_s)
+        tls = ssl.create_default_context(cadata=cluster["ca"]) if cluster.get("ca") else None
+        return cls(nodes, cluster["token"] if token is None else token, timeout_s=timeout_s, tls=tls)
 
     def close(self) -> None:
         self._transport.close()
@@ -81,7 +82,7 @@ class Client:
         return int(self._change("PUT", _path("/v1/objects/{}", id), body, key)["version"])
 
     def get(self, id: str, *, max_age_ms: int | None = None, min_version: int | None = None) -> Object:
-        """Reads the object afresh, or from a replica if `max_age_ms` is given."""
+        """Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0."""
         path = _path("/v1/objects/{}", id)
         return Object.from_json(self._read(path, max_age_ms=max_age_ms, min_version=min_version))
 
@@ -145,20 +146,22 @@ class Client:
         """For operators. `role` is `operator`, `game` or `creator`."""
         return str(self._change("POST", "/v1/tokens", {"role": role, "name": name}, None)["token"])
 
-    def watch(self, id: str) -> Iterator[View | Emit]:
+    def watch(self, id: str) -> Iterator[View | Emit | Missed]:
         """Yields the current view, then newer views and emits, and reconnects by itself.
 
-        Versions may be skipped but never go back. Emits made while it reconnects are missed.
+        Versions may be skipped but never go back. `Missed` marks each place where emits may have been lost.
         """
-        newest = -1
+        newest, exists = -1, False
         for kind, data in self._transport.events(_path("/v1/objects/{}/watch", id), self._timeout_s):
             if kind == "emit":
                 yield Emit.from_json(data)
+            elif kind == "missed":
+                yield Missed()
             elif kind == "error":
                 raise LanternfallError(data["error"]["code"], data["error"]["message"])
-            elif kind == "view" and data["version"] > newest:
-                newest = data["version"]
-                yield View(newest, Object.from_json(data) if "state" in data else None)
+            elif kind == "view" and data["version"] > newest and (exists or "state" in data):
+                newest, exists = data["version"], "state" in data
+                yield View(newest, Object.from_json(data) if exists else None)
 
     def _read(self, path: str, **query: Any) -> Any:
         return self._transport.request("GET", path, _present(**query), None, None, self._timeout_s)

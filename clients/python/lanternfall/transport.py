@@ -4,9 +4,12 @@ Every node answers for every object, and a change that carries an `Idempotency-K
 sent. So any attempt without a verdict can simply be made again, on the next node.
 """
 
+import base64
+import hashlib
 import itertools
 import json
 import random
+import re
 import ssl
 import threading
 import time
@@ -24,11 +27,13 @@ PAUSE_S_MIN = 0.02
 PAUSE_S_MAX = 0.5
 # How much longer than the node's own deadline the socket waits, so that the node's error arrives.
 SOCKET_GRACE_S = 0.25
-# Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
-STREAM_SILENCE_S = 35.0
+# Nodes send a comment each second on a quiet stream.
+STREAM_SILENCE_S = 3.0
 # A node's error may be the outcome that is stored under the key, such as a handler's `stale`, and that never changes.
 # So the resends end once an error other than `overloaded` has come back quickly this many times.
 SAME_ERROR_MAX = 3
+# A node takes a longer key by its digest, in the same form.
+KEY_BYTES = 256
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 
 
@@ -40,6 +45,14 @@ def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallEr
     except (ValueError, KeyError, TypeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
+
+
+def _key_header(key: str) -> str:
+    """The key's UTF-8, as `http.client` wants it. One that a header would not keep whole goes by its digest."""
+    raw = key.encode(errors="surrogatepass")
+    if len(raw) > KEY_BYTES or re.search(rb"[\x00-\x08\x0a-\x1f\x7f]|^[ \t]|[ \t]$", raw):
+        raw = b"sha256:" + base64.urlsafe_b64encode(hashlib.sha256(raw).digest()).rstrip(b"=")
+    return raw.decode("latin-1")
 
 
 class Transport:
@@ -62,7 +75,6 @@ class Transport:
     def request(
         self, method: str, path: str, query: Mapping[str, Any], body: bytes | None, key: str | None, timeout_s: float
     ) -> Any:
-        headers = self._headers if key is None else {**self._headers, "Idempotency-Key": key}
         deadline = time.monotonic() + timeout_s
         attempt_s, pause_s = FIRST_ATTEMPT_S, PAUSE_S_MIN
         may_have_applied = False
@@ -73,7 +85,7 @@ class Transport:
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
             sent_at = time.monotonic()
             try:
-                return self._attempt(node, method, target, body, headers, wait_s + SOCKET_GRACE_S)
+                return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S)
             except LanternfallError as error:
                 if error.code not in TRANSIENT:
                     raise
@@ -98,20 +110,23 @@ class Transport:
 
     def events(self, path: str, timeout_s: float) -> Iterator[tuple[str, Any]]:
         """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node."""
-        failing_since = None
+        failing_since, headers = None, self._headers
         for node in itertools.count(self._preferred):
             connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
             problem = "the stream ended"
             try:
-                connection.request("GET", path, headers=self._headers)
+                connection.request("GET", path, headers=headers)
                 socket = connection.sock
                 response = connection.getresponse()
                 if response.status != 200:
                     raise _read_error(response)
                 socket.settimeout(STREAM_SILENCE_S)
                 for event in _parse_events(response):
-                    failing_since = None
+                    # With this, the next node says what may have been missed.
+                    failing_since, headers = None, {**self._headers, "Last-Event-ID": "1"}
                     yield event
+            except ssl.SSLCertVerificationError:
+                raise
             except (LanternfallError, OSError, HTTPException) as error:
                 if isinstance(error, LanternfallError) and error.code not in TRANSIENT:
                     raise
@@ -130,8 +145,9 @@ class Transport:
         return HTTPConnection(url.netloc, timeout=timeout_s)
 
     def _attempt(
-        self, node: int, method: str, target: str, body: bytes | None, headers: Mapping[str, str], timeout_s: float
+        self, node: int, method: str, target: str, body: bytes | None, key: str | None, timeout_s: float
     ) -> Any:
+        headers = self._headers if key is None else {**self._headers, "Idempotency-Key": _key_header(key)}
         with self._lock:
             idle = self._idle.get(node)
             connection = idle.pop() if idle else self._connect(node, timeout_s)
@@ -141,7 +157,7 @@ class Transport:
                 connection.sock.settimeout(timeout_s)
             connection.request(method, target, body, headers)
             response = connection.getresponse()
-            error = None if response.status < 300 else _read_error(response, headers.get("Idempotency-Key"))
+            error = None if response.status < 300 else _read_error(response, key)
             answer = response.read()
         except BaseException:
             connection.close()

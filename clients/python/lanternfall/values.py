@@ -80,3 +80,8 @@ class Emit(_Answer):
 
     name: str
     data: Any
+
+
+@dataclass(frozen=True)
+class Missed:
+    """Some of a watched object's emits may have been lost here. Its views catch up by themselves."""

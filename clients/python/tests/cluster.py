@@ -25,15 +25,15 @@ class Cluster:
     token: str
     nodes: list[dict[str, Any]]
 
-    def kill(self, node_id: int) -> None:
-        os.kill(next(node["pid"] for node in self.nodes if node["id"] == node_id), signal.SIGKILL)
+    def kill(self, node_id: int, how: signal.Signals = signal.SIGKILL) -> None:
+        os.kill(next(node["pid"] for node in self.nodes if node["id"] == node_id), how)
 
 
 @contextlib.contextmanager
-def running_cluster() -> Iterator[Cluster]:
+def running_cluster(*options: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, "cluster.json")
-        up = subprocess.Popen([PROGRAM, "up", "--dir", folder, "--port", "0"], stdout=subprocess.DEVNULL)
+        up = subprocess.Popen([PROGRAM, "up", "--dir", folder, "--port", "0", *options], stdout=subprocess.DEVNULL)
         try:
             deadline = time.monotonic() + 60
             while not file.exists():

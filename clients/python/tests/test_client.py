@@ -1,13 +1,14 @@
 import re
+import signal
 import subprocess
 import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
-from lanternfall import Client, Emit, LanternfallError, Offer, View
+from lanternfall import Client, Emit, LanternfallError, Missed, Offer, View
 
-from .cluster import REPOSITORY, Cluster, answer_losing_proxy, running_cluster
+from .cluster import PROGRAM, REPOSITORY, Cluster, answer_losing_proxy, running_cluster
 
 PRICE = Offer(give={"coins": 10}, want={"apple": 1})
 
@@ -99,6 +100,15 @@ class HealthyCluster(unittest.TestCase):
         self.client.send("tower:bell", "ring", {"times": 3})
         self.assertEqual(next(one for one in updates if isinstance(one, Emit)), Emit("rang", {"times": 3}))
 
+    def test_any_string_is_a_key_of_its_own(self) -> None:
+        self.client.create("tally")
+        keys = ["k", "k ", " k", "k\n", "k\r\nX: 1", "café", "注文-1", "注文-2", "\ud800", "🍎" * 50_000]
+        for key in keys * 2:
+            self.client.write("tally", add={"n": 1}, key=key)
+        write = [PROGRAM, "write", "tally", "--add", '{"n": 1}', "--key", "注文-1", "--cluster", str(self.cluster.file)]
+        subprocess.run(write, check=True, capture_output=True)
+        self.assertEqual(self.client.get("tally").state, {"n": len(keys)})
+
     def test_the_manuals_example_runs(self) -> None:
         manual = (REPOSITORY / "docs/python-client.md").read_text()
         code = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[0]
@@ -108,7 +118,30 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(run.stdout.decode(), "enjoy\n{'apple': 1, 'coins': 40}\n", run.stderr.decode())
 
 
+class SecureCluster(unittest.TestCase):
+    def test_a_cluster_file_sets_up_tls(self) -> None:
+        with running_cluster("--tls") as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
+            version = client.create("safe")
+            self.assertEqual(next(client.watch("safe")), View(version, client.get("safe")))
+
+
 class FailingCluster(unittest.TestCase):
+    def test_a_watch_leaves_a_paused_node_and_says_that_emits_were_missed(self) -> None:
+        with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
+            client.create("lamp")
+            paused = next(node for node in cluster.nodes if node["id"] != client.owner("lamp"))
+            client._transport._preferred = cluster.nodes.index(paused)
+            updates = client.watch("lamp")
+            next(updates)
+            cluster.kill(paused["id"], signal.SIGSTOP)
+            try:
+                with ThreadPoolExecutor(1) as pool:
+                    self.assertEqual(pool.submit(next, updates).result(timeout=30), Missed())
+                client.delete("lamp")
+                self.assertIsNone(next(one for one in updates if isinstance(one, View)).object)
+            finally:
+                cluster.kill(paused["id"])
+
     def test_purchases_and_a_watch_come_through_the_owners_death(self) -> None:
         with running_cluster() as cluster, Client.from_cluster_file(cluster.file, timeout_s=60) as client:
             stall, buyer = open_market(client, "market")
@@ -129,7 +162,7 @@ class FailingCluster(unittest.TestCase):
 
             sold = 0
             while sold < 100:
-                update = next(updates)
+                update = next(one for one in updates if one != Missed())
                 assert isinstance(update, View) and update.object
                 self.assertGreaterEqual(update.object.state["sold"], sold)
                 sold = update.object.state["sold"]

@@ -72,7 +72,7 @@ fn a_cluster_of_several_cells_serves_over_datagrams_through_a_restart() {
     cluster.restart(owner);
     cluster.ok(2, "POST", "/v1/transfers", json!({"from": "a", "to": "b", "give": {"coins": 3}}));
     for id in cluster.ids() {
-        let view = cluster.ok(id, "GET", "/v1/objects/b?max_age_ms=250", "");
+        let view = cluster.ok(id, "GET", "/v1/objects/b?max_age_ms=250&min_version=0", "");
         assert_eq!((&view["items"]["coins"], view["state"]["large"].as_str().unwrap().len()), (&json!(3), 50_000));
     }
 }

@@ -3,8 +3,9 @@
 //! Thousands of lines are under way at once, so a bad line cannot stop those after it at any exact place. Lines are
 //! therefore independent: every good one is created, and the answer names the bad ones.
 
-use crate::caller::{BODY_BYTES, BODY_TIMEOUT, Caller, parse_object, without_bom};
+use crate::caller::{Caller, parse_object, without_bom};
 use crate::failure::{Answer, status_of};
+use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload};
 use crate::{keys, objects::NewObject};
 use axum::Json;
 use axum::body::Body;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
 const LINES_IN_FLIGHT: usize = 8_192;
-const BYTES_IN_FLIGHT: usize = 8 << 20;
+const BYTES_IN_FLIGHT: usize = 2 << 20;
 /// The gateway's one thread serves others between batches.
 const LINES_PER_BATCH: u64 = 512;
 /// Two loads at once fit in a creator's room, so they cannot fill the queues that all callers share.
@@ -58,6 +59,7 @@ struct Load {
 pub async fn load(caller: Caller, body: Body) -> Answer {
     caller.require(Role::Creator, "create objects")?;
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
+    let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {
         pipeline: caller.gateway.client.pipeline(),
         caller,
@@ -69,7 +71,7 @@ pub async fn load(caller: Caller, body: Body) -> Answer {
         failures: BTreeMap::new(),
         has_stopped: false,
     };
-    load.read(body).await;
+    load.read(body, &upload).await;
     while !load.in_flight.is_empty() {
         load.collect().await;
     }
@@ -77,11 +79,18 @@ pub async fn load(caller: Caller, body: Body) -> Answer {
 }
 
 impl Load {
-    async fn read(&mut self, body: Body) {
+    async fn read(&mut self, body: Body, upload: &Upload) {
         let mut chunks = body.into_data_stream();
         let mut line = Vec::new();
         loop {
-            let chunk = match timeout(BODY_TIMEOUT, chunks.next()).await {
+            let next = match upload.unless_stopped(timeout(BODY_TIMEOUT, chunks.next())).await {
+                Ok(next) => next,
+                Err(error) => {
+                    self.has_stopped = true;
+                    return self.fail(self.lines + 1, None, error);
+                }
+            };
+            let chunk = match next {
                 Ok(Some(Ok(chunk))) => chunk,
                 Ok(None) if line.is_empty() => return,
                 Ok(None) => return self.take_line(&line),

@@ -1,23 +1,22 @@
 //! What every request shares: its token, deadline, key and body, and its way to an owner.
 
 use crate::failure::{Answer, Failure};
+use crate::uploads::{BODY_TIMEOUT, Upload, broken_off};
 use crate::{Gateway, Grant, keys};
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-pub const BODY_BYTES: usize = 1 << 20;
-pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
 const TIMEOUT_MS: u32 = 5_000;
 const BOM: &[u8] = "\u{feff}".as_bytes();
@@ -30,6 +29,7 @@ pub struct Caller {
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
     timeout_ms: Option<u32>,
+    upload: OnceLock<Upload>,
 }
 
 #[derive(Deserialize)]
@@ -77,6 +77,7 @@ impl Caller {
             token_id: grant.id,
             key,
             timeout_ms,
+            upload: OnceLock::new(),
         })
     }
 
@@ -94,6 +95,26 @@ impl Caller {
             return Ok(());
         }
         Err(Code::Denied.because(format!("a {} token cannot {action}", json!(self.holder.role).as_str().unwrap_or(""))))
+    }
+
+    pub async fn body(&self, body: Body) -> Result<Vec<u8>, Error> {
+        let read = tokio::time::timeout(BODY_TIMEOUT, self.gateway.uploads.read(&self.holder, body));
+        let (bytes, upload) = read.await.map_err(|_| broken_off())??;
+        _ = upload.map(|upload| self.upload.set(upload));
+        Ok(bytes)
+    }
+
+    /// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
+    pub async fn json<T: DeserializeOwned>(&self, body: Body) -> Result<T, Error> {
+        let body = self.body(body).await?;
+        let text = without_bom(&body);
+        let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
+        parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
+    }
+
+    /// Frees the body's room, for a request that goes on to be a stream.
+    pub fn without_body(self) -> Caller {
+        Caller { upload: OnceLock::new(), ..self }
     }
 
     pub fn call(&self, object: &str, op: Op) -> Call {
@@ -133,24 +154,6 @@ pub fn unexpected() -> Error {
 
 pub fn without_bom(bytes: &[u8]) -> &[u8] {
     bytes.strip_prefix(BOM).unwrap_or(bytes)
-}
-
-pub async fn read_body(body: Body) -> Result<Bytes, Error> {
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(cause)) if cause.is::<LengthLimitError>() => {
-            Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")))
-        }
-        Ok(Err(_)) | Err(_) => Err(Code::Invalid.because("the request's body did not arrive whole")),
-    }
-}
-
-/// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
-pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
-    let body = read_body(body).await?;
-    let text = without_bom(&body);
-    let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
-    parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
 }
 
 /// Serde would also fill a struct from a list, by position.

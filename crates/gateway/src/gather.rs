@@ -4,7 +4,7 @@
 //! member asks the rest of each and merges their answers, so no node opens more than about 2√N connections.
 
 use crate::Gateway;
-use crate::caller::{Caller, read_json};
+use crate::caller::Caller;
 use crate::cluster::NodeLoad;
 use crate::failure::Answer;
 use crate::log_ring::{Cursor, Entry, Filter};
@@ -93,7 +93,7 @@ impl Gatherer {
 
 pub async fn answer_peer(caller: Caller, body: Body) -> Answer<Json<Gathered>> {
     caller.require(Role::Operator, "ask nodes about themselves")?;
-    let Errand { question, nodes } = read_json(body).await?;
+    let Errand { question, nodes } = caller.json(body).await?;
     Ok(Json(caller.gateway.ask_each(&*caller.gateway.map().await?, &question, &nodes).await))
 }
 

@@ -18,6 +18,8 @@ mod register;
 mod routes;
 mod scripts;
 mod tokens;
+mod uploads;
+mod views;
 mod watch;
 
 pub use log_ring::LogRing;
@@ -59,6 +61,7 @@ struct Gateway {
     overview: cluster::Overview,
     latency: metrics::Latency,
     streams: watch::Streams,
+    uploads: uploads::Uploads,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -92,6 +95,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
         overview: Default::default(),
         latency: Default::default(),
         streams: Default::default(),
+        uploads: Default::default(),
         config,
         client,
     };

@@ -1,19 +1,33 @@
-//! Accepts HTTP connections, with or without TLS.
+//! Accepts HTTP connections, with or without TLS, and keeps each one's buffer small.
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use lanternfall_client::transport::Stream;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 use std::{io, sync::Arc, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 const CONNECTIONS: usize = 16_000;
+/// Hyper enlarges a connection's buffer for good when one read fills it, and it starts at 8 KiB.
+const READ_BYTES: u64 = 8_000;
+/// The longest URL that hyper takes, and some headers.
+const HEAD_BYTES: usize = 80 << 10;
+/// A longer head enlarges the buffer too, and needs no token, so only some connections may have sent one.
+const SHORT_HEAD_BYTES: usize = 16 << 10;
+const LONG_HEADED_CONNECTIONS: usize = 512;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a caller may leave bytes untaken. Streams send some each second, so this finds a watcher that has vanished.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 const LINGER: Duration = Duration::from_secs(5);
 /// After an error such as having no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -25,14 +39,14 @@ pub async fn accept_for_ever(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    let [places, long_places] = [CONNECTIONS, LONG_HEADED_CONNECTIONS].map(|count| Arc::new(Semaphore::new(count)));
     loop {
         let place = places.clone().acquire_owned().await.expect("the semaphore stays open");
         let Ok((socket, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let connection = converse(socket, tls.clone().map(TlsAcceptor::from), router.clone());
+        let connection = converse(socket, tls.clone().map(TlsAcceptor::from), router.clone(), long_places.clone());
         tokio::spawn(async move {
             _ = connection.await;
             drop(place);
@@ -40,19 +54,79 @@ pub async fn accept_for_ever(
     }
 }
 
-async fn converse(socket: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+async fn converse(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    long_places: Arc<Semaphore>,
+) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let mut stream: Box<dyn Stream> = match tls {
+    rustix::net::sockopt::set_tcp_user_timeout(&socket, SILENCE_MAX.as_millis() as u32)?;
+    let stream: Box<dyn Stream> = match tls {
         Some(tls) => Box::new(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
         None => Box::new(socket),
     };
+    let (is_serving, router) = (&AtomicBool::new(false), TowerToHyperService::new(router));
+    let mut metered = Metered { stream: stream.take(0), is_serving, head_bytes: 0, long_places, long_place: None };
+    let service = service_fn(|request| {
+        is_serving.store(true, Relaxed);
+        let response = router.call(request);
+        async move { response.await.inspect(|_| is_serving.store(false, Relaxed)) }
+    });
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .max_buf_size(HEAD_BYTES)
+        .serve_connection(TokioIo::new(&mut metered), service)
         .await
         .map_err(io::Error::other)?;
     // Closing on a body that was refused unread would reset the connection, and the caller would miss the reason.
-    timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await??;
+    timeout(LINGER, tokio::io::copy(metered.stream.get_mut(), &mut tokio::io::sink())).await??;
     Ok(())
+}
+
+struct Metered<'a> {
+    stream: Take<Box<dyn Stream>>,
+    /// Whether a request is between its head and its answer. What is read at other times is the next head.
+    is_serving: &'a AtomicBool,
+    head_bytes: usize,
+    long_places: Arc<Semaphore>,
+    long_place: Option<OwnedSemaphorePermit>,
+}
+
+impl AsyncRead for Metered<'_> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        self.stream.set_limit(READ_BYTES);
+        ready!(Pin::new(&mut self.stream).poll_read(cx, into))?;
+        if !self.is_serving.load(Relaxed) {
+            self.head_bytes += (READ_BYTES - self.stream.limit()) as usize;
+        }
+        if self.head_bytes > SHORT_HEAD_BYTES && self.long_place.is_none() {
+            self.long_place = Some(self.long_places.clone().try_acquire_owned().map_err(io::Error::other)?);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Metered<'_> {
+    /// To write is to answer, so the head that was being counted is done with.
+    fn writer(self: Pin<&mut Self>) -> Pin<&mut Box<dyn Stream>> {
+        let metered = self.get_mut();
+        metered.head_bytes = 0;
+        Pin::new(metered.stream.get_mut())
+    }
+}
+
+impl AsyncWrite for Metered<'_> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.writer().poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(self.stream.get_mut()).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.writer().poll_shutdown(cx)
+    }
 }

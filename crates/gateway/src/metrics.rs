@@ -121,6 +121,7 @@ pub async fn scrape(State(gateway): Shared, headers: HeaderMap) -> Answer {
     page.value("gauge", "lanternfall_ready", u8::from(status.ready));
     page.value("gauge", "lanternfall_owned_shards", status.owned.len());
     page.value("gauge", "lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>());
+    page.value("gauge", "lanternfall_http_body_bytes", gateway.uploads.bytes());
     let age_bounds = (1..).map(|bucket| (bucket * AGE_BUCKET_MS) as f64);
     page.histogram("lanternfall_replica_age_ms", age_bounds, &status.counters.ages, None);
     let timings = gateway.latency.timings();

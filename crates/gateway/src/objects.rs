@@ -1,6 +1,6 @@
 //! The routes that each become one request to an object's owner.
 
-use crate::caller::{Caller, read_json, unexpected};
+use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
 use axum::Json;
 use axum::body::Body;
@@ -42,24 +42,20 @@ pub async fn read_fresh(caller: &Caller, id: &str) -> Result<ObjectView, Error> 
 #[derive(Deserialize)]
 pub struct Bound {
     max_age_ms: Option<u64>,
-    #[serde(default)]
-    min_version: u64,
+    min_version: Option<u64>,
 }
 
 pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>) -> Answer<Json<ObjectView>> {
     let id = id.checked()?;
-    let view = match bound.max_age_ms {
-        None | Some(0) => read_fresh(&caller, id).await?,
-        Some(max_age_ms) => {
+    let view = match (bound.max_age_ms, bound.min_version) {
+        (Some(max_age_ms @ 1..), Some(min_version)) => {
             let peek = Peek::new(id, max_age_ms.try_into().unwrap_or(u32::MAX));
-            caller
-                .gateway
-                .client
-                .peek(Peek { min_version: bound.min_version, timeout_ms: caller.timeout_ms(), ..peek })
-                .await?
+            caller.gateway.client.peek(Peek { min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
         }
+        // The caller may have seen a newer version through another node, and only it can say which.
+        _ => read_fresh(&caller, id).await?,
     };
-    if view.version < bound.min_version {
+    if Some(view.version) < bound.min_version {
         Err(Code::Stale.because(format!("{id} is at version {}, which is below min_version", view.version)))?;
     }
     Ok(Json(visible_to(&caller.holder, view)))
@@ -88,7 +84,7 @@ fn version_of(reply: Reply) -> Option<u64> {
 }
 
 pub async fn create(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
-    let (id, new) = (id.checked()?, read_json::<NewObject>(body).await?);
+    let (id, new) = (id.checked()?, caller.json::<NewObject>(body).await?);
     if let Some(other) = new.id.as_ref().filter(|other| *other != id) {
         Err(Code::Invalid.because(format!("the body's id {other:?} is not the path's, {id:?}")))?;
     }
@@ -106,7 +102,7 @@ struct Patch {
 }
 
 pub async fn write(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
-    let (id, Patch { set, add, if_version, mint, burn }) = (id.checked()?, read_json(body).await?);
+    let (id, Patch { set, add, if_version, mint, burn }) = (id.checked()?, caller.json(body).await?);
     let write = Write { set, add, if_version };
     let op = match (mint, burn) {
         (None, None) => Op::Write(write),
@@ -136,7 +132,7 @@ struct Handled {
 }
 
 pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Body) -> Answer {
-    let (id, EventBody { avatar, args, offer }) = (id.checked()?, read_json(body).await?);
+    let (id, EventBody { avatar, args, offer }) = (id.checked()?, caller.json(body).await?);
     let show =
         |reply| if let Reply::Result { result, version } = reply { Some(Handled { result, version }) } else { None };
     caller.change(id, Op::Event { name, args, avatar, offer }, show).await
@@ -154,7 +150,7 @@ struct TransferBody {
 }
 
 pub async fn transfer(caller: Caller, body: Body) -> Answer {
-    let TransferBody { from, to, give, take } = read_json(body).await?;
+    let TransferBody { from, to, give, take } = caller.json(body).await?;
     let op = Op::Transfer(Box::new(Transfer { to: to.checked()?.into(), give, take }));
     let show = |reply| {
         let Reply::Transferred { from_version, to_version } = reply else { return None };
@@ -212,8 +208,8 @@ pub async fn list(caller: Caller, Path(region): Path<Id>, Query(page): Query<Pag
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Arrivals {
-    ids: Vec<Name>,
+pub struct Ids {
+    pub ids: Vec<Name>,
 }
 
 pub fn check_ids(ids: &[Name]) -> Result<(), Error> {
@@ -225,7 +221,7 @@ pub fn check_ids(ids: &[Name]) -> Result<(), Error> {
 
 pub async fn announce(caller: Caller, Path(region): Path<Id>, body: Body) -> Answer<Json<Value>> {
     caller.require(Role::Game, "announce avatars")?;
-    let Arrivals { ids } = read_json(body).await?;
+    let Ids { ids } = caller.json(body).await?;
     check_ids(&ids)?;
     caller.gateway.client.announce(checked_region(&region)?, ids);
     Ok(Json(json!({})))

@@ -1,6 +1,6 @@
 //! The routes that make, list, rotate and revoke tokens. The director keeps the register, and this node signs.
 
-use crate::caller::{Caller, read_json, unexpected};
+use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
 use crate::tokens::Tokens;
 use axum::Json;
@@ -43,7 +43,7 @@ async fn amend(caller: &Caller, request: TokenRequest) -> Answer {
 
 pub async fn make(caller: Caller, body: Body) -> Answer {
     caller.require(Role::Operator, "make tokens")?;
-    let (holder, signer) = (checked(read_json(body).await?)?, caller.gateway.config.tokens.signer());
+    let (holder, signer) = (checked(caller.json(body).await?)?, caller.gateway.config.tokens.signer());
     amend(&caller, TokenRequest::Make { holder, asker: caller.asker, signer }).await
 }
 
@@ -58,7 +58,7 @@ pub async fn rotate(caller: Caller, Path(id): Path<String>, body: Body) -> Answe
     caller.require(Role::Operator, "rotate tokens")?;
     let tokens = &caller.gateway.config.tokens;
     let (number, signer) = (tokens.parse_id(&id)?, tokens.signer());
-    let holder = match read_json(body).await? {
+    let holder = match caller.json(body).await? {
         _ if number == UNLISTED_TOKENS => Err(Code::Invalid.because("rotate unlisted tokens one at a time"))?,
         _ if number == signer => Some(Tokens::root_holder()),
         UnlistedHolder { role: Some(role), name: Some(name) } => Some(checked(TokenHolder { role, name })?),

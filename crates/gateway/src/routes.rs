@@ -24,7 +24,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))
-        .route("/v1/watch", get(watch::many))
+        .route("/v1/watch", get(watch::many).post(watch::many_in_body))
         .route("/v1/transfers", post(objects::transfer))
         .route("/v1/regions/{region}/objects", get(objects::list))
         .route("/v1/regions/{region}/announce", post(objects::announce))
@@ -67,6 +67,9 @@ async fn finish(State(gateway): Shared, request: Request, next: Next) -> Respons
         };
         response = Failure { status, error }.into_response();
         response.headers_mut().extend(parts.headers.remove(header::ALLOW).map(|allow| (header::ALLOW, allow)));
+    }
+    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
     response.headers_mut().extend(key.map(|key| (keys::HEADER, key)));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

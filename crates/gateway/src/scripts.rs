@@ -1,6 +1,6 @@
 //! Deploying, reading and rolling back scripts.
 
-use crate::caller::{Caller, read_body, unexpected, without_bom};
+use crate::caller::{Caller, unexpected, without_bom};
 use crate::failure::Answer;
 use axum::Json;
 use axum::body::Body;
@@ -35,7 +35,7 @@ fn show(name: &str, reply: Reply) -> Option<Value> {
 
 pub async fn deploy(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>, body: Body) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
-    let body = read_body(body).await?;
+    let body = caller.body(body).await?;
     let source = str::from_utf8(without_bom(&body))
         .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?
         .replace("\r\n", "\n");

@@ -2,12 +2,15 @@
 
 use crate::caller::Caller;
 use crate::failure::Answer;
-use crate::objects::{Id, check_ids, read_fresh, visible_to};
+use crate::objects::{Id, Ids, check_ids, read_fresh, visible_to};
+use crate::views::Views;
+use axum::body::Body;
 use axum::extract::{Path, Query};
+use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use lanternfall_client::{Following, Update};
+use lanternfall_client::Update;
 use lanternfall_model::{Code, Error, Map, Name, Principal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -19,6 +22,8 @@ const OBJECTS_PER_CREATOR: usize = 5_000;
 const OBJECTS: usize = 100_000;
 /// How often a stream with no events checks that its token is still valid.
 const IDLE_TOKEN_CHECK: Duration = Duration::from_secs(1);
+/// Lets both ends notice soon that the other has gone.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// Counts what open streams follow, so that one creator cannot use up the node's room.
 #[derive(Default)]
@@ -64,7 +69,7 @@ pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Event> 
         let _held = &place;
         ready(is_valid())
     });
-    Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::default()).into_response()
+    Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response()
 }
 
 async fn until_false(is_valid: impl Fn() -> bool) {
@@ -73,45 +78,60 @@ async fn until_false(is_valid: impl Fn() -> bool) {
     }
 }
 
-/// The updates as events, leaving out views up to version `shown`.
-fn events(following: Following, holder: Principal, shown: Option<u64>) -> impl Stream<Item = Event> {
-    let updates = stream::unfold(following, async |mut following| Some((following.next().await, following)));
-    updates.filter_map(move |update| {
-        ready(match update {
-            Ok(Update::View { version, .. }) if Some(version) <= shown => None,
-            Ok(Update::View { object: Some(view), .. }) => Some(event("view", &visible_to(&holder, (*view).clone()))),
-            Ok(Update::View { id, version, .. }) => {
-                Some(event("view", &json!({ "id": id, "version": version, "deleted": true })))
-            }
-            Ok(Update::Emit { id, name, data }) => {
-                Some(event("emit", &json!({ "id": id, "name": name, "data": data })))
-            }
-            Ok(Update::Missed { id }) => Some(event("missed", &json!({ "id": id }))),
-            Err(error) => Some(event("error", &json!({ "error": error }))),
-        })
-    })
+fn to_event(update: Result<Update, Error>, holder: &Principal) -> Event {
+    match update {
+        Ok(Update::View { object: Some(view), .. }) => event("view", &visible_to(holder, Arc::unwrap_or_clone(view))),
+        Ok(Update::View { id, version, .. }) => {
+            event("view", &json!({ "id": id, "version": version, "deleted": true }))
+        }
+        Ok(Update::Emit { id, name, data }) => event("emit", &json!({ "id": id, "name": name, "data": data })),
+        Ok(Update::Missed { id }) => event("missed", &json!({ "id": id })),
+        Err(error) => event("error", &json!({ "error": error })),
+    }
 }
 
-pub async fn one(caller: Caller, Path(id): Path<Id>) -> Answer {
-    let id = id.checked()?;
-    let place = caller.gateway.streams.enter(&caller.holder, 1)?;
-    let following = caller.gateway.client.follow(id);
-    // The node's shared view may lag what the caller has just written, so the stream starts with a fresh one.
-    let view = visible_to(&caller.holder, read_fresh(&caller, id).await?);
-    let later = events(following, caller.holder.clone(), Some(view.version));
-    Ok(respond(&caller, place, stream::iter([event("view", &view)]).chain(later)))
+fn start(caller: &Arc<Caller>, ids: &[Name], headers: &HeaderMap) -> Result<(Place, Views), Error> {
+    check_ids(ids)?;
+    if ids.is_empty() {
+        return Err(Code::Invalid.because("a watch needs at least one id"));
+    }
+    let place = caller.gateway.streams.enter(&caller.holder, ids.len())?;
+    Ok((place, Views::follow(caller.clone(), ids, headers.contains_key("last-event-id"))))
+}
+
+fn respond_with_views(caller: &Caller, (place, views): (Place, Views)) -> Response {
+    let holder = caller.holder.clone();
+    let updates = stream::unfold(views, async |mut views| Some((views.next().await, views)));
+    // With an id, an `EventSource` says by itself when it is reconnecting.
+    let with_id = |(at, event): (usize, Event)| if at == 0 { event.id("1") } else { event };
+    respond(caller, place, updates.map(move |update| to_event(update, &holder)).enumerate().map(with_id))
+}
+
+pub async fn one(caller: Caller, Path(id): Path<Id>, headers: HeaderMap) -> Answer {
+    let (caller, id) = (Arc::new(caller), Name::from(id.checked()?));
+    let (place, mut views) = start(&caller, std::slice::from_ref(&id), &headers)?;
+    match read_fresh(&caller, &id).await {
+        Ok(view) => views.settle(id, Some(view)),
+        // It was deleted while the caller was away, and the stream will say so.
+        Err(error) if error.code == Code::NotFound && headers.contains_key("last-event-id") => {}
+        Err(error) => Err(error)?,
+    }
+    Ok(respond_with_views(&caller, (place, views)))
 }
 
 #[derive(Deserialize)]
-pub struct Ids {
+pub struct IdsInQuery {
     ids: String,
 }
 
-pub async fn many(caller: Caller, Query(Ids { ids }): Query<Ids>) -> Answer {
-    let ids: Vec<Name> = ids.split(',').map(Name::from).collect();
-    check_ids(&ids)?;
-    let place = caller.gateway.streams.enter(&caller.holder, ids.len())?;
-    let following = caller.gateway.client.follow(&ids[0]);
-    ids.iter().for_each(|id| following.add(id));
-    Ok(respond(&caller, place, events(following, caller.holder.clone(), None)))
+pub async fn many(caller: Caller, Query(IdsInQuery { ids }): Query<IdsInQuery>, headers: HeaderMap) -> Answer {
+    let (caller, ids) = (Arc::new(caller), Vec::from_iter(ids.split(',').map(Name::from)));
+    Ok(respond_with_views(&caller, start(&caller, &ids, &headers)?))
+}
+
+/// For more ids than a URL can hold.
+pub async fn many_in_body(caller: Caller, headers: HeaderMap, body: Body) -> Answer {
+    let Ids { ids } = caller.json(body).await?;
+    let caller = Arc::new(caller.without_body());
+    Ok(respond_with_views(&caller, start(&caller, &ids, &headers)?))
 }

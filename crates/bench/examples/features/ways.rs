@@ -146,7 +146,7 @@ impl Way for Http {
     }
 
     fn state(&self, id: &str, max_age_ms: Option<u32>) -> Result<Value> {
-        let query = max_age_ms.map(|bound| format!("?max_age_ms={bound}")).unwrap_or_default();
+        let query = max_age_ms.map(|bound| format!("?max_age_ms={bound}&min_version=0")).unwrap_or_default();
         Ok(self.ask("GET", &format!("objects/{id}{query}"), "")?["state"].take())
     }
 

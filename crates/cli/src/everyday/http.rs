@@ -12,7 +12,7 @@ use ureq::http::{Method, Request, Response};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
-const SILENCE_MAX: Duration = Duration::from_secs(35);
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub struct Http {
     cluster: ClusterFile,

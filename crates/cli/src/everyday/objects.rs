@@ -197,20 +197,27 @@ pub async fn delete(args: Delete, common: &Common) -> anyhow::Result<()> {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  lanternfall get ada\n  lanternfall get market:stall --max-age-ms 250 --json")]
+#[command(
+    after_help = "Examples:\n  lanternfall get ada\n  lanternfall get market:stall --max-age-ms 250 --min-version 7 --json"
+)]
 pub struct Get {
     /// The object
     id: String,
-    /// Accept a replica up to this old, instead of asking the owner
+    /// With --min-version, accept a replica up to this old, instead of asking the owner
     #[arg(long, value_name = "MS")]
     max_age_ms: Option<u32>,
+    /// The last version that you saw, or 0. No older one is shown
+    #[arg(long, value_name = "VERSION", requires = "max_age_ms")]
+    min_version: Option<u64>,
 }
 
 pub async fn get(args: Get, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
-    let object = match args.max_age_ms {
-        Some(max_age_ms) => {
-            client.peek(Peek { timeout_ms: common.timeout_ms as u32, ..Peek::new(args.id, max_age_ms) }).await?
+    let object = match args.max_age_ms.zip(args.min_version) {
+        Some((max_age_ms, min_version)) => {
+            client
+                .peek(Peek { min_version, timeout_ms: common.timeout_ms as u32, ..Peek::new(args.id, max_age_ms) })
+                .await?
         }
         None => client.get(&args.id).await?,
     };

@@ -13,5 +13,7 @@ mod openapi;
 mod roles;
 mod tokens;
 mod turns;
+mod uploads;
 mod values;
+mod watching;
 mod world;

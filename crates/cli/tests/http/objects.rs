@@ -38,7 +38,9 @@ fn an_object_lives_and_dies_through_any_node() {
     assert_eq!((&history["with"], &history["got"]), (&json!("r:box"), &json!({ "gem": 3 })));
 
     assert_eq!(at(1).send("DELETE /v1/objects/r:box", "").ok(), json!({}));
-    for line in ["GET /v1/objects/r:box", "GET /v1/objects/r:box?max_age_ms=5000", "GET /v1/objects/r:box/watch"] {
+    for line in
+        ["GET /v1/objects/r:box", "GET /v1/objects/r:box?max_age_ms=5000&min_version=0", "GET /v1/objects/r:box/watch"]
+    {
         assert_eq!(at(1).send(line, "").failure(), (404, "not_found"), "{line}");
     }
 }

@@ -46,7 +46,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
         |from, to: &str, give, take| on(from, Op::Transfer(Box::new(Transfer { to: to.into(), give, take })));
 
     row("ogcd", "GET /v1/objects/r:door", json!({}), on("r:door", Op::Get { items: true }));
-    row("ogcd", "GET /v1/objects/r:door?max_age_ms=1000", json!({}), None);
+    row("ogcd", "GET /v1/objects/r:door?max_age_ms=1000&min_version=0", json!({}), None);
     row("ogcd", "GET /v1/objects/r:door/watch", json!({}), None);
     row("ogcd", "GET /v1/objects/r:door/owner", json!({}), None);
     row("ogcd", "GET /v1/regions/r/objects", json!({}), on("r", Op::List { after: "".into(), limit: 9 }));
@@ -145,7 +145,7 @@ fn over_http_each_role_can_do_just_what_the_table_says() {
 
         let views = [
             visitor.get("/v1/objects/r:door"),
-            visitor.get("/v1/objects/r:door?max_age_ms=1000"),
+            visitor.get("/v1/objects/r:door?max_age_ms=1000&min_version=0"),
             visitor.watch("/v1/objects/r:door/watch").next("view"),
             visitor.watch("/v1/watch?ids=r:door").next("view"),
         ];

@@ -144,7 +144,11 @@ impl Visitor {
     }
 
     pub fn watch(&self, path: &str) -> Events {
-        let response = self.open(&format!("GET {path}"), b"");
+        self.stream(&format!("GET {path}"), "")
+    }
+
+    pub fn stream(&self, line: &str, body: impl ToString) -> Events {
+        let response = self.open(line, body.to_string().as_bytes());
         assert_eq!(response.body().mime_type(), Some("text/event-stream"));
         Events(BufReader::new(Box::new(response.into_body().into_reader())))
     }
