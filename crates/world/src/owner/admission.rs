@@ -42,8 +42,11 @@ impl Owner {
         let newest = batch.requests.iter().map(|request| request.born_ms).max().unwrap_or(0);
         let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
         let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
-        if !self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after) {
+        let follows_on = self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after);
+        if self.sessions.by_id.get_mut(&id).expect("the batch opened it").may_resend() || !follows_on {
             cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+        }
+        if !follows_on {
             return Ok(());
         }
         if batch.requests.is_empty() {
@@ -56,6 +59,12 @@ impl Owner {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
         for Request { seq, born_ms, object, op, extra } in batch.requests {
+            // With no room to remember a refusal, the only safe answer is none. No later request may pass this one.
+            let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+            if !session.has_room_for(seq, &self.capacities) {
+                session.full_at = Some(session.heard);
+                break;
+            }
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
             } else if extra.is_none()
@@ -133,10 +142,6 @@ impl Owner {
         {
             return false;
         }
-        // With no room for the answer, the only safe one is none.
-        if session.answers.len() >= self.capacities.unheard_requests {
-            return true;
-        }
         let room = if is_new { self.check_room_for(object, holder.as_creator(), cx.link.now) } else { Err(was_shed()) };
         let Err(error) = room else { return false };
         (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
@@ -153,12 +158,6 @@ impl Owner {
     fn admit(&mut self, id: u64, seq: u64, object: Option<&Name>) -> Option<Origin> {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         let position = session.position(seq);
-        let is_full = session.outcomes.len() >= self.capacities.unheard_requests
-            || session.outcome_bytes > self.capacities.unheard_bytes;
-        // With no room to remember a refusal, the only safe answer is none.
-        if position.is_err() && is_full && session.expires_ms != NEVER {
-            return None;
-        }
         // A client sends what it still waits for in order, so this is one that it gave up on before sending a later one.
         let is_overtaken = position.is_err() && seq < session.admitted && session.expires_ms != NEVER;
         session.admitted = session.admitted.max(seq);

@@ -5,6 +5,7 @@ use super::accounts::{Account, Accounts};
 use crate::context::Context;
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, PeerMessage};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Code, Error, Map, Name, NodeId, ShardId, Slot};
 use std::collections::{VecDeque, hash_map::Entry};
@@ -58,6 +59,8 @@ pub struct Session {
     /// The last request that was shed, and whether the log has yet to hear of that.
     pub shed_up_to: u64,
     pub is_shed_unlogged: bool,
+    /// What it had heard when a request was dropped for want of room.
+    pub full_at: Option<u64>,
     /// In order of number.
     pub outcomes: VecDeque<Taken>,
     /// The last of those for each object.
@@ -107,6 +110,18 @@ impl Session {
             self.answers.reserve(self.outcomes.len().min(256));
         }
         self.answers.push_back((seq, outcome));
+    }
+
+    /// The oldest request always fits. A new owner may have only the outcomes of later ones, and they stay until it is heard.
+    #[inline]
+    pub fn has_room_for(&self, seq: u64, most: &Capacities) -> bool {
+        let is_full = self.outcomes.len() >= most.unheard_requests || self.outcome_bytes > most.unheard_bytes;
+        self.answers.len() < most.unheard_requests && (!is_full || matches!(self.position(seq), Ok(_) | Err(0)))
+    }
+
+    /// Says, once, that the client has made room for what was dropped.
+    pub fn may_resend(&mut self) -> bool {
+        self.full_at.take_if(|heard| *heard < self.heard).is_some()
     }
 
     /// Brings its creator's account up to date.
