@@ -82,6 +82,7 @@ pub struct Faults {
     /// Each damage to a disk so far.
     pub damage: Vec<(Micros, NodeId)>,
     pub victim: Option<Victim>,
+    pub has_wall_jumped: bool,
     pub backups: Vec<Taken>,
 }
 
@@ -97,12 +98,16 @@ impl Faults {
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
             damage: Vec::new(),
             victim: None,
+            has_wall_jumped: false,
             backups: Vec::new(),
         };
         for node in cluster.nodes() {
             faults.drift(cluster, node);
         }
         let start = cluster.now();
+        if scenario.trouble == Trouble::Calm {
+            return faults;
+        }
         if scenario.trouble == Trouble::OneVictim {
             let at = start + faults.rng.u64(..scenario.storm / 2);
             faults.at(at, Faults::fell_one_victim);
@@ -306,6 +311,7 @@ impl Faults {
             Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => self.damage_disk(cluster, node, kind, end),
             Kind::Drift => self.drift(cluster, node),
             Kind::WallJump => {
+                self.has_wall_jumped = true;
                 cluster.tell(format!("node {node}'s wall clock jumps"));
                 cluster.host_mut(node).clock.set_wall_error(self.rng.i64(-50..50));
             }

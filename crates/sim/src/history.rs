@@ -4,7 +4,7 @@ use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
-use crate::workload::{Action, Bound, LANE_SUPPLY, Part, Plan, SECRET, Tag};
+use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, LANE_SUPPLY, Part, Plan, SECRET, Tag};
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
@@ -155,6 +155,11 @@ impl Attempt {
         self.error.as_ref().is_some_and(|error| matches!(error.code, Code::Timeout | Code::Expired))
     }
 
+    /// Whether the error comes from load, a fault or a wait, and not from what the step asked.
+    pub fn is_unserved(&self) -> bool {
+        matches!(self.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded))
+    }
+
     pub fn code(&self) -> Option<Code> {
         self.error.as_ref().map(|error| error.code)
     }
@@ -254,6 +259,21 @@ impl<'a> History<'a> {
         };
         let answer = self.success([tag].into_iter().chain(self.plan.ancestors(tag)).find(answers)?)?;
         Some(answer.ended + answer.by.tick())
+    }
+
+    /// Whether the attempt failed only after all the time that it allowed.
+    pub fn ran_out_of_time(&self, attempt: &Attempt) -> bool {
+        let step = &self.plan.steps[attempt.tag];
+        let usual_ms = match (&attempt.by, &step.action) {
+            (_, Action::Lock { .. }) => limits::LOCK_WAIT_MS as u32,
+            (Party::Object(_), _) | (_, Action::Trade { .. } | Action::Read { bound: Bound::Ms(_), .. }) => {
+                limits::DEFAULT_TIMEOUT_MS
+            }
+            _ => CLIENT_TIMEOUT_MS,
+        };
+        let allowed = u64::from(step.timeout_ms.unwrap_or(usual_ms)) * MS;
+        let is_late = matches!(attempt.code(), Some(Code::Timeout | Code::Refused));
+        is_late && attempt.ended - attempt.began + 2 * SCRIPT_TICK >= allowed * 98 / 100
     }
 
     /// A step in words, for a violation's message.

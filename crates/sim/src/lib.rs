@@ -7,6 +7,7 @@ mod backups;
 mod chance;
 mod check;
 pub mod cluster;
+mod errands;
 mod faults;
 mod history;
 mod load;

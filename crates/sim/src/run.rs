@@ -1,16 +1,17 @@
 //! One seed from start to end: found a cluster, fill it, work it under faults, heal it, and judge what happened.
 
 use crate::backups::Taken;
-use crate::check::{CHECKERS, Verdict, progress, saved};
+use crate::check::{CHECKERS, Verdict, phase, progress, saved};
 use crate::cluster::{Cluster, Crash, RequestId, Setup, event_op};
 use crate::faults::Faults;
 use crate::history::{Ending, History};
-use crate::load;
 use crate::report::{Report, Tally, Violation};
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag};
+use crate::{errands, load};
 use fastrand::Rng;
 use lanternfall_client::Peek;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
 use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of, repeat_hashes_from};
 use serde_json::json;
@@ -98,6 +99,8 @@ impl Run<'_> {
         if self.rng.u8(..50) == 0 {
             self.let_go()?;
         }
+        let client = self.rng.usize(..self.scenario.clients);
+        violations.extend(by("errands", errands::run(self.cluster, client, &mut self.rng)).err());
         Ok((tally, violations))
     }
 
@@ -140,10 +143,10 @@ impl Run<'_> {
         }
         by("progress", progress::await_ready(self.cluster))?;
         served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
-        let create = |actor: &Actor| self.cluster.begin(&actor.id, Plan::creation(&actor.creator, &actor.items));
-        let creations: Vec<_> = self.plan.actors.iter().map(create).collect();
-        for creation in creations {
-            served("a creation", self.cluster.wait(creation))?;
+        let creations =
+            self.plan.actors.iter().map(|actor| (&actor.id, Plan::creation(&actor.creator, &actor.items, 0)));
+        for outcome in self.ask_all(creations.collect()) {
+            served("a creation", outcome)?;
         }
         for holder in &self.plan.holders[1..] {
             self.cluster.add_client(holder.clone(), self.rng.bool());
@@ -152,14 +155,31 @@ impl Run<'_> {
             let client = self.rng.usize(self.cluster.clients());
             self.follow_all(client);
         }
+        if self.scenario.has_beat {
+            by("phase", phase::start(self.cluster, &self.plan.actors[0].id))?;
+        }
         if self.scenario.has_heat && !load::heat(self.cluster, &self.plan.actors[0].id) {
             return by("progress", Err("no shard leaves a hot node".into()));
         }
-        if self.scenario.trouble == Trouble::OneVictim {
+        if !self.scenario.trouble.is_stormy() {
             // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
             by("progress", progress::await_preferred_owners(self.cluster))?;
         }
         Ok(())
+    }
+
+    /// Sends the requests at once. With small capacities, any that this overloads goes again on its own.
+    fn ask_all(&mut self, requests: Vec<(&Name, Op)>) -> Vec<Outcome> {
+        let begun: Vec<_> = requests.iter().map(|(id, op)| self.cluster.begin(id, op.clone())).collect();
+        let mut outcomes: Vec<_> = begun.into_iter().map(|request| self.cluster.wait(request)).collect();
+        let may_overload = self.cluster.setup.capacities != Capacities::default();
+        for ((id, op), outcome) in requests.into_iter().zip(&mut outcomes) {
+            if may_overload && outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
+                self.cluster.run_for(QUIET);
+                *outcome = self.cluster.call(id, op);
+            }
+        }
+        outcomes
     }
 
     fn follow_all(&mut self, client: usize) {
@@ -217,6 +237,11 @@ impl Run<'_> {
         Faults::heal(self.cluster);
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_operator(self.cluster, faults))?;
+        if self.scenario.has_beat {
+            by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
+            let (actor, slack) = (&self.plan.actors[0].id, self.scenario.unhindered());
+            by("phase", phase::check(self.cluster, actor, faults.has_wall_jumped, slack))?;
+        }
         ending.backups = std::mem::take(&mut faults.backups);
         self.read_back(ending)
     }
@@ -240,23 +265,18 @@ impl Run<'_> {
         let everyone = self.lasting_objects().count();
         self.cluster.run_until(5 * SECOND, |cluster| cluster.followed(follower).len() >= everyone);
         let poke = Op::Write(Write { set: Packed::map([("poked", Packed::number(1.0))]), ..Write::default() });
-        let pokes: Vec<_> = self
-            .plan
-            .actors
-            .iter()
-            .map(|actor| (actor.id.clone(), self.cluster.begin(&actor.id, poke.clone())))
-            .collect();
-        for (id, poke) in pokes {
-            if let Reply::Version(version) = served("a last write", self.cluster.wait(poke))? {
-                ending.poked.insert(id, version);
+        let actors = &self.plan.actors;
+        for (actor, outcome) in
+            actors.iter().zip(self.ask_all(actors.iter().map(|it| (&it.id, poke.clone())).collect()))
+        {
+            if let Reply::Version(version) = served("a last write", outcome)? {
+                ending.poked.insert(actor.id.clone(), version);
             }
         }
         self.await_quiet();
         let ids =
             self.lasting_objects().chain(self.plan.children().map(|(_, child)| child)).cloned().collect::<Vec<_>>();
-        let reads: Vec<_> = ids.iter().map(|id| self.cluster.begin(id, Op::Get { items: true })).collect();
-        for read in reads {
-            let outcome = self.cluster.wait(read);
+        for outcome in self.ask_all(ids.iter().map(|id| (id, Op::Get { items: true })).collect()) {
             if !outcome.as_ref().is_err_and(|error| error.code == Code::NotFound)
                 && let Reply::Object(view) = served("a last read", outcome)?
             {

@@ -4,6 +4,7 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +17,14 @@ pub enum Trouble {
     Reshaping,
     /// One node fails on a sound network, and the others must not notice.
     OneVictim,
+    /// Nothing fails, so nothing may be refused.
+    Calm,
+}
+
+impl Trouble {
+    pub fn is_stormy(self) -> bool {
+        !matches!(self, Trouble::OneVictim | Trouble::Calm)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -41,6 +50,41 @@ pub struct Scenario {
     /// Whether the storm begins as a hot shard starts to move.
     pub has_heat: bool,
     pub backups: usize,
+    /// Whether one timer repeats from before the storm until after it.
+    pub has_beat: bool,
+    pub capacities: Capacities,
+    pub has_stopwatch: bool,
+}
+
+/// Shrinks about a third of the capacities to what a run fills.
+fn small_capacities(rng: &mut Rng) -> Capacities {
+    let mut it = Capacities::default();
+    for (capacity, least, most) in [
+        (&mut it.unsaved_bytes, 500, 32_000),
+        (&mut it.entry_bytes, 1, 4_000),
+        (&mut it.frame_bytes, 16, 4_000),
+        (&mut it.step_bytes, 16, 4_000),
+        (&mut it.due_per_step, 1, 2),
+        (&mut it.queue_length, 4, 32),
+        (&mut it.backlog_length, 1, 16),
+        (&mut it.guest_line, 1, 4),
+        (&mut it.parked_per_object, 2, 8),
+        (&mut it.parked_bytes, 4_000, 16_000),
+        (&mut it.queued_messages, 4, 16),
+        (&mut it.queued_message_bytes, 2_000, 8_000),
+        (&mut it.letter_window, 1, 4),
+        (&mut it.holds_per_object, 2, 4),
+        (&mut it.settling_requests, 1, 4),
+        (&mut it.deferred_messages, 1, 8),
+        (&mut it.keys_per_holder, 1, 16),
+        (&mut it.unheard_requests, 4, 64),
+        (&mut it.unheard_bytes, 500, 32_000),
+    ] {
+        if rng.u8(..3) == 0 {
+            *capacity = spread(rng, least, most) as usize;
+        }
+    }
+    it
 }
 
 impl Scenario {
@@ -49,13 +93,17 @@ impl Scenario {
             0 => Trouble::LongStorm,
             1..75 => Trouble::OneVictim,
             75..175 => Trouble::Reshaping,
+            175..225 => Trouble::Calm,
             _ => Trouble::Storm,
         };
         let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 7, 9][rng.usize(..9)]);
         let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
-        let (is_stormy, has_heat) = (trouble != Trouble::OneVictim, trouble == Trouble::Storm && rng.u8(..40) == 0);
+        let (is_stormy, has_heat) = (trouble.is_stormy(), trouble == Trouble::Storm && rng.u8(..40) == 0);
         // Some bugs need many changes to be under way at once.
         let is_dense = rng.u8(..4) == 0;
+        // Heat takes thousands of requests at once.
+        let is_cramped = is_stormy && !has_heat && rng.u8(..3) == 0;
+        let backups = if is_stormy && rng.u8(..4) == 0 { rng.usize(1..6) } else { 0 };
         Scenario {
             seed,
             trouble,
@@ -74,15 +122,37 @@ impl Scenario {
             has_roles: rng.u8(..4) == 0,
             has_flood: is_stormy && rng.u8(..6) == 0,
             has_heat,
-            backups: if is_stormy && rng.u8(..4) == 0 { rng.usize(1..6) } else { 0 },
+            backups,
+            has_beat: backups == 0 && trouble != Trouble::LongStorm && rng.u8(..5) == 0,
+            capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },
+            has_stopwatch: rng.u8(..3) == 0,
         }
+    }
+
+    /// The longest that a step takes if it waits for no one: two commits and a few round trips, at their slowest.
+    pub fn unhindered(&self) -> Micros {
+        30 * MS + 10 * self.delay + 8 * self.disk_delay + 12 * self.step_delay
+    }
+
+    pub fn has_small_outboxes(&self) -> bool {
+        let outboxes = |it: Capacities| (it.queued_messages, it.queued_message_bytes);
+        outboxes(self.capacities) != outboxes(Capacities::default())
     }
 
     /// The cluster at time 0.
     pub fn build(&self, trace: bool) -> Cluster {
-        let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, .. } = *self;
+        let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, capacities, has_stopwatch, .. } = *self;
         let founding = Setup::new(self.nodes, self.shards_per_node).in_cells(self.cell_size);
-        let mut cluster = Cluster::new(Setup { seed, snapshot_after_bytes, disk_delay, step_delay, trace, ..founding });
+        let mut cluster = Cluster::new(Setup {
+            seed,
+            snapshot_after_bytes,
+            disk_delay,
+            step_delay,
+            capacities,
+            has_stopwatch,
+            trace,
+            ..founding
+        });
         cluster.network.delay = self.delay;
         cluster.network.jitter = self.delay / 10;
         cluster

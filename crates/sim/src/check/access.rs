@@ -32,9 +32,7 @@ pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
     for tag in plan.tags().filter(|tag| is_forbidden(plan, *tag)) {
         require!(history.success(tag).is_none(), "{} is forbidden, and succeeded", history.name(tag));
-        let applied = (tag..plan.steps.len())
-            .take_while(|inner| *inner == tag || plan.ancestors(*inner).any(|above| above == tag))
-            .find(|inner| history.happened[*inner]);
+        let applied = plan.inside(tag).find(|inner| history.happened[*inner]);
         require!(applied.is_none(), "{} is forbidden, and step {applied:?} applied", history.name(tag));
     }
     for sight in history.sights.iter().filter(|sight| !plan.ghosts.contains(&sight.object)) {

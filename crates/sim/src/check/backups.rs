@@ -58,7 +58,7 @@ fn check_items(history: &History, backup: &Taken) -> Verdict {
     let mut least: u64 = plan.actors.iter().map(|actor| actor.items.count(GEMS.as_bytes())).sum();
     let mut doubtful = 0;
     for tag in plan.tags() {
-        let Action::Create { gems } = plan.action(tag) else { continue };
+        let Action::Create { gems, .. } = plan.action(tag) else { continue };
         let mut sent = history.attempts[tag].iter().filter(|attempt| attempt.began < backup.ended);
         if is_older(tag) {
             least += gems;

@@ -1,4 +1,4 @@
-//! Every error is one that its step could rightly get. Without this, a world that refused everything would pass.
+//! Every error is one that its step could rightly get. Whether a refusal had a cause is for `service` and `isolation`.
 
 use super::{Verdict, access, offers};
 use crate::history::{Attempt, History, Party};
@@ -56,6 +56,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::NotFound, Action::Trade { with, .. }) => on_ghost || plan.ghosts.contains(with),
         (Code::NotFound, Action::Read { ids, .. }) => plan.ghosts.contains(&ids[0]),
         (Code::NotFound, _) => on_ghost,
+        (Code::ScriptError, Action::Handler(_)) if on_ghost => error.message.contains("not yet"),
         (Code::ScriptError, _) => {
             plan.handler(handler).is_some_and(|it| !it.doomed.is_empty()) && error.message.contains("doomed")
         }

@@ -25,7 +25,9 @@ pub fn check(history: &History) -> Verdict {
             plan.action(tag),
             Action::Claim | Action::Bump { .. } | Action::Lock { .. } | Action::Write { .. }
         );
-        if plan.marked_object(tag).is_some() && !can_fail && !plan.is_doomed(tag) {
+        let may_find_outbox_full = matches!(plan.action(tag), Action::Send { .. } | Action::Spawn { .. })
+            && history.scenario.has_small_outboxes();
+        if plan.marked_object(tag).is_some() && !can_fail && !may_find_outbox_full && !plan.is_doomed(tag) {
             let finished = plan.handler_of(tag).is_some_and(|handler| history.happened[handler]);
             require!(!finished, "{} was skipped by a handler that finished", history.name(tag));
         }

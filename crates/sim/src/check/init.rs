@@ -1,4 +1,5 @@
-//! `_init` runs once, before any other event.
+//! `_init` is tried until it has succeeded once, and no event runs before that. The script itself refuses such an
+//! event, with an error that `errors` does not accept.
 
 use super::Verdict;
 use crate::history::History;

@@ -11,9 +11,7 @@ use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
     let Some(victim) = &history.victim else { return Ok(()) };
-    let scenario = history.scenario;
-    // Two commits and a few round trips, at their slowest.
-    let unhindered = 30 * MS + 10 * scenario.delay + 8 * scenario.disk_delay + 12 * scenario.step_delay;
+    let unhindered = history.scenario.unhindered();
     for attempt in history.all_attempts() {
         let step = &history.plan.steps[attempt.tag];
         let (took, name) = (attempt.ended - attempt.began, || history.name(attempt.tag));
@@ -42,9 +40,7 @@ pub fn check(history: &History) -> Verdict {
         );
         let demanding =
             step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
-        let unavailable =
-            matches!(attempt.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded));
-        let is_excused = demanding || !unavailable || lost_to_rivals(history, attempt, unhindered);
+        let is_excused = demanding || !attempt.is_unserved() || lost_to_rivals(history, attempt);
         require!(is_excused, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
     Ok(())
@@ -93,20 +89,21 @@ fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option
 
 /// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as
 /// trades of its two objects went on succeeding throughout its wait.
-fn lost_to_rivals(history: &History, attempt: &Attempt, unhindered: Micros) -> bool {
+pub fn lost_to_rivals(history: &History, attempt: &Attempt) -> bool {
     let sides = |attempt: &Attempt| match &history.plan.steps[attempt.tag] {
         Step { host, action: Action::Trade { with, .. }, .. } => Some([host, with]),
         _ => None,
     };
     let out_of_time = if matches!(attempt.by, Party::Client(_)) { Code::Refused } else { Code::Timeout };
-    let Some(own) = sides(attempt).filter(|_| attempt.code() == Some(out_of_time)) else { return false };
+    let has_waited = attempt.code() == Some(out_of_time) && history.ran_out_of_time(attempt);
+    let Some(own) = sides(attempt).filter(|_| has_waited) else { return false };
     let is_rival =
         |it: &&Attempt| it.error.is_none() && sides(it).is_some_and(|ids| ids.iter().any(|id| own.contains(id)));
     let successes = history.all_attempts().filter(is_rival).map(|rival| rival.ended);
     let mut times: Vec<_> = successes.filter(|at| (attempt.began..attempt.ended).contains(at)).collect();
     times.extend([attempt.began, attempt.ended]);
     times.sort();
-    times.windows(2).all(|pair| pair[1] - pair[0] <= 2 * unhindered)
+    times.windows(2).all(|pair| pair[1] - pair[0] <= 2 * history.scenario.unhindered())
 }
 
 fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {
@@ -114,7 +111,7 @@ fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {
 }
 
 /// Whether the step waits for no lock, reservation or other script, nor for a view fresher than the network allows.
-fn never_queues(action: &Action) -> bool {
+pub fn never_queues(action: &Action) -> bool {
     matches!(
         action,
         Action::Read { part: Part::State, bound: Bound::Fresh | Bound::Default, .. } | Action::Write { coins: 0, .. }

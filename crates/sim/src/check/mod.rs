@@ -27,11 +27,13 @@ mod locks;
 mod offers;
 mod once;
 mod order;
+pub mod phase;
 pub mod progress;
 mod readers;
 mod refusals;
 pub mod saved;
 mod sends;
+mod service;
 mod survival;
 mod timers;
 mod transfers;
@@ -43,8 +45,8 @@ use crate::history::History;
 pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
-/// Those that read a finished history. `saved` and `progress` judge while the run goes on.
-pub const CHECKERS: [(&str, Checker); 22] = [
+/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on.
+pub const CHECKERS: [(&str, Checker); 23] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -66,5 +68,6 @@ pub const CHECKERS: [(&str, Checker); 22] = [
     ("access", access::check),
     ("backups", backups::check),
     ("errors", errors::check),
+    ("service", service::check),
     ("isolation", isolation::check),
 ];

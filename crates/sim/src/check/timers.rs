@@ -1,8 +1,8 @@
 //! A timer fires unless it was replaced or cancelled, and never early, whatever the wall clocks say. Missed ticks fire
-//! once. A sleep is never short either.
+//! once, and no tick begins while the last one runs. A sleep is never short either.
 
 use super::Verdict;
-use crate::history::{Entry, History, SCRIPT_TICK};
+use crate::history::{Entry, History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
 use lanternfall_model::{MS, Map, Micros};
 
@@ -17,6 +17,9 @@ pub fn check(history: &History) -> Verdict {
             return Err(format!("{} never fired", history.name(set.tag)));
         }
         check_ticks(history, diary)?;
+    }
+    for (id, object) in &history.ending.objects {
+        require!(number_in(&object.state, "overlaps") == 0, "ticks of {id} overlapped");
     }
     for attempt in history.all_attempts() {
         if let Action::Sleep { ms } = history.plan.action(attempt.tag) {
@@ -61,7 +64,7 @@ fn check_ticks(history: &History, diary: &[Entry]) -> Verdict {
     // The current timer, with the times of its setting and of each tick.
     let (mut timer, mut times, mut ticks_left) = (0, Vec::new(), 0);
     for entry in diary {
-        let Action::Every { ms, times: ticks } = history.plan.action(entry.tag) else { continue };
+        let Action::Every { ms, times: ticks, .. } = history.plan.action(entry.tag) else { continue };
         if entry.signature != 0 {
             (timer, times, ticks_left) = (entry.tag, vec![entry.at], *ticks);
             continue;

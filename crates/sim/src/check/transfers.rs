@@ -47,8 +47,8 @@ fn check_gems(history: &History) -> Verdict {
     }
     for tag in history.plan.tags() {
         match history.plan.action(tag) {
-            Action::Create { gems } if history.success(tag).is_some() => least += gems,
-            Action::Create { gems } if history.attempts[tag].iter().any(|attempt| attempt.is_in_doubt()) => {
+            Action::Create { gems, .. } if history.success(tag).is_some() => least += gems,
+            Action::Create { gems, .. } if history.attempts[tag].iter().any(|attempt| attempt.is_in_doubt()) => {
                 doubtful += gems
             }
             _ => {}

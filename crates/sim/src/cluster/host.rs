@@ -1,6 +1,6 @@
 //! One machine: its clocks, its disk, and the process that drives a core as the server does.
 
-use super::{Address, Clock, Cluster, Event, Packet, SimDisk};
+use super::{Address, Clock, Cluster, Event, Packet, SimDisk, stopwatch};
 use lanternfall_log::Lane;
 use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, Principal, SECOND, ShardMap};
 use lanternfall_script::Script;
@@ -138,7 +138,7 @@ impl Cluster {
             founding: self.setup.map.clone(),
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
             capacities: self.setup.capacities,
-            watchdog: self.setup.watchdog,
+            watchdog: self.setup.has_stopwatch.then_some(stopwatch::read),
         };
         let now = self.now;
         let host = self.host_mut(id);
@@ -277,6 +277,9 @@ impl Cluster {
             return;
         }
         process.rests_until = now + self.setup.step_gap;
+        if self.setup.has_stopwatch {
+            stopwatch::wind(&mut self.rng);
+        }
         let node = &mut process.node;
         node.set_time(clock.monotonic(now), clock.unix_ms(now));
         for input in process.inbox.drain(..) {

@@ -10,6 +10,7 @@ mod host;
 mod network;
 mod requests;
 mod restore;
+mod stopwatch;
 
 pub use client::{Followed, Request, RequestId};
 pub use clock::{Clock, true_time_of};
@@ -38,8 +39,8 @@ pub struct Setup {
     pub map: Arc<ShardMap>,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
-    /// What the cores take for real time. Without it they only count their work.
-    pub watchdog: Option<fn() -> Micros>,
+    /// Whether the cores also time their work, as servers do. Otherwise they only count it.
+    pub has_stopwatch: bool,
     /// The usual time of a disk job.
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
@@ -69,7 +70,7 @@ impl Setup {
             map: Arc::new(map),
             snapshot_after_bytes: 64 << 10,
             capacities: Capacities::default(),
-            watchdog: None,
+            has_stopwatch: false,
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,

@@ -172,7 +172,7 @@ function actions.after(run: Run, step: Step)
 end
 
 function actions.every(run: Run, step: Step)
-    world.every(step.ms, "_tick", step.tag)
+    world.every(step.ms, "_tick", step)
     run.self.state.ticks = { left = step.times }
     mark(run, step.tag)
 end
@@ -183,8 +183,9 @@ function actions.cancel(run: Run, step: Step)
 end
 
 function actions.spawn(run: Run, step: Step)
-    local id = world.spawn({ name = step.name, script = "actor", state = { total = 0, diary = "", _secret = 1 } })
-    world.send(id, "run", step.handler)
+    -- The send comes first, since it alone may be refused.
+    world.send(`{string.match(run.self.id, "^[^:]*")}:{step.name}`, "run", step.handler)
+    world.spawn({ name = step.name, script = "actor", state = { total = 0, diary = "", _secret = 1 } })
     mark(run, step.tag)
 end
 
@@ -193,6 +194,7 @@ function actions.destroy()
 end
 
 local function run_handler(self: Self, event: Event): { Note }
+    assert(self.state.is_ready, "an event ran before _init had succeeded")
     local handler, began = event.args, world.now()
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
     local run: Run = { self = self, signature = math.random(99999) * 10 + EDITION, notes = {} }
@@ -214,16 +216,47 @@ actor._alarm = run_handler
 actor._bell = run_handler
 
 function actor._init(self: Self)
+    local fails = (self.state.failures or 0) > 0
+    if fails then
+        self.state.failures -= 1
+    end
     world.sleep(5)
     write_diary(self, 0, 0)
+    self.state.is_ready = true
+    assert(not fails, "not yet")
 end
 
 function actor._tick(self: Self, event: Event)
-    write_diary(self, event.args, 0)
+    write_diary(self, event.args.tag, 0)
     self.state.ticks.left -= 1
     if self.state.ticks.left == 0 then
         world.cancel("_tick")
     end
+    if self.state.is_ticking then
+        self.state.overlaps = 1
+    elseif event.args.lasts_ms then
+        self.state.is_ticking = true
+        world.sleep(event.args.lasts_ms)
+        self.state.is_ticking = nil
+    end
+end
+
+function actor.start_beat(self: Self, event: Event)
+    world.every(event.args, "_beat")
+    self.state.beats = { world.now() }
+end
+
+-- Keeps when the timer was set, and its last two ticks.
+function actor._beat(self: Self)
+    table.insert(self.state.beats, world.now())
+    if #self.state.beats > 3 then
+        table.remove(self.state.beats, 2)
+    end
+end
+
+function actor.stop_beat(self: Self): { number }
+    world.cancel("_beat")
+    return self.state.beats
 end
 
 function actor._seen(self: Self, event: WatchEvent)

@@ -3,7 +3,7 @@
 
 use super::{Action, Actor, Bound, COINS, GEMS, Handler, LANE_BITS, LANE_SUPPLY, Lane, Part, Plan, Sending, Tag};
 use crate::chance::{Mix, spread};
-use crate::scenario::{Scenario, Trouble};
+use crate::scenario::Scenario;
 use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, Principal, format_name, region_of, script_object_id};
 
@@ -117,7 +117,7 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     if scenario.has_roles {
         generator.plan.share_out(generator.rng);
     }
-    if scenario.trouble != Trouble::OneVictim && generator.chance(0.3) {
+    if scenario.trouble.is_stormy() && generator.chance(0.3) {
         generator.plan.add_duel(scenario, generator.rng);
     }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
@@ -248,7 +248,11 @@ impl Generator<'_> {
             |with: &Name| Action::Trade { with: with.clone(), give: Items::of([(GEMS, 1)]), take: Items::NONE };
         let read = |id: &Name| Action::Read { ids: vec![id.clone()], part: Part::State, bound: Bound::Default };
         match self.rng.u8(..14) {
-            0..3 => self.plan.add(&ghost, None, Action::Create { gems: self.rng.u64(..2) }),
+            0..3 => self.plan.add(
+                &ghost,
+                None,
+                Action::Create { gems: self.rng.u64(..2), failures: self.rng.u8(..6).saturating_sub(3) },
+            ),
             3..5 => self.plan.add(&ghost, None, Action::Delete),
             5 => self.plan.add_event(&ghost, [Action::Destroy]),
             6 => self.plan.add(actor, None, gem_to(&ghost)),
@@ -355,7 +359,11 @@ impl Generator<'_> {
                 let name = TIMERS[self.rng.usize(..TIMERS.len())];
                 match self.rng.u8(..6) {
                     0 => Action::Cancel { name },
-                    1 => Action::Every { ms: spread(self.rng, 10, 400), times: self.rng.usize(1..6) },
+                    1 => Action::Every {
+                        ms: spread(self.rng, 10, 400),
+                        times: self.rng.usize(1..6),
+                        lasts_ms: self.rng.bool().then(|| spread(self.rng, 1, 600)),
+                    },
                     _ => Action::After {
                         name,
                         ms: spread(self.rng, 1, 1500),

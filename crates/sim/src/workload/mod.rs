@@ -12,7 +12,7 @@ mod roles;
 
 pub use flood::Flood;
 pub use generate::generate;
-pub use render::{field_of, source};
+pub use render::{CLIENT_TIMEOUT_MS, field_of, source};
 
 use crate::cluster::ClientIndex;
 use lanternfall_model::{Items, Map, Micros, Name, Offer, Principal};
@@ -102,6 +102,8 @@ pub enum Action {
     Every {
         ms: u64,
         times: usize,
+        /// How long each tick sleeps, if it does.
+        lasts_ms: Option<u64>,
     },
     Cancel {
         name: &'static str,
@@ -112,6 +114,8 @@ pub enum Action {
     Destroy,
     Create {
         gems: u64,
+        /// How many times its `_init` fails.
+        failures: u8,
     },
     Delete,
     Deploy {
@@ -228,6 +232,11 @@ impl Plan {
     /// The steps that hold or start this one, nearest first.
     pub fn ancestors(&self, tag: Tag) -> impl Iterator<Item = Tag> {
         std::iter::successors(self.steps[tag].parent, |tag| self.steps[*tag].parent)
+    }
+
+    /// The step, and all that it holds or starts.
+    pub fn inside(&self, tag: Tag) -> impl Iterator<Item = Tag> {
+        (tag..self.steps.len()).take_while(move |it| *it == tag || self.ancestors(*it).any(|above| above == tag))
     }
 
     pub fn handler(&self, tag: Tag) -> Option<&Handler> {

@@ -8,7 +8,7 @@ use lanternfall_model::{Items, Name, Packed};
 use serde_json::{Value as Json, json};
 
 /// Longer than any storm, so that most requests learn their outcome.
-const CLIENT_TIMEOUT_MS: u32 = 30_000;
+pub const CLIENT_TIMEOUT_MS: u32 = 30_000;
 
 pub fn source(edition: u8) -> String {
     include_str!("actor.luau").replace("EDITION = 0", &format!("EDITION = {edition}"))
@@ -30,8 +30,9 @@ fn without_blanks(mut table: Json) -> Json {
 }
 
 impl Plan {
-    pub fn creation(creator: &Name, items: &Items) -> Op {
-        let state = Packed::from_json(&json!({ "total": 0, "diary": "", SECRET: 1 }));
+    /// The object's `_init` fails this many times before it succeeds.
+    pub fn creation(creator: &Name, items: &Items, failures: u8) -> Op {
+        let state = Packed::from_json(&json!({ "total": 0, "diary": "", SECRET: 1, "failures": failures }));
         let (script, creator) = (Some("actor".into()), Some(creator.clone()));
         Op::Create(Box::new(Create { script, state, items: items.clone(), creator }))
     }
@@ -57,8 +58,8 @@ impl Plan {
             Action::Trade { with, give, take } => {
                 Op::Transfer(Box::new(Transfer { to: with.clone(), give: give.clone(), take: take.clone() }))
             }
-            Action::Create { gems } => {
-                Plan::creation(&self.creators[tag % self.creators.len()], &Items::of([(GEMS, *gems)]))
+            Action::Create { gems, failures } => {
+                Plan::creation(&self.creators[tag % self.creators.len()], &Items::of([(GEMS, *gems)]), *failures)
             }
             Action::Delete => Op::Delete,
             Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
@@ -124,7 +125,9 @@ impl Plan {
             Action::After { name, ms, handler } => {
                 json!({ "op": "after", "name": name, "ms": ms, "handler": self.table(*handler) })
             }
-            Action::Every { ms, times } => json!({ "op": "every", "ms": ms, "times": times }),
+            Action::Every { ms, times, lasts_ms } => {
+                json!({ "op": "every", "ms": ms, "times": times, "lasts_ms": lasts_ms })
+            }
             Action::Cancel { name } => json!({ "op": "cancel", "name": name }),
             Action::Spawn { handler } => {
                 json!({ "op": "spawn", "name": host_of(handler).rsplit(':').next(), "handler": self.table(*handler) })

@@ -1,0 +1,27 @@
+//! A repeating timer keeps its phase through failovers and restarts, as far as the clocks allow.
+//!
+//! A tick during a storm may be late for many reasons, so one timer is set before the storm and judged after it.
+
+use super::Verdict;
+use crate::cluster::{Cluster, true_time_of};
+use lanternfall_model::{MS, Micros};
+use serde_json::json;
+
+const PERIOD: Micros = 1_700 * MS;
+
+pub fn start(cluster: &mut Cluster, actor: &str) -> Verdict {
+    cluster.event(actor, "start_beat", json!(PERIOD / MS)).map(drop).map_err(|error| error.to_string())
+}
+
+/// Stops the timer. A wall clock that has jumped leaves its phase open.
+pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: Micros) -> Verdict {
+    cluster.run_for(2 * PERIOD + slack);
+    let answer = cluster.event(actor, "stop_beat", json!(null)).map_err(|error| error.to_string())?;
+    let times: Vec<u64> = serde_json::from_value(answer).map_err(|error| error.to_string())?;
+    let [set, ticks @ ..] = &times.into_iter().map(true_time_of).collect::<Vec<_>>()[..] else { unreachable!() };
+    let shift = |tick: &Micros| ((tick - set) % PERIOD).min(PERIOD - (tick - set) % PERIOD);
+    // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.
+    let is_in_phase = ticks.iter().any(|tick| shift(tick) <= (tick - set) / 100 + slack);
+    require!(is_in_phase || has_wall_jumped, "a timer of {PERIOD} µs was set at {set}, and last ticked at {ticks:?}");
+    Ok(())
+}

@@ -1,0 +1,33 @@
+//! When nothing is wrong, work gets done. In a calm run, a step fails for lack of service only after waiting its whole
+//! time for something that the plan put in its way, or because it asks for a view fresher than the network allows.
+
+use super::Verdict;
+use super::isolation::{lost_to_rivals, never_queues};
+use crate::history::{Attempt, History};
+use crate::scenario::Trouble;
+use crate::workload::{Action, Bound};
+use lanternfall_model::{Code, MS, limits};
+
+pub fn check(history: &History) -> Verdict {
+    let is_calm = history.scenario.trouble == Trouble::Calm;
+    for attempt in history.all_attempts().filter(|attempt| is_calm && attempt.is_unserved()) {
+        let (name, took) = (history.name(attempt.tag), (attempt.ended - attempt.began) / MS);
+        require!(is_excused(history, attempt), "nothing is wrong, and {name} got {:?} after {took} ms", attempt.error);
+    }
+    Ok(())
+}
+
+fn is_excused(history: &History, attempt: &Attempt) -> bool {
+    let (plan, unhindered) = (history.plan, history.scenario.unhindered());
+    let step = &plan.steps[attempt.tag];
+    let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
+        if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);
+    if attempt.code() == Some(Code::Stale) {
+        return is_demanding;
+    }
+    let is_hurried = step.timeout_ms.is_some_and(|ms| u64::from(ms) * MS < unhindered || !never_queues(&step.action));
+    let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));
+    let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
+    let has_cause = is_hurried || is_demanding || is_slow || lost_to_rivals(history, attempt);
+    has_cause && history.ran_out_of_time(attempt)
+}
