@@ -17,5 +17,6 @@ mod run;
 mod tally;
 mod workload;
 
+use lanternfall_luau as _;
 pub use report::Report;
 pub use run::{Part, Settings, run};

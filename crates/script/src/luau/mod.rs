@@ -22,6 +22,7 @@ pub use stack::{Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
 use crate::{meter::Meter, records::Records};
+use lanternfall_luau as _;
 use std::{cell::Cell, ffi::c_void};
 
 /// Values that every handler needs, kept ready in the registry.
