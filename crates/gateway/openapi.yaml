@@ -84,7 +84,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     get:
       operationId: getObject
-      summary: Read an object, from its owner or, with max_age_ms, from this node's replica.
+      summary: Read an object, from its owner or, with both max_age_ms and min_version, from this node's replica.
       parameters:
         - { name: max_age_ms, in: query, schema: { type: integer, minimum: 0 } }
         - { name: min_version, in: query, schema: { type: integer, minimum: 0 } }
@@ -193,7 +193,7 @@ paths:
     get:
       operationId: watchObject
       summary: Follow an object, starting with a fresh view.
-      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/resume", $ref: "#/components/parameters/timeout"]
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -203,6 +203,19 @@ paths:
       summary: Follow up to 1,000 objects on one stream. They need not exist yet.
       parameters:
         - { name: ids, in: query, required: true, explode: false, schema: { type: array, items: { type: string } } }
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": { $ref: "#/components/responses/Updates" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: watchManyObjects
+      summary: The same, for ids that do not fit in a URL of 64 KiB.
+      parameters: [$ref: "#/components/parameters/resume"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [ids], properties: { ids: { type: array, maxItems: 1000, items: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Updates" }
         default: { $ref: "#/components/responses/Error" }
@@ -329,26 +342,59 @@ paths:
                   unreachable: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The live tokens, without their secrets. Operators only.
+      parameters:
+        - { name: after, in: query, description: An earlier answer's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: A page of tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens, next]
+                properties:
+                  next: { type: [string, "null"] }
+                  tokens:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/Holder"
+                      required: [id, made_by, unix_ms]
+                      properties: { id: { type: string }, made_by: { type: [string, "null"] }, unix_ms: { type: [integer, "null"] } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: issueToken
       summary: Make a token. Operators only.
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Holder" } } } }
       responses:
-        "200":
-          description: The token, and an id that names it without giving it away.
-          content:
-            application/json:
-              schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
+        "200": { $ref: "#/components/responses/Token" }
         default: { $ref: "#/components/responses/Error" }
   /v1/tokens/{id}:
     delete:
       operationId: revokeToken
-      summary: Revoke a token on every node, and end its connections. Operators only.
-      parameters:
-        - { name: id, in: path, required: true, schema: { type: string, pattern: "^[0-9a-f]{16}$" } }
-        - $ref: "#/components/parameters/timeout"
+      summary: Revoke a token and all that were made with it, short of the caller's own. Operators only.
+      parameters: [$ref: "#/components/parameters/token", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: The ids of the tokens that have ended.
+          content:
+            application/json:
+              schema: { type: object, required: [revoked], properties: { revoked: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{id}/rotate:
+    post:
+      operationId: rotateToken
+      summary: Replace a token with a new one for the same holder. The tokens that it made keep working. Operators only.
+      parameters: [$ref: "#/components/parameters/token", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        description: Needed only for a token that is not listed.
+        content: { application/json: { schema: { $ref: "#/components/schemas/Holder" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Token" }
         default: { $ref: "#/components/responses/Error" }
   /v1/whoami:
     get:
@@ -391,7 +437,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: This node's metrics. Operators only.
+      summary: This node's metrics. Needs a metrics token or an operator's.
       responses:
         "200": { description: Prometheus text., content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -418,6 +464,8 @@ components:
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     region: { name: region, in: path, required: true, schema: { type: string } }
+    token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
+    resume: { name: Last-Event-ID, in: header, description: "Any value says that this is a reconnection, so each object gets `missed`.", schema: { type: string } }
     key:
       name: Idempotency-Key
       in: header
@@ -431,6 +479,11 @@ components:
     since: { name: since_ms, in: query, description: Unix time., schema: { type: integer } }
   responses:
     Done: { description: Done., content: { application/json: { schema: { type: object, maxProperties: 0 } } } }
+    Token:
+      description: The token, and an id that names it without giving it away.
+      content:
+        application/json:
+          schema: { type: object, required: [token, id], properties: { token: { type: string }, id: { type: string } } }
     Deployed:
       description: Saved.
       content:
@@ -443,6 +496,7 @@ components:
       content: { text/event-stream: { schema: { type: string } } }
     Error:
       description: Any failure.
+      headers: { Retry-After: { description: "Seconds, with 429 and 503.", schema: { type: integer } } }
       content:
         application/json:
           schema:
@@ -456,13 +510,13 @@ components:
       required: [code, message]
       properties:
         code:
-          enum: [invalid, denied, not_found, exists, conflict, insufficient, expired, limit, script_error, overloaded, refused, stale, timeout]
+          enum: [invalid, denied, not_found, exists, conflict, insufficient, expired, limit, script_error, overloaded, refused, stale, timeout, partial]
         message: { type: string }
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
     Holder:
       type: object
       required: [role, name]
-      properties: { role: { enum: [operator, game, creator] }, name: { type: string } }
+      properties: { role: { enum: [operator, game, creator, metrics] }, name: { type: string } }
     NewObject:
       type: object
       additionalProperties: false

@@ -1,22 +1,22 @@
 //! What every request shares: its token, deadline, key and body, and its way to an owner.
 
 use crate::failure::{Answer, Failure};
-use crate::{Gateway, keys};
+use crate::uploads::{BODY_TIMEOUT, Upload, broken_off};
+use crate::{Gateway, Grant, keys};
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
-use axum::http::{StatusCode, header, request::Parts};
+use axum::http::{HeaderMap, StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Extra, Key, Op, Reply};
+use lanternfall_model::tokens::{TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-pub const BODY_BYTES: usize = 1 << 20;
-pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
 const TIMEOUT_MS: u32 = 5_000;
 const BOM: &[u8] = "\u{feff}".as_bytes();
@@ -25,9 +25,11 @@ const BOM: &[u8] = "\u{feff}".as_bytes();
 pub struct Caller {
     pub gateway: Arc<Gateway>,
     pub holder: Principal,
-    pub token_id: u64,
+    pub token_id: TokenId,
+    pub asker: Option<TokenId>,
     pub key: Option<Key>,
     timeout_ms: Option<u32>,
+    upload: OnceLock<Upload>,
 }
 
 #[derive(Deserialize)]
@@ -44,17 +46,22 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     }
 }
 
-fn bearer_token(parts: &Parts) -> Option<&str> {
-    let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+pub fn identify(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, TokenId)> {
+    bearer_token(headers)
+        .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
+        .and_then(|token| gateway.config.tokens.identify(token))
+        .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 impl Caller {
     fn new(parts: &Parts, deadline: Deadline, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        let grant = bearer_token(parts)
-            .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
-            .and_then(|token| gateway.config.tokens.check(token))
-            .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })?;
+        let (holder, token_id) = identify(&parts.headers, gateway)?;
+        let grant = Grant::new(holder, token_id)?;
         let timeout_ms = match deadline.timeout_ms {
             Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
             Some(ms) if ms > limits::TIMEOUT_MS.into() => {
@@ -63,7 +70,15 @@ impl Caller {
             ms => ms.map(|ms| ms as u32),
         };
         let key = parts.headers.get(keys::HEADER).map(keys::parse).transpose()?;
-        Ok(Caller { gateway: gateway.clone(), holder: grant.holder, token_id: grant.id, key, timeout_ms })
+        Ok(Caller {
+            gateway: gateway.clone(),
+            asker: grant.asker(),
+            holder: grant.holder,
+            token_id: grant.id,
+            key,
+            timeout_ms,
+            upload: OnceLock::new(),
+        })
     }
 
     pub fn timeout_ms(&self) -> u32 {
@@ -80,6 +95,26 @@ impl Caller {
             return Ok(());
         }
         Err(Code::Denied.because(format!("a {} token cannot {action}", json!(self.holder.role).as_str().unwrap_or(""))))
+    }
+
+    pub async fn body(&self, body: Body) -> Result<Vec<u8>, Error> {
+        let read = tokio::time::timeout(BODY_TIMEOUT, self.gateway.uploads.read(&self.holder, body));
+        let (bytes, upload) = read.await.map_err(|_| broken_off())??;
+        _ = upload.map(|upload| self.upload.set(upload));
+        Ok(bytes)
+    }
+
+    /// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
+    pub async fn json<T: DeserializeOwned>(&self, body: Body) -> Result<T, Error> {
+        let body = self.body(body).await?;
+        let text = without_bom(&body);
+        let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
+        parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
+    }
+
+    /// Frees the body's room, for a request that goes on to be a stream.
+    pub fn without_body(self) -> Caller {
+        Caller { upload: OnceLock::new(), ..self }
     }
 
     pub fn call(&self, object: &str, op: Op) -> Call {
@@ -121,28 +156,10 @@ pub fn without_bom(bytes: &[u8]) -> &[u8] {
     bytes.strip_prefix(BOM).unwrap_or(bytes)
 }
 
-pub async fn read_body(body: Body) -> Result<Bytes, Error> {
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(cause)) if cause.is::<LengthLimitError>() => {
-            Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")))
-        }
-        Ok(Err(_)) | Err(_) => Err(Code::Invalid.because("the request's body did not arrive whole")),
-    }
-}
-
-/// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
-pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
-    let body = read_body(body).await?;
-    let text = without_bom(&body);
-    let parsed = parse_object(if text.trim_ascii().is_empty() { b"{}" } else { text });
-    parsed.map_err(|cause| Code::Invalid.because(format!("the request's body is not valid: {cause}")))
-}
-
 /// Serde would also fill a struct from a list, by position.
 pub fn parse_object<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
     if !text.trim_ascii_start().starts_with(b"{") {
         return Err(serde::de::Error::custom("expected a JSON object"));
     }
-    serde_json::from_slice(text)
+    lanternfall_model::whole::parse_json(text)
 }

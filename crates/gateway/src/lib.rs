@@ -14,15 +14,18 @@ mod log_ring;
 mod logs;
 mod metrics;
 mod objects;
+mod register;
 mod routes;
 mod scripts;
 mod switch;
 mod tokens;
+mod uploads;
+mod views;
 mod watch;
 
 pub use log_ring::LogRing;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
-pub use tokens::{Grant, Tokens};
+pub use tokens::{Grant, Tokens, claims_of};
 
 use lanternfall_client::{Client, ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
@@ -64,6 +67,7 @@ struct Gateway {
     overview: cluster::Overview,
     latency: metrics::Latency,
     streams: watch::Streams,
+    uploads: uploads::Uploads,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
@@ -99,6 +103,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
         overview: Default::default(),
         latency: Default::default(),
         streams: Default::default(),
+        uploads: Default::default(),
         config,
         client,
     };

@@ -2,12 +2,14 @@
 //!
 //! The core's counters and gauges are named after their fields, so a new field appears here by itself.
 
-use crate::caller::Caller;
+use crate::Shared;
+use crate::caller::identify;
 use crate::failure::Answer;
 use crate::switch::{ProcessUse, SwitchStatus};
-use axum::http::header;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use lanternfall_model::Role;
+use lanternfall_model::{Code, tokens::TokenRole};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde_json::json;
@@ -123,18 +125,21 @@ impl Page {
     }
 }
 
-pub async fn scrape(caller: Caller) -> Answer {
-    caller.require(Role::Operator, "read metrics")?;
-    let (status, switch) = (caller.gateway.status().await?, caller.gateway.switch_status().await);
+pub async fn scrape(State(gateway): Shared, headers: HeaderMap) -> Answer {
+    if !matches!(identify(&headers, &gateway)?.0.role, TokenRole::Metrics | TokenRole::Operator) {
+        Err(Code::Denied.because("only a metrics token or an operator's can read metrics"))?;
+    }
+    let (status, switch) = (gateway.status().await?, gateway.switch_status().await);
     let mut page = Page::default();
     page.fields("counter", ("", "_total"), &status.counters);
     page.fields("gauge", ("", ""), &status.gauges);
     page.value("gauge", "lanternfall_ready", u8::from(status.ready));
     page.value("gauge", "lanternfall_owned_shards", status.owned.len());
     page.value("gauge", "lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>());
+    page.value("gauge", "lanternfall_http_body_bytes", gateway.uploads.bytes());
     let age_bounds = (1..).map(|bucket| (bucket * AGE_BUCKET_MS) as f64);
     page.histogram("lanternfall_replica_age_ms", age_bounds, &status.counters.ages, None);
-    let timings = caller.gateway.latency.timings();
+    let timings = gateway.latency.timings();
     let (bounds, sum_ms) = (LATENCY_BOUNDS_MS.into_iter(), timings.sum.as_secs_f64() * 1e3);
     page.histogram("lanternfall_http_request_ms", bounds, &timings.total, Some(sum_ms));
     page.process("", &ProcessUse::read());

@@ -7,8 +7,9 @@ use crate::budget::*;
 use crate::context::Context;
 use crate::luau::{Flow, Kind, Known, Native, Slot, Stack};
 use crate::meter::Stop;
+use crate::value::marks::{self, Mark};
 use crate::{failure, order, state, value, world};
-use lanternfall_model::{Code, Error};
+use lanternfall_model::{Code, Error, whole};
 use std::ffi::CStr;
 
 /// What is kept of Luau's libraries. Everything else is removed, so a new Luau adds nothing unseen.
@@ -24,8 +25,8 @@ const KEPT: [(&str, &str); 4] = [
 ];
 
 /// Builtins that the compiler must not turn into fast calls, which would skip their guards.
-pub const GUARDED_FAST_CALLS: [&str; 7] =
-    ["rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
+pub const GUARDED_FAST_CALLS: [&str; 8] =
+    ["getmetatable", "rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
 
 type Guarded = Result<Flow, Error>;
 
@@ -56,6 +57,16 @@ fn scan_text(stack: Stack, _: &mut Context) -> Guarded {
     afford(stack, text_length(stack, 1))
 }
 
+/// A long id that was sent as a string must not be rounded after all.
+fn tonumber(stack: Stack, context: &mut Context) -> Guarded {
+    let flow = scan_text(stack, context)?;
+    let digits = stack.at(1).utf8().map(str::trim_ascii).filter(|_| stack.coerced_integer(2).unwrap_or(10) == 10);
+    match digits.filter(|digits| whole::loses_digits(digits)) {
+        Some(digits) => Err(whole::too_large(digits)),
+        None => Ok(flow),
+    }
+}
+
 /// For builtins that take any number of numbers, each of which may be long text.
 fn scan_arguments(stack: Stack, _: &mut Context) -> Guarded {
     afford(stack, (1..=stack.top()).map(|slot| 5 + text_length(stack, slot)).sum())
@@ -84,7 +95,18 @@ fn find(stack: Stack, context: &mut Context) -> Guarded {
 
 fn split(stack: Stack, _: &mut Context) -> Guarded {
     stack.meter().charge(text_length(stack, 1) * 10);
-    search_plainly(stack)
+    search_plainly(stack)?;
+    // The builtin makes all its pieces in one step. Making them here first pays for any that collide.
+    let separator = if stack.kind(2) == Kind::Nil { b"," } else { stack.coerced_text(2).unwrap_or_default() };
+    if let (Some(text), false) = (stack.text(1), separator.is_empty()) {
+        let mut start = 0;
+        for end in memchr::memmem::find_iter(text, separator) {
+            stack.new_text(&text[start..end]);
+            stack.meter().work(0)?;
+            start = end + separator.len();
+        }
+    }
+    Ok(Flow::Builtin)
 }
 
 /// The allocator would let a result through whose block is a power of two.
@@ -165,6 +187,15 @@ fn unpack(stack: Stack, _: &mut Context) -> Guarded {
 fn shift(stack: Stack, has_position: bool) -> Guarded {
     let position = stack.coerced_integer(2).filter(|position| has_position && *position > 0);
     afford(stack, position.map_or(0, |position| list_length(stack, 1).saturating_sub(position as usize)))
+}
+
+/// A mark is the engine's own.
+fn getmetatable(stack: Stack, _: &mut Context) -> Guarded {
+    if let Some(Mark::List(_) | Mark::Map(_)) = stack.at(1).table().map(|table| Mark::of(stack, table)) {
+        stack.push_nil();
+        return Ok(Flow::Return(1));
+    }
+    Ok(Flow::Builtin)
 }
 
 fn setmetatable(stack: Stack, _: &mut Context) -> Guarded {
@@ -299,9 +330,10 @@ fn guard_tables(stack: Stack) {
 }
 
 fn install_globals(stack: Stack) {
+    guard(stack, c"getmetatable", getmetatable);
     guard(stack, c"rawget", rawget);
     guard(stack, c"setmetatable", setmetatable);
-    guard(stack, c"tonumber", scan_text);
+    guard(stack, c"tonumber", tonumber);
     guard(stack, c"tostring", tostring);
     guard(stack, c"unpack", unpack);
     define(stack, c"print", print_texts);
@@ -335,9 +367,7 @@ pub fn install(stack: Stack) {
         stack.push_text(text);
         stack.make_known(known);
     }
-    stack.push_table(0, 0);
-    stack.freeze(-1);
-    stack.make_known(Known::ListMark);
+    marks::install(stack);
     state::install(stack);
     failure::install(stack);
 

@@ -94,6 +94,7 @@ pub struct Faults {
     /// Each damage to a disk so far.
     pub damage: Vec<(Micros, NodeId)>,
     pub victim: Option<Victim>,
+    pub has_wall_jumped: bool,
     pub backups: Vec<Taken>,
 }
 
@@ -109,12 +110,16 @@ impl Faults {
             disk_copies: cluster.nodes().into_iter().map(|node| (node, cluster.host(node).disk.clone())).collect(),
             damage: Vec::new(),
             victim: None,
+            has_wall_jumped: false,
             backups: Vec::new(),
         };
         for node in cluster.nodes() {
             faults.drift(cluster, node);
         }
         let start = cluster.now();
+        if scenario.trouble == Trouble::Calm {
+            return faults;
+        }
         if scenario.trouble == Trouble::OneVictim {
             let at = start + faults.rng.u64(..scenario.storm / 2);
             faults.at(at, Faults::fell_one_victim);
@@ -332,6 +337,7 @@ impl Faults {
                 fault.strike(self, cluster, machine, GridFault::stretch(span, &mut rng), &mut rng);
             }
             Kind::WallJump => {
+                self.has_wall_jumped = true;
                 cluster.tell(format!("node {node}'s wall clock jumps"));
                 cluster.machine_mut(cluster.host(node).machine).clock.set_wall_error(self.rng.i64(-50..50));
             }

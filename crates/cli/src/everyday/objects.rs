@@ -5,7 +5,7 @@ use crate::terminal::{self, say, say_json, say_table};
 use console::style;
 use lanternfall_client::{Call, Peek, Update};
 use lanternfall_model::protocol::{self, Create, Key, ObjectView, Op, Reply, Supply};
-use lanternfall_model::{Items, Name, Offer, Packed, limits};
+use lanternfall_model::{Items, Name, Offer, Packed, limits, whole};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -13,7 +13,9 @@ type Count = (String, u64);
 
 fn parse_json(text: &str) -> Result<Packed, String> {
     let hint = r#"quote it for the shell, like '{"price": 10}' or '"text"'"#;
-    serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))
+    let value = serde_json::from_str(text).map_err(|cause| format!("not JSON ({cause}); {hint}"))?;
+    // The request is then `invalid`, as it would be from any client.
+    Ok(whole::too_large_in(text.as_bytes()).map_or(value, |digits| Packed::build(|writer| writer.too_large(digits))))
 }
 
 fn parse_count(text: &str) -> Result<Count, &'static str> {
@@ -195,20 +197,27 @@ pub async fn delete(args: Delete, common: &Common) -> anyhow::Result<()> {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  lanternfall get ada\n  lanternfall get market:stall --max-age-ms 250 --json")]
+#[command(
+    after_help = "Examples:\n  lanternfall get ada\n  lanternfall get market:stall --max-age-ms 250 --min-version 7 --json"
+)]
 pub struct Get {
     /// The object
     id: String,
-    /// Accept a replica up to this old, instead of asking the owner
+    /// With --min-version, accept a replica up to this old, instead of asking the owner
     #[arg(long, value_name = "MS")]
     max_age_ms: Option<u32>,
+    /// The last version that you saw, or 0. No older one is shown
+    #[arg(long, value_name = "VERSION", requires = "max_age_ms")]
+    min_version: Option<u64>,
 }
 
 pub async fn get(args: Get, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
-    let object = match args.max_age_ms {
-        Some(max_age_ms) => {
-            client.peek(Peek { timeout_ms: common.timeout_ms as u32, ..Peek::new(args.id, max_age_ms) }).await?
+    let object = match args.max_age_ms.zip(args.min_version) {
+        Some((max_age_ms, min_version)) => {
+            client
+                .peek(Peek { min_version, timeout_ms: common.timeout_ms as u32, ..Peek::new(args.id, max_age_ms) })
+                .await?
         }
         None => client.get(&args.id).await?,
     };

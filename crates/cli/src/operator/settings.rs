@@ -107,7 +107,7 @@ fn milliseconds(text: &str) -> Result<f64> {
 }
 
 impl Founding {
-    /// How clients reach the cluster.
+    /// How operators reach the cluster.
     pub fn cluster_file(&self, hosts: &Hosts) -> Result<ClusterFile> {
         let credentials = Credentials::read(&self.security.credentials)?;
         let mut machines = Map::default();
@@ -117,7 +117,7 @@ impl Founding {
             ClusterNode { id: node.id, machine, http: node.http, address: node.address, ..ClusterNode::default() }
         });
         let ca = (!self.security.plaintext).then(|| credentials.authority()).transpose()?;
-        Ok(ClusterFile { token: credentials.tokens().root(), nodes: nodes.collect(), machines: Vec::new(), ca })
+        Ok(ClusterFile { token: credentials.operator_token()?, nodes: nodes.collect(), machines: Vec::new(), ca })
     }
 
     /// Fills in a founder's folder under `dir`, and its command.

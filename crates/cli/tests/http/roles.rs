@@ -46,7 +46,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
         |from, to: &str, give, take| on(from, Op::Transfer(Box::new(Transfer { to: to.into(), give, take })));
 
     row("ogcd", "GET /v1/objects/r:door", json!({}), on("r:door", Op::Get { items: true }));
-    row("ogcd", "GET /v1/objects/r:door?max_age_ms=1000", json!({}), None);
+    row("ogcd", "GET /v1/objects/r:door?max_age_ms=1000&min_version=0", json!({}), None);
     row("ogcd", "GET /v1/objects/r:door/watch", json!({}), None);
     row("ogcd", "GET /v1/objects/r:door/owner", json!({}), None);
     row("ogcd", "GET /v1/regions/r/objects", json!({}), on("r", Op::List { after: "".into(), limit: 9 }));
@@ -106,6 +106,8 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("og", "POST /v1/regions/r/announce", json!({ "ids": ["ann"] }), None);
     row("o", "POST /v1/tokens", json!({ "role": "game", "name": "south" }), None);
     row("o", "DELETE /v1/tokens/00000000000000ff", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(255)))));
+    let list = Admin::Tokens(lanternfall_model::tokens::TokenRequest::List { after: 0 });
+    row("o", "GET /v1/tokens", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(list))));
     row("o", "GET /v1/cluster", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
     row("o", "POST /internal/gather", json!({ "question": "Load", "nodes": [] }), None);
@@ -143,7 +145,7 @@ fn over_http_each_role_can_do_just_what_the_table_says() {
 
         let views = [
             visitor.get("/v1/objects/r:door"),
-            visitor.get("/v1/objects/r:door?max_age_ms=1000"),
+            visitor.get("/v1/objects/r:door?max_age_ms=1000&min_version=0"),
             visitor.watch("/v1/objects/r:door/watch").next("view"),
             visitor.watch("/v1/watch?ids=r:door").next("view"),
         ];
@@ -213,6 +215,6 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
         assert_eq!((status(&cluster, node, revoked), status(&cluster, node, &kept)), (401, 200));
     }
     assert_eq!(Client::connect(&cluster.file.with_token(revoked)).await.err().unwrap().code, Code::Denied);
-    let root = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000000", "");
-    assert_eq!(root.failure(), (400, "invalid"));
+    let nodes_own = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000001", "");
+    assert_eq!(nodes_own.failure(), (400, "invalid"));
 }

@@ -10,6 +10,7 @@
 //!   run. Allocations are refused only inside [`Vm::resume`], which catches the exception.
 #![allow(unsafe_code)]
 
+mod collisions;
 mod keys;
 mod layout;
 mod stack;
@@ -21,6 +22,7 @@ pub use stack::{Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
 use crate::{meter::Meter, records::Records};
+use lanternfall_luau as _;
 use std::{cell::Cell, ffi::c_void};
 
 /// Values that every handler needs, kept ready in the registry.
@@ -45,6 +47,8 @@ pub enum Known {
     StateProxy,
     /// The metatable of decoded lists, which tells `[]` from `{}`.
     ListMark,
+    /// The metatable of the marks that record nulls.
+    MarkOfMarks,
     ErrorMeta,
     World,
     Next,

@@ -65,7 +65,7 @@ impl Config {
 
     /// What a node's own clients show.
     pub(crate) fn own_token(&self) -> String {
-        self.credentials.tokens().root()
+        self.credentials.tokens().nodes()
     }
 
     pub(crate) fn door(&self) -> Door {

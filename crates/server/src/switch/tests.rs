@@ -285,8 +285,8 @@ fn a_client_is_closed_for_a_huge_or_malformed_packet() {
 #[test]
 fn a_revoked_token_loses_its_idle_link() {
     let mut switch = Machine::serving(&keys(), false);
-    let holder = lanternfall_model::Principal::operator();
-    let (token, id) = switch.config.credentials.tokens().issue(&holder).unwrap();
+    let tokens = switch.config.credentials.tokens();
+    let (token, id) = (tokens.root(), tokens.signer());
     let _caller = switch.call(&client(token.clone()));
     switch.run_until(|switch| switch.clients() == 1);
     switch.set_map(&ShardMap { version: 2, revoked: vec![id], ..map_of(&[&switch.config.address]) });

@@ -2,7 +2,7 @@
 
 use super::meddling::Item;
 use super::packet::Flow;
-use super::{Address, ClientIndex, Cluster, Event, MachineNumber, SimDisk, client, machine};
+use super::{Address, ClientIndex, Cluster, Event, MachineNumber, SimDisk, client, machine, stopwatch};
 use lanternfall_grid::{Class, Commands, Delivery};
 use lanternfall_log::Lane;
 use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, SECOND, Set, ShardMap, wire};
@@ -192,7 +192,7 @@ impl Cluster {
             founding: self.setup.map.clone(),
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
             capacities: self.setup.capacities,
-            watchdog: self.setup.watchdog,
+            watchdog: self.setup.has_stopwatch.then_some(stopwatch::read),
         };
         let machine = self.host(id).machine;
         if !self.machine(machine).has_power {
@@ -362,6 +362,9 @@ impl Cluster {
         process.wake_at = Micros::MAX;
         if process.paused_until > now || !process.unsent.0.is_empty() {
             return;
+        }
+        if self.setup.has_stopwatch {
+            stopwatch::wind(&mut self.rng);
         }
         if !self.is_attached(id) {
             self.attach(id);

@@ -6,11 +6,13 @@
 
 mod layout;
 mod planner;
+mod register;
 mod rows;
 #[cfg(test)]
 mod tests;
 
 pub use layout::{drain, join, relocate};
+pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 
 use crate::{Report, ShardReport};
