@@ -4,9 +4,9 @@
 use crate::cast::{BOOTH, REGISTER, REGULAR, STALL, kind_of};
 use crate::driver::Ask;
 use crate::load::{self, ERRAND_KINDS, Lane};
-use crate::local::Local;
 use crate::local::disks::Image;
 use crate::local::links::CLIENTS;
+use crate::local::{Local, Process};
 use crate::record::{Bound, Entry, Fault, Route};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -24,17 +24,25 @@ pub enum Kind {
     KillTwo,
     /// SIGSTOP one node
     Pause,
+    /// kill -9 one machine's switch
+    KillSwitch,
+    /// SIGSTOP one machine's switch
+    PauseSwitch,
+    /// kill -9 one machine's switch and all its nodes
+    KillMachine,
+    /// SIGSTOP one machine's switch and all its nodes
+    PauseMachine,
     /// Pause a node until it has been replaced, and wake it with reads waiting and no news from the others
     Sleeper,
-    /// Cut one node off from the others; clients still reach it
+    /// Cut one machine off from the others; clients still reach it
     Cut,
-    /// Cut one node off from the others and from the library's clients
+    /// Cut one machine off from the others and from the library's clients
     Isolate,
-    /// Lose all that one node sends, or all that it is sent
+    /// Lose all that one machine sends, or all that it is sent
     OneWay,
-    /// Cut the link between two nodes
+    /// Cut the link between two machines
     CutLink,
-    /// Cut two nodes off from the rest
+    /// Cut two machines off from the rest
     Partition,
     /// Restart a node on an earlier copy of its disk
     OldDisk,
@@ -42,9 +50,9 @@ pub enum Kind {
     CorruptDisk,
     /// Make the writes of one node, or of all, fail
     FullDisk,
-    /// kill -9 every node, and at times give one an old, empty or corrupt disk
+    /// kill -9 everything, and at times give one node an old, empty or corrupt disk
     Blackout,
-    /// SIGTERM and restart each node in turn
+    /// SIGTERM and restart each machine in turn
     Rolling,
     /// Kill an owner while it has a handler suspended in each kind of call
     Ambush,
@@ -58,6 +66,11 @@ impl Kind {
     pub fn needs_proxies(self) -> bool {
         matches!(self, Kind::Sleeper | Kind::Cut | Kind::Isolate | Kind::OneWay | Kind::CutLink | Kind::Partition)
     }
+
+    /// Where each node is alone on its machine, these are the same as `Kill` and `Pause`.
+    pub fn needs_shared_switches(self) -> bool {
+        matches!(self, Kind::KillSwitch | Kind::PauseSwitch | Kind::KillMachine | Kind::PauseMachine)
+    }
 }
 
 pub struct Nemesis<'a> {
@@ -65,8 +78,19 @@ pub struct Nemesis<'a> {
     pub lane: Lane,
 }
 
-fn both_ways(side: &[NodeId], other: &[NodeId]) -> Vec<(NodeId, NodeId)> {
+fn both_ways(side: &[u32], other: &[u32]) -> Vec<(u32, u32)> {
     side.iter().flat_map(|a| other.iter().flat_map(|b| [(*a, *b), (*b, *a)])).collect()
+}
+
+/// A node whose switch alone is paused must still answer its HTTP callers in time.
+fn pause(cluster: &Local, processes: &[Process], fault: &mut Fault) -> Result<()> {
+    for process in processes {
+        cluster.signal(*process, Signal::STOP)?;
+        if let Process::Node(node) = process {
+            fault.paused.push(*node);
+        }
+    }
+    Ok(())
 }
 
 impl Nemesis<'_> {
@@ -103,27 +127,34 @@ impl Nemesis<'_> {
     /// The first of `nodes` is the victim, and the rest are in random order.
     async fn inflict(&mut self, kind: Kind, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
         let (cluster, rng) = (&mut *self.cluster, &mut self.lane.rng);
-        let (victim, others) = nodes.split_at(1);
+        let (victim, machines) = (&nodes[..1], cluster.machines_of(nodes));
+        let (machine, others) = machines.split_at(1);
+        if kind.needs_proxies() || kind.needs_shared_switches() {
+            fault.nodes = cluster.nodes_on(machine);
+        }
         match kind {
             Kind::Kill => cluster.stop(victim, Signal::KILL).await?,
             Kind::KillTwo => {
                 fault.nodes = nodes[..2].to_vec();
                 cluster.stop(&fault.nodes, Signal::KILL).await?;
             }
-            Kind::Pause => {
-                fault.paused = victim.to_vec();
-                cluster.signal(nodes[0], Signal::STOP)?;
-            }
+            Kind::KillSwitch => cluster.stop(&[cluster.switch_of(machine[0])], Signal::KILL).await?,
+            Kind::KillMachine => cluster.stop(&cluster.processes_on(machine), Signal::KILL).await?,
+            Kind::Pause => pause(cluster, &[nodes[0].into()], fault)?,
+            Kind::PauseSwitch => pause(cluster, &[cluster.switch_of(machine[0])], fault)?,
+            Kind::PauseMachine => pause(cluster, &cluster.processes_on(machine), fault)?,
             Kind::Sleeper => self.sleeper(nodes, fault).await?,
-            Kind::Cut => cluster.links.cut(both_ways(victim, others)),
-            Kind::Isolate => cluster.links.cut(both_ways(victim, &[others, &[CLIENTS]].concat())),
-            Kind::OneWay => cluster.links.cut(both_ways(victim, others).into_iter().skip(rng.usize(..2)).step_by(2)),
-            Kind::CutLink => cluster.links.cut(both_ways(victim, &others[..1])),
+            Kind::Cut => cluster.links.cut(both_ways(machine, others)),
+            Kind::Isolate => cluster.links.cut(both_ways(machine, &[others, &[CLIENTS]].concat())),
+            Kind::OneWay => cluster.links.cut(both_ways(machine, others).into_iter().skip(rng.usize(..2)).step_by(2)),
+            Kind::CutLink => cluster.links.cut(both_ways(machine, &others[..1])),
             Kind::Partition => {
-                fault.nodes = nodes[..2].to_vec();
-                cluster.links.cut(both_ways(&nodes[..2], &nodes[2..]));
+                fault.nodes = cluster.nodes_on(&machines[..2]);
+                cluster.links.cut(both_ways(&machines[..2], &machines[2..]));
             }
-            Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => self.spoil_disk(kind, victim, fault).await?,
+            Kind::OldDisk | Kind::EmptyDisk | Kind::CorruptDisk => {
+                self.spoil_disk(kind, &[nodes[0].into()], fault).await?
+            }
             Kind::FullDisk => {
                 fault.nodes = if rng.u32(..3) == 0 { nodes } else { victim }.to_vec();
                 fault.nodes.iter().try_for_each(|node| cluster.limit_files(*node, Some(rng.u64(..2) * 1000)))?;
@@ -132,12 +163,13 @@ impl Nemesis<'_> {
                 fault.nodes = nodes.to_vec();
                 let damage = [Kind::Kill, Kind::OldDisk, Kind::EmptyDisk, Kind::CorruptDisk][rng.usize(..4)];
                 fault.kind += &format!(" ({damage:?})");
-                self.spoil_disk(damage, nodes, fault).await?;
+                let everything = cluster.processes_on(&machines);
+                self.spoil_disk(damage, &everything, fault).await?;
             }
             Kind::Rolling => {
                 fault.nodes = nodes.to_vec();
-                for node in nodes {
-                    cluster.stop(&[*node], Signal::TERM).await?;
+                for machine in machines {
+                    cluster.stop(&cluster.processes_on(&[machine]), Signal::TERM).await?;
                     cluster.start_stopped()?;
                     if let Some((node, why)) = cluster.await_ready().await {
                         let record = &self.lane.driver.record;
@@ -155,7 +187,10 @@ impl Nemesis<'_> {
 
     fn heal(&mut self, kind: Kind, fault: &Fault) -> Result<()> {
         match kind {
-            Kind::Pause => self.cluster.signal(fault.nodes[0], Signal::CONT)?,
+            Kind::Pause | Kind::PauseSwitch | Kind::PauseMachine => {
+                let processes = self.cluster.processes_on(&self.cluster.machines_of(&fault.nodes));
+                processes.into_iter().try_for_each(|process| self.cluster.signal(process, Signal::CONT))?
+            }
             Kind::FullDisk => {
                 // A node may stop when it cannot write, so long as it loses nothing.
                 fault.nodes.iter().try_for_each(|node| self.cluster.limit_files(*node, None))?;
@@ -166,20 +201,19 @@ impl Nemesis<'_> {
         self.cluster.start_stopped()
     }
 
-    /// Kills the nodes and spoils the first one's disk.
-    async fn spoil_disk(&mut self, damage: Kind, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
-        let dir = self.cluster.node(nodes[0]).dir.clone();
-        let mut image = Image::EMPTY;
+    /// Kills the processes, and spoils the disk of the fault's first node.
+    async fn spoil_disk(&mut self, damage: Kind, processes: &[Process], fault: &mut Fault) -> Result<()> {
+        let node = fault.nodes[0];
+        let (dir, mut image) = (self.cluster.node(node).dir.clone(), Image::EMPTY);
         if damage == Kind::OldDisk {
-            fault.paused = vec![nodes[0]];
-            self.cluster.signal(nodes[0], Signal::STOP)?;
+            pause(self.cluster, &[node.into()], fault)?;
             // The signal takes a moment to stop every thread.
             sleep(Duration::from_millis(30)).await;
             image = Image::of(&dir)?;
-            self.cluster.signal(nodes[0], Signal::CONT)?;
+            self.cluster.signal(node, Signal::CONT)?;
             sleep(Duration::from_millis(self.lane.rng.u64(300..1_500))).await;
         }
-        self.cluster.stop(nodes, Signal::KILL).await?;
+        self.cluster.stop(processes, Signal::KILL).await?;
         if damage == Kind::CorruptDisk {
             image = Image::of(&dir)?;
             image.corrupt(&mut self.lane.rng);
@@ -193,9 +227,9 @@ impl Nemesis<'_> {
     /// A lane's request that waits at a paused node is too old to prove its answer stale. These are sent late.
     async fn sleeper(&mut self, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
         let (driver, node) = (self.lane.driver.clone(), nodes[0]);
-        fault.paused = vec![node];
-        self.cluster.links.cut(both_ways(&[node], &nodes[1..]));
-        self.cluster.signal(node, Signal::STOP)?;
+        let machines = self.cluster.machines_of(nodes);
+        self.cluster.links.cut(both_ways(&machines[..1], &machines[1..]));
+        pause(self.cluster, &[node.into()], fault)?;
         sleep(Duration::from_millis(1_200)).await;
         let mut objects = driver.objects.lock().unwrap().clone();
         objects.retain(|id| {

@@ -58,8 +58,8 @@ pub enum Entry {
         at: Micros,
         requests: Vec<u64>,
     },
-    /// How many the nodes had received when the faults ended, each since its last start.
-    Datagrams {
+    /// How many bundles the switches had passed on for others when the faults ended, each since its last start.
+    Forwarded {
         count: u64,
     },
     /// The faults are healed and the load has stopped. Later reads show the world at rest.

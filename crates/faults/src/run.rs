@@ -14,6 +14,7 @@ use futures_util::{StreamExt, stream};
 use lanternfall_client::ClusterFile;
 use lanternfall_model::protocol::Op;
 use rustix::process::Signal;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -48,13 +49,13 @@ impl Load {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Manner {
-    /// Use no proxies. Links then cannot be cut, but nodes in several cells exchange datagrams
+    /// Use no proxies. Links are then as fast as they can be, and cannot be cut
     #[arg(long)]
     pub direct: bool,
     /// Hold each fault for up to this many seconds, not 2. After 30, a node's copies are rebuilt on others
     #[arg(long)]
     pub hold_s: Option<u64>,
-    /// Kill one more node at the end, and require the world to come to rest without it
+    /// Kill one more machine at the end, and require the world to come to rest without it
     #[arg(long)]
     pub abandon: bool,
     /// Afterwards, restore this many of the run's backups into new clusters, and check each
@@ -87,8 +88,9 @@ impl Verdict {
 pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner: Manner) -> Result<Verdict> {
     let is_possible = |kind: &Kind| !(manner.direct && kind.needs_proxies());
     ensure!(faults.kinds.iter().all(is_possible), "links cannot be cut with --direct");
-    let mut kinds = if faults.kinds.is_empty() { Kind::value_variants().to_vec() } else { faults.kinds };
-    kinds.retain(is_possible);
+    let is_distinct = |kind: &Kind| layout.machines() < layout.nodes || !kind.needs_shared_switches();
+    let all = Kind::value_variants().iter().copied().filter(is_possible).filter(is_distinct);
+    let mut kinds = if faults.kinds.is_empty() { all.collect() } else { faults.kinds };
     let (program, dir) = (layout.program.clone(), &layout.dir);
     let (file, keeps_all) = (dir.join("backup.jsonl"), manner.restores > 0);
     let operator = Operator { program, cluster: dir.join("cluster.json"), file, keeps_all };
@@ -113,14 +115,14 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
             }
         }
     }
-    if manner.direct {
-        // A node that has failed gives no count, and the verdict will name it.
-        let counts = cluster.http.metric("lanternfall_datagrams_received_total").await.unwrap_or_default();
-        driver.record.push(Entry::Datagrams { count: counts.iter().sum::<f64>() as u64 });
-    }
+    // A node that has failed gives no count, and the verdict will name it.
+    let counts = cluster.http.metric("lanternfall_switch_bundles_forwarded_total").await.unwrap_or_default();
+    let by_machine = BTreeMap::from_iter(cluster.file.nodes.iter().map(|node| node.machine).zip(counts));
+    driver.record.push(Entry::Forwarded { count: by_machine.values().sum::<f64>() as u64 });
     if manner.abandon {
-        let (nodes, began) = (vec![cluster.file.nodes[rng.usize(..cluster.file.nodes.len())].id], driver.record.now());
-        cluster.stop(&nodes, Signal::KILL).await?;
+        let machine = [cluster.file.nodes[rng.usize(..cluster.file.nodes.len())].machine];
+        let (nodes, began) = (cluster.nodes_on(&machine), driver.record.now());
+        cluster.stop(&cluster.processes_on(&machine), Signal::KILL).await?;
         let fault = Fault { kind: "abandon".into(), nodes, began, healed: began, repaired: began, ..Fault::default() };
         driver.record.push(Entry::Fault(fault));
     }

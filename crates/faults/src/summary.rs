@@ -17,7 +17,7 @@ pub struct Summary {
     /// For each kind, how many there were and the longest that the cluster took to be ready after one, in ms.
     faults: BTreeMap<String, (usize, u64)>,
     pub failovers: usize,
-    pub datagrams: u64,
+    pub forwarded: u64,
     /// For each kind of call, how many handlers were seen suspended in it just before their owner was killed.
     pub ambushed: BTreeMap<String, usize>,
     /// The ages in seconds at which node-made keys got `expired`, and at which they still got their outcome.
@@ -69,7 +69,7 @@ impl Summary {
                     summary.crossed_backups += usize::from(!restore::suits_the_load(backup));
                 }
                 Entry::Backup(_) => summary.failed_backups += 1,
-                Entry::Datagrams { count } => summary.datagrams = *count,
+                Entry::Forwarded { count } => summary.forwarded = *count,
                 _ => {}
             }
         }
@@ -93,9 +93,7 @@ impl fmt::Display for Summary {
             f,
             "{backups} backups ({crossed_backups} with two creations crossed), and {failed_backups} that failed"
         )?;
-        if self.datagrams > 0 {
-            writeln!(f, "{} datagrams were received since the nodes last started", self.datagrams)?;
-        }
+        writeln!(f, "{} bundles were forwarded since the switches last started", self.forwarded)?;
         writeln!(f, "handlers suspended when their owner was killed: {ambushed:?}")
     }
 }

@@ -13,6 +13,8 @@ use lanternfall_model::{Code, MS, Micros, SECOND};
 pub const GRACE: Micros = 3 * SECOND;
 /// How long after a node's failure the others must be doing all of its work.
 const TAKEOVER: Micros = 3 * SECOND;
+const SINGLE_FAILURES: [&str; 7] =
+    ["kill", "pause", "isolate", "kill-switch", "pause-switch", "kill-machine", "pause-machine"];
 
 fn faults<'h>(history: &History<'h>) -> impl Iterator<Item = &'h Fault> {
     history.entries.iter().filter_map(|entry| if let Entry::Fault(fault) = entry { Some(fault) } else { None })
@@ -49,13 +51,13 @@ fn went_unserved(request: &Request) -> bool {
     }
 }
 
-/// While one node stays dead, paused or cut off, the others serve everything. A fault that heals soon cannot show
+/// While one node, switch or machine stays dead, paused or cut off, the others serve everything. A fault that heals soon cannot show
 /// this, because the node comes back and passes on what was waiting for it.
 pub fn carries_on(history: &History, findings: &mut Findings) {
     if history.objects().any(|object| kind_of(object) == FURNACE) {
         return;
     }
-    for fault in faults(history).filter(|fault| matches!(fault.kind.as_str(), "kill" | "pause" | "isolate")) {
+    for fault in faults(history).filter(|fault| SINGLE_FAILURES.contains(&fault.kind.as_str())) {
         for request in history.requests.iter().filter(|request| request.sent > fault.began + TAKEOVER) {
             let call = request.first_call();
             let avoids_it = !matches!(call.route, Route::Http { node } if fault.nodes.contains(&node));

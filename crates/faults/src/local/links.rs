@@ -1,9 +1,9 @@
-//! A TCP proxy on every link, so that any direction of any link can be cut.
+//! A TCP proxy between every two machines, so that any direction of any link can be cut.
 //!
 //! A cut link goes silent and closes nothing, as when a cable is pulled. On healing, its bytes either arrive late or
 //! are lost with the connection.
 
-use lanternfall_model::{NodeId, Set};
+use lanternfall_model::Set;
 use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -12,9 +12,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 /// The harness's library clients, as one end of a link.
-pub const CLIENTS: NodeId = NodeId::MAX;
+pub const CLIENTS: u32 = u32::MAX;
 
-type Direction = (NodeId, NodeId);
+type Direction = (u32, u32);
 
 #[derive(Default)]
 struct Cuts {
@@ -31,7 +31,7 @@ pub struct Links {
 
 impl Links {
     /// The address that `from` should dial to reach `to`.
-    pub async fn open(&mut self, from: NodeId, to: NodeId, address: String) -> io::Result<String> {
+    pub async fn open(&mut self, from: u32, to: u32, address: String) -> io::Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let (proxy, cuts) = (listener.local_addr()?.to_string(), self.cuts.subscribe());
         self.proxies.spawn(async move {

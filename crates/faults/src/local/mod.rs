@@ -1,19 +1,20 @@
 //! A cluster of real processes on this machine, which the harness can break.
 //!
-//! `lanternfall up` founds it. The harness then kills its nodes, and starts each again by its `command` in `cluster.json`,
-//! so that the nodes are its own children and dial each other through its proxies.
+//! `lanternfall up` founds it. The harness then kills its nodes and switches, and starts each again by its `command` in
+//! `cluster.json`, so that they are its own children and dial each other through its proxies.
 
 pub mod disks;
+mod founding;
 pub mod links;
 
 use crate::http::Http;
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_client::{ClusterFile, ClusterNode};
-use lanternfall_model::{Map, NodeId};
+use lanternfall_model::{Map, NodeId, VOTERS};
 use links::{CLIENTS, Links};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
-use std::collections::{BTreeMap, VecDeque};
-use std::path::{Path, PathBuf};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 use tokio::process::{Child, Command};
@@ -33,10 +34,13 @@ pub struct Layout {
     pub dir: PathBuf,
     #[arg(long, default_value_t = 5)]
     pub nodes: usize,
+    /// Group the nodes as on this many machines, each with a switch [default: one for each node]
+    #[arg(long)]
+    pub machines: Option<usize>,
     /// The first port; 0 picks free ones
     #[arg(long, default_value_t = 0)]
     pub port: u16,
-    /// Keep the nodes on these processors, in taskset's notation
+    /// Keep the nodes and switches on these processors, in taskset's notation
     #[arg(long)]
     pub cpus: Option<String>,
     /// More arguments for `lanternfall up`, such as --rtt-ms or --cell-size
@@ -44,15 +48,35 @@ pub struct Layout {
     pub up_args: Vec<String>,
 }
 
+impl Layout {
+    pub(crate) fn machines(&self) -> usize {
+        self.machines.unwrap_or(self.nodes)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Process {
+    Node(NodeId),
+    /// Of this machine. A node that is alone on one has its switch inside it.
+    Switch(u32),
+}
+
+impl From<NodeId> for Process {
+    fn from(node: NodeId) -> Process {
+        Process::Node(node)
+    }
+}
+
 pub struct Local {
     pub layout: Layout,
+    /// Its `machines` are only those whose switch has a process of its own.
     pub file: ClusterFile,
     pub http: Http,
     pub links: Links,
     /// Where the harness's clients should dial.
     pub via: Map<String, String>,
     joiners: VecDeque<ClusterNode>,
-    running: BTreeMap<NodeId, Child>,
+    running: BTreeMap<Process, Child>,
     /// While it lives, no other cluster picks the ports of a node that is down.
     _up: Child,
 }
@@ -61,74 +85,26 @@ fn pid_of(child: &Child) -> Result<Pid> {
     child.id().and_then(|id| Pid::from_raw(id as i32)).context("the process has ended")
 }
 
-fn joiner_host(id: NodeId) -> String {
-    format!("127.0.0.{id}")
-}
-
-async fn found(layout: &Layout, joiners: impl Iterator<Item = NodeId>) -> Result<(ClusterFile, Child)> {
-    let Layout { program, dir, nodes, port, up_args, .. } = layout;
-    let path = dir.join("cluster.json");
-    ensure!(!path.exists(), "{} already holds a cluster", dir.display());
-    let mut credentials = Command::new(program);
-    credentials.arg("credentials").arg(dir.join("credentials"));
-    credentials.args(joiners.map(|id| format!("--name={}", joiner_host(id))));
-    let made = credentials.output().await.with_context(|| format!("running {}", program.display()))?;
-    ensure!(made.status.success(), "making credentials: {}", String::from_utf8_lossy(&made.stderr));
-    let mut up = Command::new(program);
-    up.arg("up").arg("--dir").arg(dir).args(["--nodes", &nodes.to_string(), "--port", &port.to_string()]).args(up_args);
-    let log = std::fs::File::create(dir.join("up.stderr"))?;
-    let mut up = up.stdout(Stdio::null()).stderr(log).kill_on_drop(true).spawn()?;
-    let began = Instant::now();
-    while !path.exists() {
-        ensure!(
-            up.try_wait()?.is_none() && began.elapsed() < PATIENCE,
-            "no cluster started: see {}/up.stderr",
-            dir.display()
-        );
-        sleep(POLL).await;
-    }
-    let file = ClusterFile::read(path)?;
-    for node in &file.nodes {
-        let pid = Pid::from_raw(node.pid as i32).context("cluster.json has each node's pid")?;
-        kill_process(pid, Signal::KILL)?;
-        while test_kill_process(pid).is_ok() {
-            sleep(POLL).await;
-        }
-    }
-    Ok((file, up))
-}
-
-/// A node that can join later. It has a loopback address of its own, so it can use the first node's ports.
-fn joiner(file: &ClusterFile, id: NodeId, dir: &Path) -> ClusterNode {
-    let (first, host, dir) = (&file.nodes[0], joiner_host(id), dir.join(format!("node-{id}")));
-    let [http, address] = [&first.http, &first.address].map(|text| text.replace("127.0.0.1", &host));
-    let [http_port, port] = [&http, &address].map(|text| text.rsplit(':').next().unwrap_or_default());
-    let seeds = file.nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(",");
-    let mut command = first.command.clone();
-    for (option, replacement) in [
-        ("--id", ["--join".into(), seeds]),
-        ("--hosts", ["--at".into(), format!("{host} http={http_port} port={port}")]),
-        ("--dir", ["--dir".into(), dir.display().to_string()]),
-    ] {
-        let at = command.iter().position(|word| word == option).expect("a founder's command has this option");
-        command.splice(at..at + 2, replacement);
-    }
-    ClusterNode { id, pid: 0, machine: id, http, address, dir, command }
-}
-
 impl Local {
     /// Without proxies, links are as fast as they can be, and cannot be cut. `joiners` nodes may join later.
     pub async fn start(layout: Layout, proxied: bool, joiners: usize) -> Result<Local> {
-        let ids = (1..).skip(layout.nodes).take(joiners);
-        let (mut file, up) = found(&layout, ids.clone()).await?;
-        let mut joiners: VecDeque<_> = ids.map(|id| joiner(&file, id, &layout.dir)).collect();
+        ensure!(layout.machines() >= VOTERS, "the promises need {VOTERS} machines");
+        let places = founding::joiners(&layout, joiners);
+        let (mut file, up) = founding::found(&layout, places.iter().map(|(_, machine, _)| *machine)).await?;
+        file.machines.retain(|machine| file.nodes.iter().all(|node| node.pid != machine.pid));
+        let plan = |place| founding::plan_joiner(&mut file, &layout, place);
+        let mut joiners: VecDeque<_> = places.into_iter().map(plan).collect();
         let (mut links, mut via) = (Links::default(), Map::default());
-        let addresses: Vec<_> = file.nodes.iter().chain(&joiners).map(|node| (node.id, node.address.clone())).collect();
-        for (to, address) in addresses.into_iter().filter(|_| proxied) {
+        let addresses = file.nodes.iter().chain(&joiners).map(|node| (node.machine, node.address.clone()));
+        let addresses = BTreeMap::from_iter(addresses.filter(|_| proxied));
+        for (&to, address) in &addresses {
             via.insert(address.clone(), links.open(CLIENTS, to, address.clone()).await?);
-            for node in file.nodes.iter_mut().chain(&mut joiners).filter(|node| node.id != to) {
-                let proxy = links.open(node.id, to, address.clone()).await?;
-                node.command.extend(["--via".into(), format!("{address}={proxy}")]);
+            for &from in addresses.keys().filter(|from| **from != to) {
+                let detour = format!("--via={address}={}", links.open(from, to, address.clone()).await?);
+                let nodes = file.nodes.iter_mut().chain(&mut joiners).map(|node| (node.machine, &mut node.command));
+                let switches = file.machines.iter_mut().map(|machine| (machine.id, &mut machine.command));
+                let commands = nodes.chain(switches).filter(|(machine, _)| *machine == from);
+                commands.for_each(|(_, command)| command.push(detour.clone()));
             }
         }
         let (http, running) = (Http::new(&file)?, BTreeMap::new());
@@ -155,7 +131,7 @@ impl Local {
         let Some(id) = self.file.nodes.get(self.layout.nodes).map(|node| node.id) else { return Ok(None) };
         let mut drain = Command::new(&self.layout.program);
         drain.args(["drain", &id.to_string(), "--cluster"]).arg(self.layout.dir.join("cluster.json"));
-        let mut child = self.running.remove(&id).context("the node was running")?;
+        let mut child = self.running.remove(&id.into()).context("the node was running")?;
         let leaving = async { tokio::try_join!(drain.stdout(Stdio::null()).kill_on_drop(true).status(), child.wait()) };
         let (drained, ended) =
             timeout(2 * PATIENCE, leaving).await.with_context(|| format!("node {id} did not leave"))??;
@@ -169,51 +145,82 @@ impl Local {
         self.file.nodes.iter().find(|node| node.id == id).expect("faults name nodes of the cluster")
     }
 
-    /// Starts each node that is not running, with its usual command.
+    /// The machines of these nodes, in order of first mention.
+    pub fn machines_of(&self, nodes: &[NodeId]) -> Vec<u32> {
+        let mut seen = BTreeSet::new();
+        nodes.iter().map(|node| self.node(*node).machine).filter(|machine| seen.insert(*machine)).collect()
+    }
+
+    pub fn nodes_on(&self, machines: &[u32]) -> Vec<NodeId> {
+        self.file.nodes.iter().filter(|node| machines.contains(&node.machine)).map(|node| node.id).collect()
+    }
+
+    /// The process that runs the machine's switch.
+    pub fn switch_of(&self, machine: u32) -> Process {
+        let is_apart = self.file.machines.iter().any(|other| other.id == machine);
+        if is_apart { Process::Switch(machine) } else { Process::Node(self.nodes_on(&[machine])[0]) }
+    }
+
+    pub fn processes_on(&self, machines: &[u32]) -> Vec<Process> {
+        let nodes = self.nodes_on(machines).into_iter().map(Process::Node);
+        Vec::from_iter(BTreeSet::from_iter(nodes.chain(machines.iter().map(|machine| self.switch_of(*machine)))))
+    }
+
+    /// Starts each node that is not running, and each switch that one needs, with its usual command.
     pub fn start_stopped(&mut self) -> Result<()> {
-        for node in self.file.nodes.iter_mut().filter(|node| !self.running.contains_key(&node.id)).collect::<Vec<_>>() {
+        let nodes = self.file.nodes.iter().map(|node| (node.id.into(), format!("node-{}", node.id), &node.command));
+        let switches = self.file.machines.iter().filter(|machine| !self.nodes_on(&[machine.id]).is_empty());
+        let switches = switches.map(|it| (Process::Switch(it.id), format!("switch-{}", it.id), &it.command));
+        let stopped: Vec<_> =
+            switches.chain(nodes).filter(|(process, ..)| !self.running.contains_key(process)).collect();
+        for (process, name, words) in stopped {
             // With this signal ignored, a write past the file size limit fails as it would on a full disk.
             let mut command = Command::new("sh");
             command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"]);
-            command.args(self.layout.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus])).args(&node.command);
+            command.args(self.layout.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus])).args(words);
             let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
             // The log goes through a pipe, which that limit does not reach.
-            let path = self.layout.dir.join(format!("node-{}.stderr", node.id));
+            let path = self.layout.dir.join(format!("{name}.stderr"));
             let mut log = tokio::fs::File::from_std(std::fs::File::options().create(true).append(true).open(path)?);
             let mut stderr = child.stderr.take().context("stderr is piped")?;
             tokio::spawn(async move { tokio::io::copy(&mut stderr, &mut log).await });
-            node.pid = child.id().context("a new process has an id")?;
-            self.running.insert(node.id, child);
+            self.running.insert(process, child);
         }
         Ok(())
     }
 
-    pub fn signal(&self, node: NodeId, signal: Signal) -> Result<()> {
-        Ok(kill_process(pid_of(&self.running[&node])?, signal)?)
+    pub fn signal(&self, process: impl Into<Process>, signal: Signal) -> Result<()> {
+        Ok(kill_process(pid_of(&self.running[&process.into()])?, signal)?)
     }
 
-    /// Signals all the nodes, and then waits for them to end.
-    pub async fn stop(&mut self, nodes: &[NodeId], signal: Signal) -> Result<()> {
-        nodes.iter().try_for_each(|node| self.signal(*node, signal))?;
-        for node in nodes {
-            let mut child = self.running.remove(node).context("the node was running")?;
-            timeout(PATIENCE, child.wait()).await.with_context(|| format!("node {node} did not stop"))??;
+    /// Signals all the processes, and then waits for them to end.
+    pub async fn stop(&mut self, processes: &[impl Into<Process> + Copy], signal: Signal) -> Result<()> {
+        processes.iter().try_for_each(|process| self.signal(*process, signal))?;
+        for process in processes.iter().map(|process| (*process).into()) {
+            let mut child = self.running.remove(&process).context("the process was running")?;
+            timeout(PATIENCE, child.wait()).await.with_context(|| format!("{process:?} did not stop"))??;
         }
         Ok(())
     }
 
     /// Makes the node's writes past this offset of any file fail.
     pub fn limit_files(&self, node: NodeId, bytes: Option<u64>) -> Result<()> {
-        prlimit(Some(pid_of(&self.running[&node])?), Resource::Fsize, Rlimit { current: bytes, maximum: None })?;
+        prlimit(Some(pid_of(&self.running[&node.into()])?), Resource::Fsize, Rlimit { current: bytes, maximum: None })?;
         Ok(())
     }
 
-    /// A node whose process has ended by itself, and how. It is no longer counted as running.
+    /// A node whose process, or whose switch, has ended by itself, and how. That is no longer counted as running.
     pub fn take_ended(&mut self) -> Option<(NodeId, String)> {
-        let (node, status) =
-            self.running.iter_mut().find_map(|(node, child)| Some((*node, child.try_wait().ok()??)))?;
-        self.running.remove(&node);
-        Some((node, format!("ended by itself ({status})")))
+        let (process, status) =
+            self.running.iter_mut().find_map(|(process, child)| Some((*process, child.try_wait().ok()??)))?;
+        self.running.remove(&process);
+        Some(match process {
+            Process::Node(node) => (node, format!("ended by itself ({status})")),
+            Process::Switch(machine) => {
+                let node = self.nodes_on(&[machine]).first().copied().unwrap_or_default();
+                (node, format!("lost switch {machine}, which ended by itself ({status})"))
+            }
+        })
     }
 
     /// Waits until every node is ready. Otherwise it names one that has ended or stays unready.

@@ -93,7 +93,7 @@ impl fmt::Display for Outage {
 
 pub async fn run(layout: Layout, background: Background, faults: Faults) -> Result<()> {
     let kinds = if faults.kinds.is_empty() { vec![Kind::Kill, Kind::Pause] } else { faults.kinds };
-    let proxied = kinds.iter().any(|kind| !matches!(kind, Kind::Kill | Kind::Pause));
+    let proxied = kinds.iter().any(|kind| kind.needs_proxies());
     let mut cluster = Local::start(layout, proxied, 0).await?;
     let rate = 0.7 * background.peak(&cluster).await?;
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
