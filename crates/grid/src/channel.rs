@@ -15,6 +15,7 @@ const BUNDLE_BYTES: usize = 64 << 10;
 /// What may be on its way at once, by class. It bounds what the machines between must queue.
 const WINDOW_BYTES: [usize; 4] = [8 << 20, 4 << 20, 4 << 20, 2 << 20];
 const WINDOW_BUNDLES: usize = 4_096;
+const EARLY_PLACES_KEPT: usize = 4;
 const FIRST_PATIENCE: Micros = 100 * MS;
 const PROBE_INTERVAL: Micros = 100 * MS;
 /// How long a channel uses every path after trouble.
@@ -120,7 +121,7 @@ impl Channel {
     }
 
     pub fn early_bytes(&self) -> usize {
-        self.early_bytes
+        self.early_bytes + self.early.capacity() * size_of::<(Micros, Box<[u8]>)>()
     }
 
     /// Whether all that it was given has been acknowledged.
@@ -270,6 +271,9 @@ impl Channel {
                 deliver(stamp, &payload);
                 self.early_bytes -= payload.len();
                 self.expected_seq = self.expected_seq.wrapping_add(1);
+            }
+            if self.early.is_empty() {
+                self.early.shrink_to(EARLY_PLACES_KEPT);
             }
             // A large transfer must not wait for the next check to get on.
             self.is_ack_due |= payload.len() >= BUNDLE_BYTES;

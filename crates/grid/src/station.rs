@@ -157,6 +157,8 @@ impl Station {
             match bundle.targets {
                 [target] if target.station == self.me => self.receive(now, &bundle, target, inbox),
                 _ if is_client(self.me) => {}
+                // It would wander until its hops ran out.
+                [target] if is_client(sender) && !self.router.knows(target.station.get()) => {}
                 targets => {
                     self.router.forward(&bundle);
                     if let Some(target) = targets.iter().find(|target| target.station == self.me) {
