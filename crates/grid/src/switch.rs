@@ -8,7 +8,7 @@ use crate::station::Station;
 use crate::topology::Topology;
 use crate::{Class, Counters, LinkId, NodeWires, Opening, Settings, StationId, Wires, is_client, machine_id};
 use lanternfall_model::{Error, Micros, NodeId, SECOND, ShardMap, wire};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A client that is still there is heard from three times as often.
 pub(crate) const CLIENT_SILENCE_MAX: Micros = 30 * SECOND;
@@ -21,6 +21,8 @@ pub struct Switch {
     map: Arc<ShardMap>,
     next_client_check: Micros,
     audience: Vec<(StationId, NodeId)>,
+    /// Receiver, sender and class of frames that were dropped because no map had yet named the receiver.
+    unplaced: BTreeSet<(NodeId, NodeId, Class)>,
 }
 
 impl Switch {
@@ -32,6 +34,7 @@ impl Switch {
             map: Arc::default(),
             next_client_check: 0,
             audience: Vec::new(),
+            unplaced: BTreeSet::new(),
         }
     }
 
@@ -61,7 +64,20 @@ impl Switch {
             }
             self.station.router.set_neighbours(now, topology.neighbours(self.id(), &map));
             self.map = map;
+            self.reset_placed(now);
         }
+    }
+
+    /// Tells both ends of dropped frames, now that the receiver can be found.
+    fn reset_placed(&mut self, now: Micros) {
+        self.unplaced.retain(|&(to, from, class)| {
+            let Some(machine) = self.ports.home(to) else { return true };
+            self.ports.push(from, class, &Delivery::Reset { class, nodes: (&[to]).into() });
+            if machine != self.station.me {
+                self.station.put(now, machine, class, &Record::Reset(from));
+            }
+            false
+        });
     }
 
     /// The driver has checked who `peer` is.
@@ -97,6 +113,7 @@ impl Switch {
     /// Takes a batch of [`Commands`](crate::Commands). On an error, detach the node.
     pub fn handle_commands(&mut self, now: Micros, from: NodeId, batch: &[u8]) -> Result<(), Error> {
         debug_assert!(self.ports.is_attached(from));
+        self.reset_placed(now);
         let mut stamp = 0;
         for command in read_all(batch) {
             match command? {
@@ -105,7 +122,8 @@ impl Switch {
                     Some(machine) if machine != self.id() => {
                         self.station.channel(now, machine, class).put(stamp, &Record::Frame { from, to, frame });
                     }
-                    _ => self.ports.push(to, class, &Delivery::Frame { from, sent_after: stamp, frame }),
+                    Some(_) => self.ports.push(to, class, &Delivery::Frame { from, sent_after: stamp, frame }),
+                    None => _ = self.unplaced.insert((to, from, class)),
                 },
                 Command::Multicast { to, class, frame } => self.multicast(now, stamp, from, &to, class, frame),
                 Command::SendToClient { client, frame } if self.ports.is_open(client, from) => {
@@ -125,7 +143,12 @@ impl Switch {
 
     fn multicast(&mut self, now: Micros, stamp: Micros, from: NodeId, to: &[NodeId], class: Class, frame: &[u8]) {
         self.audience.clear();
-        self.audience.extend(to.iter().filter_map(|node| Some((self.ports.home(*node)?, *node))));
+        for node in to {
+            match self.ports.home(*node) {
+                Some(machine) => self.audience.push((machine, *node)),
+                None => _ = self.unplaced.insert((*node, from, class)),
+            }
+        }
         self.audience.sort_unstable();
         let record = Record::Multicast { from, frame };
         let is_shared = frame.len() >= SHARED_BYTES_MIN && self.audience.len() > 1;
