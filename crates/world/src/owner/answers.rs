@@ -117,7 +117,11 @@ impl Owner {
             match session.address {
                 Address::Unknown => {}
                 Address::Client(to) => {
-                    cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers })
+                    cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers });
+                    // A client resends only when it is told to, and these answers may have made room.
+                    if session.answers.is_empty() && session.full_at.take().is_some() {
+                        cx.link.send_to_client(to, &ToClient::Gap { shard, reign });
+                    }
                 }
                 Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
             }
