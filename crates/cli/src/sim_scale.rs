@@ -1,17 +1,18 @@
 //! `lanternfall sim-scale`: one fault-free run of a large simulated cluster, reported as one line of JSON.
 
+use crate::operator::settings::Pacing;
 use anyhow::ensure;
 use clap::value_parser;
 use lanternfall_sim::scale::{Load, Settings, measure};
-
-/// Up to this many nodes are one cell.
-const ONE_CELL: u32 = 32;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("load").required(true))]
 pub struct Args {
     #[arg(long, value_parser = value_parser!(u32).range(4..))]
     nodes: u32,
+    /// How many machines the nodes are dealt out to [default: one for each node]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    machines: Option<u32>,
     /// Run the standard mix, at this many events a second for each node
     #[arg(long, group = "load", value_name = "RATE")]
     mix: Option<u64>,
@@ -21,10 +22,10 @@ pub struct Args {
     /// Have each node watch this many objects that never change
     #[arg(long, group = "load", value_name = "OBJECTS")]
     idle: Option<u64>,
-    /// The round trip between two nodes
+    /// The round trip on a link between two machines
     #[arg(long, default_value_t = 0)]
     rtt_ms: u64,
-    /// Nodes in a cell [default: the square root of the nodes, past 32]
+    /// Machines in a row of the grid [default: as for a real cluster]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     cell_size: Option<u32>,
     /// Simulated seconds to count for, after two of warming up
@@ -32,12 +33,19 @@ pub struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    pacing: Pacing,
 }
 
-pub fn run(Args { nodes, mix, concert, idle, rtt_ms, cell_size, seconds, seed }: Args) -> anyhow::Result<()> {
+pub fn run(
+    Args { nodes, machines, pacing, mix, concert, idle, rtt_ms, cell_size, seconds, seed }: Args,
+) -> anyhow::Result<()> {
     let load = mix.map(Load::Mix).or(concert.map(Load::Concert)).or(idle.map(Load::Idle)).expect("clap requires one");
-    let cell_size = cell_size.unwrap_or(if nodes <= ONE_CELL { nodes } else { (nodes - 1).isqrt() + 1 });
-    let figures = measure(Settings { nodes, cell_size, rtt_ms, seconds, seed, load });
+    let machines = machines.unwrap_or(nodes);
+    ensure!(machines <= nodes, "--machines cannot be more than --nodes");
+    let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);
+    let figures =
+        measure(Settings { nodes, machines, cell_size, grid: pacing.settings(), rtt_ms, seconds, seed, load });
     println!("{}", serde_json::to_string(&figures)?);
     ensure!(figures.wrong == 0, "{} answers were wrong", figures.wrong);
     Ok(())

@@ -5,6 +5,6 @@ pub mod credentials;
 pub mod fleet;
 pub mod node;
 mod process;
-mod settings;
+pub mod settings;
 pub mod switch;
 pub mod up;

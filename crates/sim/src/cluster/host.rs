@@ -37,7 +37,17 @@ pub(super) enum Input {
     Compiled(u64, Box<Result<Script, Error>>),
 }
 
+/// What a node has sent and been given. A multicast is one frame sent, and one for each receiver.
+#[derive(Clone, Copy, Default)]
+pub struct Frames {
+    pub sent: u64,
+    pub bytes_sent: u64,
+    pub received: u64,
+    pub bytes_received: u64,
+}
+
 pub struct Host {
+    pub frames: Frames,
     pub machine: MachineNumber,
     pub disk: SimDisk,
     /// Added to every disk job that starts.
@@ -167,6 +177,7 @@ impl Cluster {
         self.hosts.insert(
             node,
             Host {
+                frames: Frames::default(),
                 machine,
                 disk,
                 disk_slowness: 0,
@@ -314,8 +325,10 @@ impl Cluster {
     }
 
     pub(super) fn give(&mut self, node: NodeId, input: Input) {
-        let Some(process) = self.process(node) else { return };
+        let Some(Host { frames, process: Some(process), .. }) = self.hosts.get_mut(&node) else { return };
         if let Input::Item(_, Item::Frame(packet)) = &input {
+            frames.received += 1;
+            frames.bytes_received += packet.frame.len() as u64;
             process.unread_bytes += packet.frame.len();
         }
         process.inbox.push(input);
@@ -413,6 +426,9 @@ impl Cluster {
             Output::Client { to, frame } => (vec![Address::Client(client::index_of(*to))], Class::Requests, frame),
             _ => return,
         };
+        let frames = &mut self.host_mut(node).frames;
+        frames.sent += 1;
+        frames.bytes_sent += frame.len() as u64;
         self.contract.tag(self.now, class).put(frame);
         self.note_sent(node.into(), &to, frame);
     }

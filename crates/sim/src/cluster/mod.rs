@@ -20,7 +20,7 @@ mod stopwatch;
 pub use client::{Followed, Request, RequestId};
 pub use clock::{Clock, true_time_of};
 pub use disk::{SimDisk, Space};
-pub use host::{Crash, Host};
+pub use host::{Crash, Frames, Host};
 pub use machine::Machine;
 pub use meddling::Fate;
 pub use network::{Network, Weather};

@@ -1,6 +1,6 @@
-//! Counts what a large cluster sends, with the real core on a network that never fails.
+//! Counts what a large cluster sends, with the real core and grid on a network that never fails.
 //!
-//! Virtual time has no CPU in it. So this says how many packets a node must handle and how old replicas are from the
+//! Virtual time has no CPU in it. So this says how many packets a machine must handle and how old replicas are from the
 //! network alone, and nothing of whether a core can keep up.
 
 mod loads;
@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, RequestId, Setup};
 use lanternfall_model::{MS, Micros, NodeId, Principal, SECOND};
 use lanternfall_world::Counters;
 use serde::Serialize;
-use traffic::{PerNode, Traffic};
+use traffic::{PerMachine, PerNode, Totals};
 
 /// As a server has by default. Only a busy one lets input gather.
 const SHARDS_PER_NODE: usize = 4;
@@ -32,7 +32,11 @@ pub enum Load {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Settings {
     pub nodes: u32,
+    pub machines: u32,
+    /// Machines in a row of the grid.
     pub cell_size: u32,
+    #[serde(skip)]
+    pub grid: lanternfall_grid::Settings,
     pub rtt_ms: u64,
     pub seconds: u64,
     pub seed: u64,
@@ -43,7 +47,8 @@ pub struct Settings {
 pub struct Figures {
     #[serde(flatten)]
     pub settings: Settings,
-    pub sent_per_node_per_s: PerNode,
+    pub per_machine: PerMachine,
+    pub per_node: PerNode,
     pub answered_per_s: u64,
     pub errors: u64,
     pub wrong: u64,
@@ -69,9 +74,17 @@ fn counters(cluster: &Cluster, node: NodeId) -> Counters {
 }
 
 pub fn measure(settings: Settings) -> Figures {
-    let founding = Setup::new(settings.nodes, SHARDS_PER_NODE).in_cells(settings.cell_size);
+    let founding = Setup::on_machines(settings.nodes, settings.machines, SHARDS_PER_NODE).in_cells(settings.cell_size);
     let step_gap = if matches!(settings.load, Load::Mix(_)) { GATHERING } else { founding.step_gap };
-    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, step_gap, ..founding };
+    let grid = settings.grid;
+    let setup = Setup {
+        seed: settings.seed,
+        snapshot_after_bytes: 1 << 20,
+        step_gap,
+        grid,
+        checks_contract: false,
+        ..founding
+    };
     let mut cluster = Cluster::new(setup);
     cluster.network.delay = (settings.rtt_ms * MS / 2).max(100);
     while !cluster.is_ready() {
@@ -85,9 +98,9 @@ pub fn measure(settings: Settings) -> Figures {
 
     let nodes = cluster.nodes();
     let before: Vec<Counters> = nodes.iter().map(|node| counters(&cluster, *node)).collect();
-    let (began, traffic) = (cluster.now(), Traffic::observe(&mut cluster));
+    let (began, totals) = (cluster.now(), Totals::of(&cluster));
     let sent = driver.drive(&mut cluster, settings.seconds * SECOND);
-    let sent_per_node_per_s = traffic.borrow().per_node(settings.seconds);
+    let (per_machine, per_node) = Totals::of(&cluster).since(&totals, settings.seconds);
     let after: Vec<Counters> = nodes.iter().map(|node| counters(&cluster, *node)).collect();
     let replicas = nodes.iter().filter_map(|node| cluster.host(*node).status()).map(|status| status.gauges.replicas);
     let replicas_per_node = replicas.sum::<u64>() / nodes.len() as u64;
@@ -103,7 +116,8 @@ pub fn measure(settings: Settings) -> Figures {
     let owner = driver.performer().and_then(|id| cluster.owner_of(id)).map(|node| node as usize - 1);
     Figures {
         settings,
-        sent_per_node_per_s,
+        per_machine,
+        per_node,
         answered_per_s: answered / settings.seconds,
         errors: sent.len() as u64 - answered,
         wrong: sent.iter().filter(|(request, badge)| loads::is_wrong(cluster.outcome(*request), *badge)).count() as u64,

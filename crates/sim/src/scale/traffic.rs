@@ -1,81 +1,83 @@
-//! Counts frames by sender and by what they carry.
+//! Counts what nodes hand to their switches, and what switches put on the network.
 
-use crate::cluster::{Address, Cluster, Packet};
-use lanternfall_model::Set;
-use lanternfall_world::PeerMessage;
+use crate::cluster::{Cluster, Frames};
+use lanternfall_grid::Counters;
 use serde::Serialize;
-use std::cell::RefCell;
-use std::rc::Rc;
 
-/// One frame in this many is decoded to see what it carries.
-const SAMPLING: u64 = 13;
+/// One figure over all machines or nodes.
+#[derive(Debug, Serialize)]
+pub struct Spread {
+    pub mean: u64,
+    pub max: u64,
+}
 
-/// Means over the nodes, except where a name says otherwise.
+impl Spread {
+    fn of(values: impl ExactSizeIterator<Item = u64>, divisor: u64) -> Spread {
+        let count = values.len() as u64;
+        let (sum, max) = values.fold((0, 0), |(sum, max), value| (sum + value, value.max(max)));
+        Spread { mean: sum / count / divisor, max: max / divisor }
+    }
+}
+
+/// Packets and links include those to clients. All but the links are for one second.
+#[derive(Debug, Serialize)]
+pub struct PerMachine {
+    pub links: Spread,
+    pub packets: Spread,
+    pub bytes: Spread,
+    pub bundles_sent: Spread,
+    pub bundles_forwarded: Spread,
+    /// Acknowledgements that were late.
+    pub timeouts: Spread,
+}
+
+/// For one second.
 #[derive(Debug, Serialize)]
 pub struct PerNode {
-    pub to_peers: u64,
-    /// Of those, the frames with a request, else with a replica stream, else with only the log.
-    pub requests: u64,
-    pub streams: u64,
-    pub log: u64,
-    pub to_peers_busiest_node: u64,
-    pub peer_bytes: u64,
-    pub to_clients: u64,
-    /// How many other nodes it sent to in the whole run.
-    pub peers: u64,
+    pub frames_sent: Spread,
+    pub bytes_sent: Spread,
+    pub frames_received: Spread,
+    pub bytes_received: Spread,
 }
 
-#[derive(Default)]
-pub struct Traffic {
-    by_node: Vec<u64>,
-    to_peers: u64,
-    peer_bytes: u64,
-    to_clients: u64,
-    sampled: [u64; 3],
-    links: Set<(Address, Address)>,
+/// Every total at one moment.
+pub struct Totals {
+    machines: Vec<(Counters, usize)>,
+    nodes: Vec<Frames>,
 }
 
-impl Traffic {
-    pub fn observe(cluster: &mut Cluster) -> Rc<RefCell<Traffic>> {
-        let traffic = Rc::new(RefCell::new(Traffic { by_node: vec![0; cluster.nodes().len()], ..Traffic::default() }));
-        let shared = traffic.clone();
-        cluster.observe(move |packet| shared.borrow_mut().count(packet));
-        traffic
+impl Totals {
+    pub fn of(cluster: &Cluster) -> Totals {
+        let traffic = |machine| cluster.machine(machine).traffic().expect("no switch fails here");
+        let nodes = cluster.nodes().into_iter().map(|node| cluster.host(node).frames).collect();
+        Totals { machines: cluster.machines().into_iter().map(traffic).collect(), nodes }
     }
 
-    fn count(&mut self, packet: &Packet) {
-        let Address::Node(from) = packet.from else { return };
-        if !packet.is_between_nodes() {
-            self.to_clients += 1;
-            return;
-        }
-        self.by_node[from as usize - 1] += 1;
-        self.to_peers += 1;
-        self.peer_bytes += packet.frame.len() as u64;
-        self.links.insert((packet.from, packet.to));
-        if self.to_peers.is_multiple_of(SAMPLING) {
-            let kinds = packet.messages().into_iter().map(|message| match message {
-                PeerMessage::Log(_) => 2,
-                PeerMessage::Feed(_) | PeerMessage::Subscribe(_) => 1,
-                _ => 0,
-            });
-            self.sampled[kinds.min().unwrap_or(0)] += SAMPLING;
-        }
-    }
-
-    pub fn per_node(&self, seconds: u64) -> PerNode {
-        let nodes = self.by_node.len() as u64;
-        let mean = |total: u64| total / nodes / seconds;
-        let [requests, streams, log] = self.sampled.map(mean);
-        PerNode {
-            to_peers: mean(self.to_peers),
-            requests,
-            streams,
-            log,
-            to_peers_busiest_node: self.by_node.iter().max().unwrap_or(&0) / seconds,
-            peer_bytes: mean(self.peer_bytes),
-            to_clients: mean(self.to_clients),
-            peers: self.links.len() as u64 / nodes,
-        }
+    pub fn since(&self, before: &Totals, seconds: u64) -> (PerMachine, PerNode) {
+        let of_machines = |count: fn(&Counters) -> u64| {
+            let pairs = self.machines.iter().zip(&before.machines);
+            Spread::of(pairs.map(|((after, _), (before, _))| count(after) - count(before)), seconds)
+        };
+        let of_nodes = |count: fn(&Frames) -> u64| {
+            Spread::of(
+                self.nodes.iter().zip(&before.nodes).map(|(after, before)| count(after) - count(before)),
+                seconds,
+            )
+        };
+        let per_machine = PerMachine {
+            links: Spread::of(self.machines.iter().map(|(_, links)| *links as u64), 1),
+            packets: of_machines(|it| it.packets_sent),
+            bytes: of_machines(|it| it.bytes_sent),
+            bundles_sent: of_machines(|it| it.bundles_sent),
+            bundles_forwarded: of_machines(|it| it.bundles_forwarded),
+            timeouts: of_machines(|it| it.timeouts),
+        };
+        let per_node = PerNode {
+            frames_sent: of_nodes(|it| it.sent),
+            bytes_sent: of_nodes(|it| it.bytes_sent),
+            frames_received: of_nodes(|it| it.received),
+            bytes_received: of_nodes(|it| it.bytes_received),
+        };
+        (per_machine, per_node)
     }
 }
