@@ -9,7 +9,7 @@ use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires};
 use lanternfall_model::{Error, Map, Micros, NodeId, Set, ShardMap};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// What may wait for one node's credit. Past it, that node is reset.
 const WAITING_BYTES_MAX: usize = 256 << 20;
@@ -50,6 +50,8 @@ pub struct Uplink {
     /// The machine on each path.
     ways: [StationId; 2],
     is_pinned: bool,
+    /// A pinned client's machine, which it keeps even if that is drained.
+    pinned_address: Option<String>,
     talks: Talks,
     next_heartbeat: Micros,
 }
@@ -72,6 +74,7 @@ impl Uplink {
             homes: Map::default(),
             ways: [first; 2],
             is_pinned,
+            pinned_address: None,
             talks: Talks::default(),
             next_heartbeat: 0,
         }
@@ -117,8 +120,13 @@ impl Uplink {
 
     fn set_neighbours(&mut self, now: Micros) {
         let ways = self.ways.iter().filter_map(|way| self.topology.machine(*way));
+        let mut wanted: BTreeMap<_, _> = ways.map(|machine| (machine.id, machine.address.clone())).collect();
+        if self.is_pinned {
+            self.pinned_address = wanted.remove(&self.ways[0]).or(self.pinned_address.take());
+            wanted.extend(self.pinned_address.clone().map(|address| (self.ways[0], address)));
+        }
         let neighbours = Neighbours {
-            wanted: ways.map(|machine| (machine.id, machine.address.clone())).collect(),
+            wanted,
             first_hops: self.topology.machines.iter().map(|machine| (machine.id, self.ways)).collect(),
         };
         self.station.router.set_neighbours(now, neighbours);

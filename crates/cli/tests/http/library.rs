@@ -1,9 +1,10 @@
-use crate::cluster::PATIENCE;
+use crate::cluster::{Cluster, PATIENCE};
 use crate::world;
-use lanternfall_client::{Call, Client, ClusterFile, Event, Peek, Update};
+use lanternfall_client::{Call, Client, ClusterFile, Event, Following, Options, Peek, Update};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, Items, Packed};
 use serde_json::json;
+use std::time::Duration;
 
 pub async fn connect(file: &ClusterFile) -> Client {
     Client::connect(file).await.unwrap().with_timeout(PATIENCE)
@@ -87,4 +88,62 @@ async fn calls_keep_their_order_and_apply_once_through_a_kill() {
             assert!(version > std::mem::replace(&mut shown, version));
         }
     }
+}
+
+async fn await_n(following: &mut Following, n: u64) -> usize {
+    let mut missed = 0;
+    loop {
+        match following.next().await.unwrap() {
+            Update::View { object: Some(view), .. } if view.state.to_json()["n"] == n => return missed,
+            Update::Missed { .. } => missed += 1,
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_to_a_stopped_cluster_is_refused_and_the_client_carries_on_after_a_restart() {
+    let mut cluster = world::start();
+    let client = connect(&cluster.file).await;
+    let mut following = client.follow("ann");
+    client.write("ann", add_one()).await.unwrap();
+    await_n(&mut following, 1).await;
+
+    cluster.kill_all();
+    while !matches!(following.next().await.unwrap(), Update::Missed { .. }) {}
+    let unsent = client.with_timeout(Duration::from_millis(200)).write("ann", add_one()).await;
+    assert_eq!(unsent.unwrap_err().code, Code::Refused);
+
+    cluster.kill_all_and_restart();
+    client.write("ann", add_one()).await.unwrap();
+    await_n(&mut following, 2).await;
+    assert_eq!(client.get("ann").await.unwrap().state.to_json(), json!({ "n": 2 }));
+}
+
+#[tokio::test]
+async fn a_client_with_one_link_reaches_every_node_and_leaves_no_outcome_behind() {
+    let unheard = |cluster: &Cluster| -> u64 {
+        let of_node = |node| {
+            let page = cluster.request(node, "GET", "/metrics", &[], "").1;
+            let line =
+                page.as_str().unwrap().lines().find_map(|line| line.strip_prefix("lanternfall_unheard_outcomes "));
+            line.unwrap().parse::<u64>().unwrap()
+        };
+        cluster.ids().into_iter().map(of_node).sum()
+    };
+    let cluster = Cluster::start_with(&["--nodes", "8", "--machines", "4"]);
+    let options = Options { machine: Some(cluster.node(2).address.clone()), ..Options::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let file = cluster.file.clone();
+    let work = async move {
+        let client = Client::connect_with(&file, options).await.unwrap().with_timeout(PATIENCE);
+        let creations: Vec<_> = (0..200).map(|n| client.create(&format!("crate-{n}"), Default::default())).collect();
+        for creation in creations {
+            creation.await.unwrap();
+        }
+        client.close().await;
+    };
+    // The runtime ends with the call, as a program's does.
+    std::thread::spawn(move || runtime.block_on(work)).join().unwrap();
+    crate::cluster::wait_for("the outcomes to be freed", || (unheard(&cluster) == 0).then_some(()));
 }

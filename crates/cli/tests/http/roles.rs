@@ -197,6 +197,8 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
     let issued = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": "game", "name": "north" }));
     let (revoked, kept) = (issued["token"].as_str().unwrap(), token(&cluster, "game", "north"));
     let client = connect(&cluster.file.with_token(revoked)).await.with_timeout(std::time::Duration::from_millis(500));
+    let mut following = client.follow("ann");
+    following.next().await.unwrap();
     let idle_stream = Visitor::holding(&cluster, 3, revoked).watch("/v1/watch?ids=nobody");
     cluster.ok(2, "DELETE", &format!("/v1/tokens/{}", issued["id"].as_str().unwrap()), "");
     idle_stream.wait_for_end();
@@ -209,6 +211,12 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
     while client.get("ann").await.err().is_none_or(|error| error.code != Code::Denied) {
         assert!(std::time::Instant::now() < deadline, "the open connection still works");
     }
+    let ending = loop {
+        if let Err(error) = following.next().await {
+            break error;
+        }
+    };
+    assert!(ending.code == Code::Denied && ending.message.contains("revoked"), "{ending}");
 
     cluster.kill_all_and_restart();
     for node in cluster.ids() {

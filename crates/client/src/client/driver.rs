@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 /// The longest that a dropped client stays to report what it has heard, which frees the owners' memory.
 const FAREWELL: Micros = 500 * MS;
+const BLOCKED: Micros = 200 * MS;
 const LONGEST_SLEEP: Micros = 3_600_000 * MS;
 
 /// A queue that one task empties in bulk.
@@ -142,10 +143,15 @@ impl Driver {
     pub async fn run(mut self, first: Opened) {
         let mut commands = vec![Command::Dialled(first.machine, Ok(Box::new(first)))];
         let mut timer = pin!(sleep_until(self.started));
-        let mut exit_at = Micros::MAX;
+        let (mut expected_at, mut exit_at) = (Micros::MAX, Micros::MAX);
         loop {
             self.mailbox.take(&mut commands);
             let now = self.now();
+            // The program has blocked its runtime. Until the links have been read, they would seem silent.
+            if now > std::mem::replace(&mut expected_at, Micros::MAX).saturating_add(BLOCKED) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                continue;
+            }
             commands.drain(..).for_each(|command| self.obey(now, command));
             self.endpoint.step(now, &mut self.links, |uplink, node, frame| uplink.send(now, node, frame));
             self.take_arrivals(now);
@@ -156,7 +162,8 @@ impl Driver {
                     return self.say_goodbye().await;
                 }
             }
-            let due = self.instant(self.endpoint.deadline().min(exit_at).min(now + LONGEST_SLEEP));
+            expected_at = self.endpoint.deadline().min(exit_at).clamp(now, now + LONGEST_SLEEP);
+            let due = self.instant(expected_at);
             if due < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(due);
             }

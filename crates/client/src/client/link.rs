@@ -2,7 +2,7 @@
 
 use super::driver::{Command, Mailbox};
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
-use lanternfall_grid::{LinkId, StationId, Wires};
+use lanternfall_grid::{LinkId, Paths, StationId, Wires};
 use lanternfall_model::{Code, Error, Map, Principal, ShardMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -31,7 +31,7 @@ pub struct Opened {
     pub machine: StationId,
     pub client: StationId,
     pub holder: Principal,
-    pub paths: lanternfall_grid::Paths,
+    pub paths: Paths,
     map: Option<Arc<ShardMap>>,
     stream: Box<dyn Stream>,
     unread: Vec<u8>,
