@@ -2,12 +2,16 @@
 
 use crate::frames::Frames;
 use crate::replica::Replicas;
+use crate::resends::{Fate, Resends, Sent};
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
 use lanternfall_grid::Class;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::ToClient;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
 use std::collections::VecDeque;
+
+/// Up to this many nodes each get a copy of a message in their own frame, which costs less than another frame.
+const FEW_NODES: usize = 8;
 
 pub struct Context {
     pub link: Link,
@@ -41,7 +45,9 @@ pub struct Link {
     pub capacities: Capacities,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
-    pub to_self: Vec<PeerMessage>,
+    /// Each with the time of its step.
+    pub to_self: Vec<(Micros, PeerMessage)>,
+    pub resends: Resends,
     peer_frames: Frames<(NodeId, Class)>,
     multicasts: Vec<Multicast>,
     client_frames: Frames<ClientId>,
@@ -65,6 +71,7 @@ impl Link {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             to_self: Vec::new(),
+            resends: Resends::default(),
             peer_frames: Frames::default(),
             multicasts: Vec::new(),
             client_frames: Frames::default(),
@@ -73,7 +80,7 @@ impl Link {
 
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {
         if to == self.me {
-            return self.to_self.push(message);
+            return self.to_self.push((self.now, message));
         }
         self.put(to, message.class(), |frame| wire::put(frame, &message));
     }
@@ -84,6 +91,23 @@ impl Link {
         if let Some(frame) = self.peer_frames.put((to, class), self.capacities.frame_bytes, write) {
             self.counters.frames_sent += 1;
             self.outputs.push_back(Output::Peer { to, class, frame });
+        }
+    }
+
+    /// Encodes the message once. `to` is in order of id.
+    pub fn send_to_all(&mut self, to: &[NodeId], message: PeerMessage) {
+        match to {
+            [only] => self.send(*only, message),
+            _ if to.len() > FEW_NODES => self.multicast(to, message),
+            _ => {
+                let (me, bytes) = (self.me, wire::encode(&message));
+                for node in to.iter().filter(|node| **node != me) {
+                    self.put(*node, message.class(), |frame| frame.extend_from_slice(&bytes));
+                }
+                if to.contains(&me) {
+                    self.send(me, message);
+                }
+            }
         }
     }
 
@@ -105,7 +129,7 @@ impl Link {
             wire::put(&mut self.multicasts.last_mut().expect("just seen or made").frame, &message);
         }
         if own_place.is_ok() {
-            self.to_self.push(message);
+            self.to_self.push((self.now, message));
         }
     }
 
@@ -113,12 +137,28 @@ impl Link {
         self.send(self.routes.route(shard).node, message);
     }
 
+    /// Notes that a message which awaits an answer is being sent.
+    #[inline]
+    pub fn sent(&mut self) -> Sent {
+        self.resends.sent(self.now)
+    }
+
+    /// Says whether an unanswered message to the shard must be sent again. Probes the shard if it is overdue.
+    #[inline]
+    pub fn is_lost(&mut self, shard: ShardId, sent: Sent) -> bool {
+        let fate = self.resends.fate(shard, self.routes.route(shard), sent, self.now);
+        if matches!(fate, Fate::Overdue) {
+            self.probe(shard);
+        }
+        matches!(fate, Fate::Lost)
+    }
+
     /// Every node may want the same of one node at once. If each asks this seldom, that node is not swamped.
     pub fn crowd_interval(&self) -> Micros {
         self.routes.map().nodes.len() as Micros * MS
     }
 
-    /// Asks a shard's members who owns it, because its owner has not answered. One that takes over soon says so then.
+    /// Asks a shard's members who owns it, because its owner has not answered.
     pub fn probe(&mut self, shard: ShardId) {
         let members = self.routes.probe(shard, self.now).to_vec();
         if !members.is_empty() {

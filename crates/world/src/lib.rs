@@ -15,6 +15,7 @@ mod message;
 mod node;
 mod owner;
 mod replica;
+mod resends;
 mod table;
 
 pub use api::*;

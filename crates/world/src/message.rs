@@ -1,4 +1,7 @@
-//! What nodes say to each other. Any message may be lost, repeated or overtaken.
+//! What nodes say to each other.
+//!
+//! Messages of one class arrive in order, or both nodes get a reset. Those from before a reset may still arrive after
+//! it, even twice. `resends` says when one is repeated.
 
 use lanternfall_grid::Class;
 use lanternfall_model::protocol::{Op, Outcome};
@@ -161,56 +164,39 @@ pub struct Pace {
     pub eager: bool,
 }
 
-/// Changes a stream's subscriptions. An empty one keeps the stream alive.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
-    pub stream: u64,
-    pub stamp: Micros,
-    /// Each with whether the receiver should get it from the owner, if it is not the owner itself.
-    pub add: Vec<(Name, Pace, bool)>,
-    pub remove: Vec<Name>,
-    pub remove_shards: Vec<ShardId>,
+    /// The subscriber draws another after each reset. The owner then forgets what it asked for under the last.
+    pub epoch: u64,
+    /// A subscription with no pace ends.
+    pub changes: Vec<(Name, Option<Pace>)>,
 }
 
-/// The next piece of a stream. It counts only if every earlier piece has arrived.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Feed {
-    pub stream: u64,
-    /// Differs if the sender has forgotten the stream and begun again.
-    pub incarnation: u32,
-    pub seq: u64,
-    /// The subscriber's clock read at least this when the piece was sent.
-    pub sent: Micros,
-    /// When to expect the next piece. 0 ends a stream that has no subscriptions left.
-    pub period_ms: u16,
-    pub news: Vec<News>,
-    pub marks: Vec<Mark>,
-}
+/// The shards whose leases a node holds.
+pub type Leases = smallvec::SmallVec<[(ShardId, Reign); 6]>;
 
+/// What an owner streams to a subscriber. A view that `is_leased` holds every change that was saved before it was sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum News {
-    /// From here on, marks with this source cover the object.
-    View {
-        source: Source,
+pub enum Feed {
+    /// Every change to these shards' subscribed objects that was saved before this was sent has been streamed.
+    Watermark(Leases),
+    /// From here on, the reign's watermarks count for the object.
+    First {
+        epoch: u64,
+        shard: ShardId,
+        reign: Reign,
+        is_leased: bool,
         view: View,
-        age: Option<Micros>,
+    },
+    Update {
+        is_leased: bool,
+        view: View,
     },
     Ended(Name),
-    EndedShard(ShardId),
-}
-
-/// An unbroken supply of one shard's changes: an owner's reign, or one spell of a relay's own subscription.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Source {
-    pub shard: ShardId,
-    pub generation: u64,
-}
-
-/// A watermark: the stream has carried every change that was saved up to `age` before this piece was sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mark {
-    pub source: Source,
-    pub age: Micros,
+    /// All of the epoch's subscriptions have ended.
+    Forgotten {
+        epoch: u64,
+    },
 }
 
 /// A script's write, call or send.

@@ -224,7 +224,11 @@ fn a_peer_frame_that_does_not_decode_is_refused() {
         let (frames, node) = (frames.take(), chaos.plaza.cluster.host_mut(1).node_mut().unwrap());
         let mutants = frames.iter().cycle().take(20_000).map(|frame| mutated(rng, frame.clone()));
         let refused = mutants.filter(|frame| !frame.is_empty() && wire::decode::<PeerMessage>(frame).is_err());
-        assert!(refused.map(|frame| node.handle_peer_frame(2, &frame).unwrap_err()).count() > 2_000);
+        let refuse = |frame: Vec<u8>| {
+            let delivery = lanternfall_grid::Delivery::Frame { from: 2, sent_after: 0, frame: &frame };
+            node.handle_delivery(delivery, |_| unreachable!("it is no client's")).unwrap_err()
+        };
+        assert!(refused.map(refuse).count() > 2_000);
         assert_eq!(chaos.coins(), 12);
     });
 }

@@ -5,23 +5,21 @@ use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{MS, Principal, SECOND, ShardInfo, ShardMap};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Address, Fate, create_op, node_info};
-use lanternfall_world::PeerMessage;
+use lanternfall_sim::cluster::{Address, Fate, Packet, create_op, node_info};
+use lanternfall_world::{Feed, PeerMessage};
 use serde_json::json;
-use std::cell::Cell;
-use std::rc::Rc;
 
-/// With the reader fed by the owner, and by a relay.
-fn direct_and_relayed() -> [Setup; 2] {
+/// With nodes 1 and 9 on linked machines, and in different rows and columns.
+fn linked_and_a_hop_apart() -> [Setup; 2] {
     [Setup::new(9, 1), Setup::new(9, 1).in_cells(3)]
 }
 
 #[test]
 fn history_08_a_change_between_a_fetch_and_its_subscription_arrives() {
-    for setup in direct_and_relayed() {
+    for setup in linked_and_a_hop_apart() {
         let mut cluster = world_of(setup);
         let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
-        cluster.hold(|message| matches!(message, PeerMessage::Subscribe(subscribe) if !subscribe.add.is_empty()));
+        cluster.hold(|message| matches!(message, PeerMessage::Subscribe(_)));
         while cluster.held().is_empty() {
             assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(0)));
         }
@@ -82,7 +80,7 @@ fn history_10_a_fresh_read_does_not_join_a_fetch_that_has_left() {
 
 #[test]
 fn history_11_a_stream_that_lags_a_fetch_does_not_take_the_version_back() {
-    for setup in direct_and_relayed() {
+    for setup in linked_and_a_hop_apart() {
         let mut cluster = world_of(setup);
         let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
         cluster.warm(&reader, &target);
@@ -91,7 +89,7 @@ fn history_11_a_stream_that_lags_a_fetch_does_not_take_the_version_back() {
             _ => Fate::Pass,
         });
         cluster.set_n(&target, 9);
-        let carries_news = |feed| matches!(feed, Some(PeerMessage::Feed(feed)) if !feed.news.is_empty());
+        let carries_news = |feed| matches!(feed, Some(PeerMessage::Feed(Feed::Update { .. })));
         assert!(cluster.run_until(SECOND, |cluster| cluster.held().iter().any(|it| carries_news(it.peer_message()))));
         let version_9 = cluster.take_held();
         cluster.set_n(&target, 10);
@@ -139,74 +137,90 @@ fn history_12_an_owner_that_pauses_past_its_lease_answers_and_vouches_for_nothin
     }
 }
 
-#[test]
-fn a_paused_relay_costs_its_cell_no_error_and_no_wait_beyond_one_round_trip() {
-    const ROUND_TRIP: u64 = 40 * MS;
-    let mut cluster = world_of(Setup::new(16, 1).in_cells(8));
-    cluster.network.delay = ROUND_TRIP / 2;
-    let target = cluster.object_on(1, "target", &[]);
-    let readers: Vec<_> = (9..=16).map(|node| (node, cluster.object_on(node, "reader", &[]))).collect();
-    for _ in 0..2 {
-        readers.iter().for_each(|(_, reader)| cluster.warm(reader, &target));
-    }
-    let (fed, seen) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
-    cluster.intercept({
-        let (fed, seen) = (fed.clone(), seen.clone());
-        move |packet| {
-            if let (Address::Node(1), Address::Node(to @ 9..), Some(PeerMessage::Feed(feed))) =
-                (packet.from, packet.to, packet.peer_message())
-                && !feed.news.is_empty()
-            {
-                fed.set(to);
-                seen.set(seen.get() + 1);
-            }
-            Fate::Pass
-        }
-    });
-    cluster.set_n(&target, 1);
-    cluster.run_for(300 * MS);
-    assert_eq!(seen.get(), 1, "the owner sends a change once to each cell");
-
-    let paused = fed.get();
-    cluster.pause(paused, 60 * SECOND);
-    for n in 2..12 {
-        cluster.set_n(&target, n);
-        for (_, reader) in readers.iter().filter(|(node, _)| *node != paused) {
-            let began = cluster.now();
-            assert!(cluster.read_n(reader, &target, json!({})).unwrap().as_u64() >= Some(n.saturating_sub(2)));
-            assert!(cluster.now() - began < ROUND_TRIP + 5 * MS);
-        }
-        cluster.run_for(100 * MS);
+/// Loses the updates for node 9, and nothing else.
+fn lose_updates(packet: &Packet) -> Fate {
+    match packet.peer_message() {
+        Some(PeerMessage::Feed(Feed::Update { .. })) if packet.to == 9.into() => Fate::Drop,
+        _ => Fate::Pass,
     }
 }
 
 #[test]
-fn a_node_that_a_new_map_makes_the_relay_stops_leaning_on_the_old_one() {
-    let mut cluster = world_of(Setup::new(9, 1).in_cells(3));
-    let (target, reader) = (cluster.object_on(2, "target", &[]), cluster.object_on(4, "reader", &[]));
-    cluster.warm(&reader, &target);
-
-    // Node 2 becomes the first of its cell, so its relay is node 4 in place of node 5.
-    let mut map = ShardMap::clone(cluster.map());
-    (map.version, map.nodes[0].cell) = (map.version + 1, 2);
-    for node in cluster.nodes() {
-        cluster.host_mut(node).node_mut().unwrap().handle_map(map.clone().into());
-        cluster.wake(node);
+fn watermarks_that_follow_a_lost_update_do_not_vouch_for_its_object() {
+    for setup in linked_and_a_hop_apart() {
+        let mut cluster = world_of(setup);
+        let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
+        let neighbour = cluster.object_on(1, "neighbour", &[]);
+        [&target, &neighbour].into_iter().for_each(|id| cluster.warm(&reader, id));
+        cluster.intercept(lose_updates);
+        cluster.set_n(&target, 1);
+        // The shard's watermarks soon flow again, for the neighbour.
+        cluster.warm(&reader, &neighbour);
+        assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(1)));
     }
-    // A gap in its stream has node 5 choose a supplier again.
-    cluster.intercept(|packet| match packet.peer_message() {
-        Some(PeerMessage::Feed(_)) if (packet.from, packet.to) == (2.into(), 5.into()) => Fate::Drop,
+}
+
+#[test]
+fn a_first_view_from_before_a_reset_does_not_hide_the_gap_behind_it() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
+    let neighbour = cluster.object_on(1, "neighbour", &[]);
+    cluster.steer(|message| match message {
+        PeerMessage::Feed(Feed::First { .. }) => Fate::PassAndHold,
         _ => Fate::Pass,
     });
+    cluster.warm(&reader, &target);
+    let copy = cluster.take_held().into_iter().find(|packet| packet.to == 9.into()).unwrap();
+    cluster.intercept(lose_updates);
+    cluster.set_n(&target, 1);
+    cluster.run_for(300 * MS);
+    cluster.deliver(copy);
+    cluster.warm(&reader, &neighbour);
+    assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(1)));
+}
+
+#[test]
+fn an_owner_that_hears_of_a_reset_late_says_that_it_has_forgotten_the_subscriber() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    cluster.network.reset_delay = SECOND;
+    let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
+    let neighbour = cluster.object_on(1, "neighbour", &[]);
+    cluster.warm(&reader, &target);
+    cluster.intercept(lose_updates);
+    cluster.set_n(&target, 1);
     cluster.run_for(100 * MS);
     cluster.stop_intercepting();
-    cluster.run_for(300 * MS);
+    // The reader subscribes again before the owner's reset, which then ends that subscription.
+    cluster.warm(&reader, &target);
+    cluster.run_for(500 * MS);
+    cluster.set_n(&target, 2);
+    cluster.warm(&reader, &neighbour);
+    assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(2)));
+}
 
-    let patient = json!({ "max_age_ms": 5000 });
-    assert_eq!(cluster.read_n(&reader, &target, patient.clone()), Ok(json!(0)));
+#[test]
+fn a_paused_machine_on_the_way_costs_readers_no_error_and_no_fetch() {
+    let mut cluster = world_of(Setup::new(16, 1).in_cells(4));
+    cluster.network.delay = 10 * MS;
+    let target = cluster.object_on(1, "target", &[]);
+    let readers: Vec<_> = (6..=16).map(|node| cluster.object_on(node, "reader", &[])).collect();
+    for _ in 0..2 {
+        readers.iter().for_each(|reader| cluster.warm(reader, &target));
+    }
+    let sent = cluster.total(|counters| counters.updates_sent);
     cluster.set_n(&target, 1);
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.read_n(&reader, &target, patient), Ok(json!(1)), "no change reaches the cell");
+    cluster.run_for(300 * MS);
+    assert_eq!(cluster.total(|counters| counters.updates_sent), sent + 1, "the owner sends a change once");
+
+    // It is on one of the two paths to each machine of its row.
+    cluster.pause_machine(5, 60 * SECOND);
+    let misses = cluster.total(|counters| counters.replica_misses);
+    for n in 2..12 {
+        cluster.set_n(&target, n);
+        cluster.run_for(150 * MS);
+        readers.iter().for_each(|reader| assert_eq!(cluster.read_n(reader, &target, json!({})), Ok(json!(n))));
+    }
+    assert_eq!(cluster.total(|counters| counters.replica_misses), misses);
 }
 
 #[test]

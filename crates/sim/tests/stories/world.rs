@@ -4,7 +4,7 @@ use lanternfall_model::protocol::{Op, ToClient, Write};
 use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, SECOND};
 use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
-use lanternfall_world::PeerMessage;
+use lanternfall_world::{Counters, PeerMessage};
 use serde_json::{Value as Json, json};
 use std::ops::Range;
 
@@ -34,6 +34,8 @@ pub trait World {
     fn read_n(&mut self, reader: &str, id: &str, opts: Json) -> Result<Json, Error>;
     /// Has `reader` read `id` until its node subscribes.
     fn warm(&mut self, reader: &str, id: &str);
+    /// Adds a counter up over the nodes that are running.
+    fn total(&self, counter: fn(&Counters) -> u64) -> u64;
     /// Decides the fate of each message between nodes from now on.
     fn steer(&mut self, fate: impl FnMut(&PeerMessage) -> Fate + 'static);
     fn hold(&mut self, wanted: fn(&PeerMessage) -> bool);
@@ -77,6 +79,10 @@ impl World for Cluster {
             self.read_n(reader, id, json!({})).unwrap();
             self.run_for(100 * MS);
         }
+    }
+
+    fn total(&self, counter: fn(&Counters) -> u64) -> u64 {
+        self.nodes().into_iter().filter_map(|node| self.host(node).status()).map(|it| counter(&it.counters)).sum()
     }
 
     fn steer(&mut self, mut fate: impl FnMut(&PeerMessage) -> Fate + 'static) {

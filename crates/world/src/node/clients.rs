@@ -59,11 +59,11 @@ impl Clients {
 }
 
 impl Node {
-    pub fn handle_client_opened(&mut self, client: ClientId, holder: Principal) {
+    pub(super) fn handle_client_opened(&mut self, client: ClientId, holder: Principal) {
         self.clients.holders.insert(client, holder);
     }
 
-    pub fn handle_client_closed(&mut self, client: ClientId) {
+    pub(super) fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.holders.remove(&client);
         self.clients.listeners.remove(&client);
         self.clients.askers.values_mut().for_each(|askers| _ = askers.remove(&client));
@@ -76,7 +76,7 @@ impl Node {
     }
 
     /// On an error, close the connection.
-    pub fn handle_client_frame(&mut self, client: ClientId, mut frame: &[u8]) -> Result<(), Error> {
+    pub(super) fn handle_client_frame(&mut self, client: ClientId, mut frame: &[u8]) -> Result<(), Error> {
         let holder = self
             .clients
             .holders

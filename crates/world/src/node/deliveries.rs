@@ -2,8 +2,8 @@
 
 use super::Node;
 use crate::{ClientId, Output};
-use lanternfall_grid::Delivery;
-use lanternfall_model::{Error, Principal};
+use lanternfall_grid::{Class, Delivery};
+use lanternfall_model::{Error, NodeId, Principal};
 
 impl Node {
     /// `holder_of` checks a new client's credentials.
@@ -16,9 +16,18 @@ impl Node {
         holder_of: impl FnOnce(&[u8]) -> Result<Principal, Error>,
     ) -> Result<(), Error> {
         match delivery {
-            Delivery::Frame { from, frame, .. } => return self.handle_peer_frame(from, frame),
-            Delivery::Reset { .. } => {}
-            Delivery::ResetAll => self.forget_clients(),
+            Delivery::Frame { from, sent_after, frame } => self.handle_peer_frame(from, sent_after, frame)?,
+            Delivery::Reset { class, nodes } => {
+                self.empty_inbox();
+                nodes.iter().for_each(|node| self.handle_reset(*node, class));
+            }
+            Delivery::ResetAll => {
+                self.empty_inbox();
+                self.forget_clients();
+                self.feeds.forget_all(&mut self.cx.link);
+                self.cx.replicas.handle_reset_of_all();
+                self.cx.link.resends.note_all_lost();
+            }
             Delivery::Opened { client, credentials } => {
                 let holder = holder_of(credentials).inspect_err(|_| self.close_client(client))?;
                 self.handle_client_opened(client, holder);
@@ -31,6 +40,17 @@ impl Node {
             Delivery::Closed { client } => self.handle_client_closed(client),
         }
         Ok(())
+    }
+
+    /// The log finds its own losses, and a map is asked for again when a difference next shows.
+    fn handle_reset(&mut self, node: NodeId, class: Class) {
+        if class == Class::Streams {
+            self.feeds.forget(node, &mut self.cx.link);
+            self.cx.replicas.handle_reset(node);
+        }
+        if matches!(class, Class::Streams | Class::Requests) {
+            self.cx.link.resends.note_reset(node);
+        }
     }
 
     /// Takes nothing more from the client until it is opened again, which checks its credentials anew.

@@ -15,12 +15,13 @@ use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
+use peers::Received;
 use shards::{Leased, Shards};
 use std::{io, sync::Arc};
 use time_shares::{Allowance, TimeShares};
 
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
-/// `poll_output`. Frames between nodes may be lost, repeated or reordered.
+/// `poll_output`.
 pub struct Node {
     log: Log<Box<Ledger>>,
     shards: Shards,
@@ -28,7 +29,7 @@ pub struct Node {
     clients: clients::Clients,
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
-    inbox: Vec<PeerMessage>,
+    inbox: Vec<Received>,
     time_shares: TimeShares,
     placement: placement::Placement,
     cx: Context,
@@ -94,12 +95,14 @@ impl Node {
 
     /// Does a few milliseconds of work at most.
     pub fn step(&mut self) {
-        for message in std::mem::take(&mut self.cx.link.to_self) {
-            self.handle_peer_message(self.cx.link.me, message);
+        for (sent, message) in std::mem::take(&mut self.cx.link.to_self) {
+            self.inbox.push(Received { from: self.cx.link.me, sent_after: sent, message });
         }
+        self.empty_inbox();
         let mut for_entries = self.time_shares.for_entries();
         self.step_log(&mut for_entries);
         self.wake_watchers();
+        self.resend();
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
         self.run_scripts();
 
@@ -123,14 +126,17 @@ impl Node {
             owner.release(self.log.holds_lease(owner.shard, now), &mut self.cx);
         }
         self.check_peeks();
-        self.feeds.flush(
-            &Leased { shards: &self.shards, log: &self.log, now },
-            &mut self.cx.replicas,
-            &mut self.cx.link,
-        );
+        self.feeds.flush(&Leased { shards: &self.shards, log: &self.log, now }, &mut self.cx.link);
         self.cx.replicas.flush(&mut self.cx.link);
         self.cx.link.close_frames();
         self.redirected.clear();
+    }
+
+    fn resend(&mut self) {
+        if self.cx.link.resends.begin_check(self.cx.link.now) {
+            self.cx.replicas.resend(&mut self.cx.link);
+            self.resend_report();
+        }
     }
 
     fn step_log(&mut self, allowance: &mut Allowance) {
@@ -180,7 +186,6 @@ impl Node {
 
     fn begin_reign(&mut self, shard: ShardId, term: u64) {
         self.end_reign(shard);
-        self.feeds.end_shard(shard, None, &mut self.cx.replicas);
         let reign = self.shards.take_over(shard, term, &mut self.cx);
         self.cx.link.counters.takeovers += 1;
         self.shards.terms.insert(shard, term);
@@ -196,7 +201,7 @@ impl Node {
 
     fn stop_serving(&mut self, shard: ShardId) {
         if self.shards.step_down(shard, &mut self.cx) {
-            self.feeds.end_shard(shard, None, &mut self.cx.replicas);
+            self.feeds.end_shard(shard, self.cx.link.now);
             self.cx.link.counters.depositions += 1;
         }
     }
@@ -257,6 +262,7 @@ impl Node {
             self.log.deadline(),
             self.feeds.deadline(),
             self.cx.replicas.deadline(),
+            self.cx.link.resends.deadline(),
             self.clients.deadline(),
             self.placement.next_check,
         ];

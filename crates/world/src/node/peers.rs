@@ -2,32 +2,62 @@
 
 use super::Node;
 use super::shards::Leased;
-use crate::PeerMessage;
 use crate::context::Context;
 use crate::directory::MAP_ID;
 use crate::owner::Owner;
-use lanternfall_model::{Error, NodeId, Reign, ShardId, wire};
+use crate::{Feed, PeerMessage};
+use lanternfall_grid::Class;
+use lanternfall_model::{Error, Micros, NodeId, Reign, ShardId, wire};
 
-/// Messages are decoded this many at a time, so that their objects can be loaded together.
+/// Messages are handled this many at a time, whichever frames they came in, so that their objects can be loaded together.
 const WARMED_MESSAGES: usize = 64;
 
+pub struct Received {
+    pub from: NodeId,
+    pub sent_after: Micros,
+    pub message: PeerMessage,
+}
+
 impl Node {
-    pub fn handle_peer_frame(&mut self, from: NodeId, mut frame: &[u8]) -> Result<(), Error> {
-        let mut messages = std::mem::take(&mut self.inbox);
+    /// The frame was sent by a step that began no earlier than `sent_after` on this node's clock.
+    pub(super) fn handle_peer_frame(
+        &mut self,
+        from: NodeId,
+        sent_after: Micros,
+        mut frame: &[u8],
+    ) -> Result<(), Error> {
+        // What was asked in the same microsecond must not pass for answered.
+        let sent_after = sent_after.min(self.cx.link.now).saturating_sub(1);
         while !frame.is_empty() {
-            while !frame.is_empty() && messages.len() < WARMED_MESSAGES {
-                messages.push(wire::take(&mut frame)?);
+            self.inbox.push(Received { from, sent_after, message: wire::take(&mut frame)? });
+            if self.inbox.len() >= WARMED_MESSAGES {
+                self.empty_inbox();
             }
-            if messages.len() > 1 {
-                self.shards.owners.iter().for_each(|owner| owner.warm(&messages));
-            }
-            messages.drain(..).for_each(|message| self.handle_peer_message(from, message));
         }
-        self.inbox = messages;
         Ok(())
     }
 
-    pub(super) fn handle_peer_message(&mut self, from: NodeId, message: PeerMessage) {
+    pub(super) fn empty_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        if inbox.len() > 1 {
+            self.warm(inbox.iter().map(|received| &received.message));
+        }
+        inbox.drain(..).for_each(|received| self.handle_peer_message(received));
+        self.inbox = inbox;
+    }
+
+    /// Starts loading what these messages will need into the processor's cache.
+    fn warm<'a>(&self, messages: impl Iterator<Item = &'a PeerMessage> + Clone) {
+        self.cx.replicas.warm(messages.clone().filter_map(|message| match message {
+            PeerMessage::Feed(Feed::Update { view, .. }) => Some(&view.id),
+            _ => None,
+        }));
+        if messages.clone().filter(|message| message.class() == Class::Requests).nth(1).is_some() {
+            self.shards.owners.iter().for_each(|owner| owner.warm(messages.clone()));
+        }
+    }
+
+    fn handle_peer_message(&mut self, Received { from, sent_after, message }: Received) {
         let (now, map_version) = (self.cx.link.now, self.map().version);
         match message {
             PeerMessage::Log(message) => self.log.receive(now, from, message),
@@ -42,6 +72,7 @@ impl Node {
             PeerMessage::Owner { shard, reign, map_version } => {
                 self.compare_maps(from, map_version);
                 self.learn_owner(shard, from, reign);
+                self.cx.link.resends.note_confirmed(shard, now);
             }
             PeerMessage::TookOver { shard, reign } => self.learn_owner(shard, from, reign),
             PeerMessage::NotOwner { shard, hint, map_version } => {
@@ -56,7 +87,7 @@ impl Node {
                 cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
                 cx.link.send(from, PeerMessage::Reported);
             }),
-            PeerMessage::Reported => self.placement.is_unanswered = false,
+            PeerMessage::Reported => self.placement.unanswered = None,
             PeerMessage::WantMap { newer_than } if newer_than >= map_version => {}
             PeerMessage::WantMap { .. } => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
             PeerMessage::HasMap { version } => self.compare_maps(from, version),
@@ -66,19 +97,22 @@ impl Node {
                 self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now))
             }
             PeerMessage::Fetched { fetch, view } => {
-                self.cx.replicas.handle_fetched(fetch, view);
+                self.cx.replicas.handle_fetched(fetch, view, sent_after);
                 // Its readers go ahead of the receipts behind it, which would make the view too old for them.
                 self.wake_fetchers();
             }
             PeerMessage::Subscribe(subscribe) => {
                 let sources = Leased { shards: &self.shards, log: &self.log, now };
-                for id in
-                    self.feeds.handle_subscribe(from, subscribe, &sources, &mut self.cx.replicas, &mut self.cx.link)
-                {
+                for id in self.feeds.handle_subscribe(from, subscribe, &sources, &mut self.cx.link) {
                     self.redirect(from, self.cx.link.routes.shard_of(&id));
                 }
             }
-            PeerMessage::Feed(feed) => self.cx.replicas.handle_feed(from, feed, now),
+            PeerMessage::Feed(feed) => {
+                if let Feed::First { shard, reign, .. } = feed {
+                    self.learn_owner(shard, from, reign);
+                }
+                self.cx.replicas.handle_feed(from, feed, sent_after, &mut self.cx.link);
+            }
 
             // If the sender disagrees on where the shard ends, its `heard` may speak for the wrong slots.
             PeerMessage::Letters(letters) => match self.shards.owner(letters.to) {
@@ -185,7 +219,8 @@ impl Node {
             self.time_shares.note_takeover(self.cx.link.now);
             self.report_to_new_director(shard);
             self.pass_news_on(shard, node, reign);
-            self.cx.replicas.reroute(shard, &mut self.cx.link);
+            self.cx.replicas.handle_new_reign(shard, reign);
+            self.cx.link.resends.note_new_reign(shard);
             self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
         }
     }

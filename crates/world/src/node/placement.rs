@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::directory::{self, MAP_ID};
+use crate::resends::Sent;
 use crate::{Output, PeerMessage, Report, ShardReport};
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardMap};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ const MAP_EXCHANGE_INTERVAL: Micros = 100 * MS;
 pub struct Placement {
     pub next_check: Micros,
     next_report: Micros,
-    pub is_unanswered: bool,
+    pub unanswered: Option<Sent>,
     /// The last report, without its loads.
     reported: Vec<ShardReport>,
     /// When each shard's requests were last counted, and how many there were.
@@ -33,7 +34,7 @@ impl Node {
         }
         if self.cx.link.routes.set_map(map.clone()) {
             self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
-            self.cx.replicas.handle_map_changed(&self.cx.link);
+            self.cx.link.resends.note_all_lost();
             self.cx.link.outputs.push_back(Output::Map(map));
             self.placement.next_check = 0;
         }
@@ -63,6 +64,13 @@ impl Node {
     /// The shard has a new owner. If that is the director, it has not had this node's report.
     pub(super) fn report_to_new_director(&mut self, shard: ShardId) {
         if shard == self.cx.link.routes.shard_of(&MAP_ID) {
+            self.placement.next_report = 0;
+        }
+    }
+
+    pub(super) fn resend_report(&mut self) {
+        let link = &mut self.cx.link;
+        if self.placement.unanswered.is_some_and(|sent| link.is_lost(link.routes.shard_of(&MAP_ID), sent)) {
             self.placement.next_report = 0;
         }
     }
@@ -139,8 +147,7 @@ impl Node {
             self.placement.counted.insert(report.shard, (now, requests));
         }
         let directory = self.cx.link.routes.shard_of(&MAP_ID);
-        if std::mem::replace(&mut self.placement.is_unanswered, true) {
-            self.cx.link.probe(directory);
+        if self.placement.unanswered.replace(self.cx.link.sent()).is_some() {
             // The directory may have moved to nodes that this one has never heard of.
             let map = self.map().clone();
             let anyone = map.nodes[self.cx.link.random.usize(..map.nodes.len())].id;

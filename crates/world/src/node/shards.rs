@@ -1,10 +1,10 @@
 //! The copies of shards that a node keeps: those it owns, and those it backs.
 
-use crate::View;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::owner::Owner;
 use crate::replica::{Feeds, Sources};
+use crate::{Leases, View};
 use lanternfall_log::Log;
 use lanternfall_model::{Map, Micros, Name, Reign, ShardId, slot_of};
 
@@ -113,6 +113,11 @@ impl Sources for Leased<'_> {
 
     fn reign(&self, shard: ShardId) -> Option<(Reign, bool)> {
         self.shards.owned(shard).map(|owner| (owner.reign, self.log.holds_lease(shard, self.now)))
+    }
+
+    fn leases(&self) -> Leases {
+        let leased = self.shards.owners.iter().filter(|owner| self.log.holds_lease(owner.shard, self.now));
+        leased.map(|owner| (owner.shard, owner.reign)).collect()
     }
 
     fn saved_view(&self, shard: ShardId, id: &Name) -> View {

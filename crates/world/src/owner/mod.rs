@@ -232,15 +232,15 @@ impl Owner {
     }
 
     /// Starts loading the objects that these messages will need into the processor's cache.
-    pub fn warm(&self, messages: &[PeerMessage]) {
+    pub fn warm<'a>(&self, messages: impl Iterator<Item = &'a PeerMessage> + Clone) {
         let is_own = |id: &&Name| self.has_object_slot(id);
-        let traded = messages.iter().filter_map(|message| match message {
+        let traded = messages.clone().filter_map(|message| match message {
             PeerMessage::Prepare(prepare) => Some(&prepare.participant),
             PeerMessage::Commit { participant, .. } => Some(participant),
             _ => None,
         });
         self.ahead.objects.warm(traded.filter(is_own), Object::touch);
-        let fetched = messages.iter().filter_map(|message| match message {
+        let fetched = messages.filter_map(|message| match message {
             PeerMessage::Fetch(fetch) => Some(&fetch.id),
             _ => None,
         });

@@ -15,7 +15,7 @@ use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
 /// Its sender has asked again by then.
-const FETCH_LIFE: Micros = 400 * MS;
+const FETCH_LIFE: Micros = 2 * crate::resends::SILENCE;
 
 struct Followed {
     clients: Vec<(ClientId, Principal)>,

@@ -1,14 +1,19 @@
 //! Asking an owner directly. Readers of one object share a fetch, if it left late enough for each of them.
+//!
+//! Every node may be reading the same object. So while an owner is slow to answer, a node's next fetch of the object
+//! waits for the answer to its last, and the crowd asks no faster than the owner serves it.
 
 use super::{Miss, Replicas};
 use crate::context::Link;
+use crate::resends::Sent;
 use crate::{Fetch, PeerMessage, View};
 use lanternfall_model::{MS, Map, Micros, Name, Reign, SECOND, ShardId};
 use lanternfall_script::Ticket;
 
-const CHECK_INTERVAL: Micros = 40 * MS;
-const PROBE_AFTER: Micros = 100 * MS;
-const RESEND_AFTER: Micros = 300 * MS;
+/// An owner that has left a fetch unanswered for this long is slow.
+const PATIENCE: Micros = 100 * MS;
+/// Until then, one node's fetches of an object overlap, this far apart for every hundred nodes in the cluster.
+const SPACING: Micros = MS;
 
 #[derive(Clone, Copy)]
 pub enum Waiter {
@@ -17,13 +22,18 @@ pub enum Waiter {
     Peek(u64),
 }
 
+/// The unanswered fetches of one object and kind.
+#[derive(Clone, Copy)]
+struct Flight {
+    oldest: Sent,
+    latest: Micros,
+}
+
 #[derive(Default)]
 struct Wanted {
-    /// When the latest fetch left, and the latest one that settles.
-    sent: Micros,
-    settle_sent: Micros,
-    /// When the oldest fetch that is still unanswered left.
-    silent_since: Option<Micros>,
+    /// Those that do not settle, and those that do. They go separately, so that a stuck transfer holds up only those
+    /// who read its items.
+    flights: [Option<Flight>; 2],
     is_due: bool,
     waiters: Vec<(Miss, Micros, Option<Waiter>)>,
 }
@@ -31,36 +41,53 @@ struct Wanted {
 #[derive(Default)]
 pub struct Fetches {
     wanted: Map<Name, Wanted>,
+    /// Objects that may need another fetch.
     due: Vec<Name>,
-    next_check: Micros,
     /// Random, so that an answer to an earlier start of this node is not taken for a young one.
     boot: Option<u32>,
+}
+
+impl Wanted {
+    fn is_unserved(&self, miss: &Miss) -> bool {
+        self.flights[usize::from(miss.settle)].is_none_or(|flight| flight.latest < miss.since)
+    }
+
+    fn list(&mut self, id: &Name, due: &mut Vec<Name>) {
+        if !std::mem::replace(&mut self.is_due, true) {
+            due.push(id.clone());
+        }
+    }
 }
 
 impl Replicas {
     /// Wakes the waiter, unless its deadline passes first, once a fetch that meets `miss` is answered.
     pub fn fetch(&mut self, id: &Name, miss: Miss, waiter: Option<(Waiter, Micros)>, now: Micros) {
         let wanted = self.fetches.wanted.entry(id.clone()).or_default();
-        let until = waiter.map_or(now + SECOND, |(_, deadline)| deadline);
-        if waiter.is_some() || wanted.waiters.is_empty() {
-            wanted.waiters.push((miss, until, waiter.map(|(waiter, _)| waiter)));
+        let entry = (miss, waiter.map_or(now + SECOND, |(_, deadline)| deadline), waiter.map(|(waiter, _)| waiter));
+        // Watches and prefetches wake no one, so the latest stands for them all.
+        match wanted.waiters.last_mut() {
+            Some(last @ (Miss { settle: false, .. }, _, None)) if waiter.is_none() => *last = entry,
+            _ => wanted.waiters.push(entry),
         }
-        let sent = if miss.settle { wanted.settle_sent } else { wanted.sent };
-        if (sent < miss.since || wanted.silent_since.is_none()) && !std::mem::replace(&mut wanted.is_due, true) {
-            self.fetches.due.push(id.clone());
+        if wanted.is_unserved(&miss) {
+            wanted.list(id, &mut self.fetches.due);
         }
     }
 
-    pub fn handle_fetched(&mut self, fetch: Fetch, view: View) {
+    pub fn handle_fetched(&mut self, fetch: Fetch, view: View, sent_after: Micros) {
         if self.fetches.boot != Some(fetch.boot) {
             return;
         }
-        let settled = fetch.settle || view.object.as_ref().is_none_or(|contents| contents.held.is_empty());
-        if let (Some(replica), true) = (self.accept(view, fetch.stamp), settled) {
+        let vouched = fetch.stamp.max(sent_after);
+        let has_holds = view.object.as_ref().is_some_and(|contents| !contents.held.is_empty());
+        let settled = fetch.settle || !has_holds;
+        if let (Some(replica), true) = (self.accept(view, vouched), settled) {
             replica.settled = replica.settled.max(fetch.stamp);
         }
         let Some(wanted) = self.fetches.wanted.get_mut(&fetch.id) else { return };
-        wanted.silent_since = Some(wanted.sent);
+        let flight = &mut wanted.flights[usize::from(fetch.settle)];
+        flight.take_if(|flight| fetch.stamp >= flight.latest);
+        flight.iter_mut().for_each(|flight| flight.oldest.at = flight.latest);
         wanted.waiters.retain(|(miss, _, waiter)| {
             let is_met = fetch.stamp >= miss.since && (settled || !miss.settle);
             self.woken.extend(waiter.filter(|_| is_met));
@@ -68,62 +95,42 @@ impl Replicas {
         });
         if wanted.waiters.is_empty() {
             self.fetches.wanted.remove(&fetch.id);
+        } else {
+            wanted.list(&fetch.id, &mut self.fetches.due);
         }
     }
 }
 
 impl Fetches {
-    pub fn hurry(&mut self, shard: ShardId, link: &Link) {
-        for (id, wanted) in &mut self.wanted {
-            if link.routes.shard_of(id) == shard && !std::mem::replace(&mut wanted.is_due, true) {
-                self.due.push(id.clone());
-            }
-        }
-    }
-
     pub fn flush(&mut self, link: &mut Link) {
-        let now = link.now;
-        if now >= self.next_check {
-            self.next_check = now + CHECK_INTERVAL;
-            self.check(link);
-        }
+        let (now, spacing) = (link.now, link.routes.map().nodes.len() as u64 / 100 * SPACING);
         for id in self.due.drain(..) {
             let Some(wanted) = self.wanted.get_mut(&id).filter(|wanted| wanted.is_due) else { continue };
-            let boot = *self.boot.get_or_insert_with(|| link.random.u32(..));
-            let shard = link.routes.shard_of(&id);
             wanted.is_due = false;
-            wanted.silent_since.get_or_insert(now);
-            // The two kinds go separately, so that a stuck transfer holds up only those who read its items.
             for settle in [false, true] {
-                if wanted.waiters.iter().any(|(miss, ..)| miss.settle == settle) {
-                    *(if settle { &mut wanted.settle_sent } else { &mut wanted.sent }) = now;
+                let flight = wanted.flights[usize::from(settle)];
+                let may_leave = flight.is_none_or(|it| (it.latest + spacing..it.oldest.at + PATIENCE).contains(&now));
+                let mut misses = wanted.waiters.iter().rev().map(|(miss, ..)| miss);
+                if may_leave && misses.any(|miss| miss.settle == settle && wanted.is_unserved(miss)) {
+                    let oldest = flight.map_or_else(|| link.sent(), |flight| flight.oldest);
+                    wanted.flights[usize::from(settle)] = Some(Flight { oldest, latest: now });
+                    let boot = *self.boot.get_or_insert_with(|| link.random.u32(..));
+                    let fetch = Fetch { id: id.clone(), stamp: now, boot, settle };
                     link.counters.fetches += 1;
-                    link.send_to_shard(shard, PeerMessage::Fetch(Fetch { id: id.clone(), stamp: now, boot, settle }));
+                    link.send_to_shard(link.routes.shard_of(&id), PeerMessage::Fetch(fetch));
                 }
             }
         }
     }
 
-    fn check(&mut self, link: &mut Link) {
-        let now = link.now;
+    /// Repeats the fetches that were lost, and forgets those that no one waits for any more.
+    pub fn resend(&mut self, link: &mut Link) {
         self.wanted.retain(|id, wanted| {
-            if wanted.silent_since.is_none_or(|since| now < since + PROBE_AFTER) {
-                return true;
-            }
-            // A watch has no waiter, and every node may have the same one. It repeats its own fetch.
-            let is_awaited = wanted.waiters.iter().any(|(.., waiter)| waiter.is_some());
-            if is_awaited || wanted.silent_since.is_some_and(|since| now >= since + link.crowd_interval()) {
-                link.probe(link.routes.shard_of(id));
-            }
-            wanted.waiters.retain(|(_, until, _)| now < *until);
-            // Every node may be asking for a new script.
-            let is_script = wanted.waiters.iter().all(|(.., waiter)| matches!(waiter, Some(Waiter::Scripts(_))));
-            let patience = if is_script { RESEND_AFTER.max(link.crowd_interval()) } else { RESEND_AFTER };
-            let is_late = |(miss, ..): &(Miss, _, _)| {
-                now >= patience + if miss.settle { wanted.settle_sent } else { wanted.sent }
-            };
-            if is_awaited && wanted.waiters.iter().any(is_late) && !std::mem::replace(&mut wanted.is_due, true) {
-                self.due.push(id.clone());
+            wanted.waiters.retain(|(_, until, _)| link.now < *until);
+            let shard = link.routes.shard_of(id);
+            let lost = wanted.flights.iter_mut().filter_map(|it| it.take_if(|it| link.is_lost(shard, it.oldest)));
+            if lost.count() > 0 {
+                wanted.list(id, &mut self.due);
             }
             !wanted.waiters.is_empty()
         });
@@ -132,7 +139,7 @@ impl Fetches {
         }
     }
 
-    pub fn deadline(&self) -> Option<Micros> {
-        if self.due.is_empty() { (!self.wanted.is_empty()).then_some(self.next_check) } else { Some(0) }
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
     }
 }

@@ -1,9 +1,12 @@
 //! Copies of objects that other shards own, each with a true upper bound on its age.
 //!
 //! A replica is *vouched for* at a time on this node's clock: it holds every change that was saved before then. A
-//! fetch vouches as of the moment it was sent. A subscription puts the replica under a [`upstream::Cover`], whose
-//! watermarks vouch for all of one shard's replicas at once. A node has one replica of an object for all its scripts,
-//! and it only moves forward, which keeps versions rising with no state for each reader.
+//! view vouches as of the moment that its owner sent it, and a watermark does so for all of a shard's subscribed replicas
+//! at once. `feeds` is the owner's end of that, and `upstream` the subscriber's. The grid gives those moments on this
+//! node's clock, erring early.
+//!
+//! A node has one replica of an object for all its scripts, and it only moves forward, which keeps versions rising with
+//! no state for each reader.
 
 mod feeds;
 mod fetch;
@@ -14,21 +17,23 @@ pub use feeds::{Feeds, Sources};
 pub use fetch::Waiter;
 
 use crate::context::Link;
+use crate::resends::Sent;
 use crate::table::{PARTS, Table};
-use crate::{Pace, Source, View};
+use crate::{Pace, View};
 use fetch::Fetches;
-use lanternfall_model::{MS, Map, Micros, Name, SECOND, ShardId};
+use lanternfall_model::{MS, Map, Micros, Name, SECOND};
 use raises::Raises;
-use upstream::Upstream;
+use upstream::{Source, Upstream};
 
 /// A replica that nothing has read for this long is dropped, with its subscription.
 const IDLE: Micros = 10 * SECOND;
 const SWEEP_INTERVAL: Micros = 100 * MS;
 /// Once this much has arrived within one round of sweeps, replicas lapse after a second.
 const CHURN_BYTES: usize = 256 << 20;
-const SUBSCRIBE_AGAIN: Micros = 300 * MS;
-/// What a hop may add to an age besides its period. Over slower hops, more reads have to fetch.
-const HOP_MS: u32 = 45;
+/// How often pinned replicas are checked for a stream that has fallen silent.
+const PIN_CHECK_INTERVAL: Micros = SECOND;
+/// The times between watermarks. Each divides the next, so that their ticks coincide.
+const PERIODS_MS: [u16; 6] = [5, 10, 20, 40, 80, 1_280];
 
 /// The most that a span measured on one clock can last on another. Each is within 1% of true time.
 pub fn longest(span: Micros) -> Micros {
@@ -46,13 +51,17 @@ pub fn age_ms(now: Micros, vouched: Micros) -> u32 {
 
 impl Pace {
     /// For what has no age bound. The watermarks only show that the stream is alive.
-    pub const UNBOUNDED: Pace = Pace { period_ms: 1_000, eager: true };
+    pub const UNBOUNDED: Pace = Pace { period_ms: 1_280, eager: true };
 
-    /// Leaves room in the bound for two hops, each with a period and a round trip. Watermarks are most of a large
-    /// cluster's packets, so the period is as long as that allows.
+    /// Leaves two thirds of the bound for the watermark's journey, and for a watch to fetch if that is late.
     pub fn for_bound(max_age_ms: u32, eager: bool) -> Pace {
-        let period_ms = (max_age_ms.saturating_sub(2 * HOP_MS) / 2).max(max_age_ms / 5) / 10 * 10;
-        Pace { period_ms: period_ms.clamp(5, 80) as u16, eager }
+        let longest = Pace { period_ms: (max_age_ms / 3).min(80) as u16, eager };
+        Pace { period_ms: PERIODS_MS[longest.position()], eager }
+    }
+
+    /// That of the longest of `PERIODS_MS` which is short enough, or else of the shortest.
+    fn position(self) -> usize {
+        PERIODS_MS.iter().rposition(|period_ms| *period_ms <= self.period_ms).unwrap_or(0)
     }
 
     fn with(self, other: Pace) -> Pace {
@@ -119,11 +128,10 @@ struct Replica {
     floor: u64,
     /// When one last ended with an error, which names no revision but may have changed something.
     failed: Micros,
-    /// The cover that the replica arrived under.
     source: Option<Source>,
-    /// What the subscription asks for, and when it last asked.
+    /// What the subscription asks for, and when it asked if it has had no first view since.
     pace: Option<Pace>,
-    subscribed: Micros,
+    asked: Option<Sent>,
     /// 0 if it was never read.
     last_read: Micros,
     is_prefetched: bool,
@@ -142,7 +150,7 @@ impl Replica {
             failed: 0,
             source: None,
             pace: None,
-            subscribed: 0,
+            asked: None,
             last_read: 0,
             is_prefetched: false,
             is_pinned: false,
@@ -150,40 +158,42 @@ impl Replica {
     }
 
     fn vouched(&self, upstream: &Upstream) -> Micros {
-        self.vouched.max(upstream.vouched(self.source).unwrap_or(0))
+        self.vouched.max(upstream.vouched(self.source))
     }
 
-    /// Subscribes, unless a subscription that is good enough stands or was asked for a moment ago.
+    /// Subscribes, unless a subscription that is good enough stands or is on its way.
+    #[inline]
     fn subscribe(&mut self, id: &Name, pace: Pace, upstream: &mut Upstream, link: &mut Link) {
         let pace = self.pace.map_or(pace, |old| old.with(pace));
-        if self.pace == Some(pace)
-            && (upstream.vouched(self.source).is_some() || link.now < self.subscribed + SUBSCRIBE_AGAIN)
-        {
-            return;
+        let stands = match self.asked {
+            Some(sent) => !link.is_lost(link.routes.shard_of(id), sent),
+            None => upstream.is_flowing(self.source, link.now),
+        };
+        if !stands || self.pace != Some(pace) {
+            (self.pace, self.asked) = (Some(pace), Some(link.sent()));
+            upstream.subscribe(id, pace, link);
         }
-        (self.pace, self.subscribed) = (Some(pace), link.now);
-        upstream.subscribe(id, pace, link);
     }
 }
 
 #[derive(Default)]
 pub struct Replicas {
     table: Table<Name, Replica>,
-    /// How many watches, scripts and relayed subscriptions keep each of these subscribed.
+    /// How many watches and scripts keep each of these subscribed.
     pins: Map<Name, u32>,
+    /// Pinned replicas that may be waiting for a first view. Others ask again when they are next read.
+    asking: Vec<Name>,
     upstream: Upstream,
     fetches: Fetches,
     raises: Raises,
     next_sweep: Micros,
-    next_repin: Option<Micros>,
+    next_pin_check: Micros,
     sweeps: usize,
     churn_bytes: usize,
     /// Readers whose fetches have come back.
     pub woken: Vec<Waiter>,
     /// Pinned replicas that have a newer view.
     pub changed: Vec<Name>,
-    /// Pinned replicas that a stream has carried (true) or dropped (false). A relay passes that on.
-    pub streamed: Vec<(Name, bool)>,
 }
 
 impl Replicas {
@@ -275,15 +285,10 @@ impl Replicas {
     /// Keeps the object subscribed, and reports its changes, until `unpin`.
     pub fn pin(&mut self, id: &Name, pace: Pace, link: &mut Link) {
         *self.pins.entry(id.clone()).or_default() += 1;
-        self.hasten(id, pace, link);
-        self.next_repin.get_or_insert(link.now + SUBSCRIBE_AGAIN);
-    }
-
-    /// Makes a pinned object's subscription at least this fast.
-    fn hasten(&mut self, id: &Name, pace: Pace, link: &mut Link) {
         let replica = self.table.get_or_insert_with(id, || Replica::new(link.now));
         replica.is_pinned = true;
         replica.subscribe(id, pace, &mut self.upstream, link);
+        self.asking.extend(replica.asked.map(|_| id.clone()));
     }
 
     pub fn unpin(&mut self, id: &Name) {
@@ -309,26 +314,14 @@ impl Replicas {
         Some(replica)
     }
 
-    /// The shard has a new owner.
-    pub fn reroute(&mut self, shard: ShardId, link: &mut Link) {
-        self.fetches.hurry(shard, link);
-        self.upstream.reroute(shard, link);
-    }
-
-    /// The order of relays rests on the map. A node that kept its old relay could become that relay's own, and the two
-    /// would feed each other and never hear the owner.
-    pub fn handle_map_changed(&mut self, link: &Link) {
-        link.routes.map().shards.iter().for_each(|shard| self.upstream.reroute(shard.id, link));
-    }
-
     /// Runs timers, and sends the fetches and subscriptions that this step has asked for.
     pub fn flush(&mut self, link: &mut Link) {
-        self.upstream.check_streams(link);
-        if self.upstream.take_broken() {
-            self.next_repin = Some(link.now);
+        if link.now >= self.next_pin_check {
+            self.next_pin_check = (link.now + 1).next_multiple_of(PIN_CHECK_INTERVAL);
+            self.upstream.is_broken = true;
         }
-        if self.next_repin.is_some_and(|due| link.now >= due) {
-            self.repin(link);
+        if self.upstream.is_broken {
+            link.resends.check_soon();
         }
         if link.now >= self.next_sweep && self.table.len() > self.pins.len() {
             self.sweep(link);
@@ -337,22 +330,18 @@ impl Replicas {
         self.upstream.flush(link);
     }
 
-    /// Subscribes again to pinned objects whose streams have broken. Other replicas do so when they are next read.
-    fn repin(&mut self, link: &mut Link) {
-        self.next_repin = None;
-        for id in self.pins.keys() {
-            let replica = self.table.get_mut(id).expect("a pinned replica never lapses");
-            if self.upstream.vouched(replica.source).is_none() {
-                // A relay looks for the owner on behalf of its cell.
-                let shard = link.routes.shard_of(id);
-                let is_unanswered = link.now >= replica.subscribed + SUBSCRIBE_AGAIN && replica.source.take().is_none();
-                if is_unanswered && !self.upstream.is_relayed(shard, link) {
-                    link.probe(shard);
-                }
-                replica.subscribe(id, replica.pace.unwrap_or(Pace::UNBOUNDED), &mut self.upstream, link);
-                self.next_repin = Some(link.now + SUBSCRIBE_AGAIN / 3);
-            }
+    /// Repeats the fetches that were lost, and the subscriptions of pinned replicas.
+    pub fn resend(&mut self, link: &mut Link) {
+        self.fetches.resend(link);
+        if std::mem::take(&mut self.upstream.is_broken) {
+            self.asking.clear();
+            self.asking.extend(self.pins.keys().cloned());
         }
+        self.asking.retain(|id| {
+            let Some(replica) = self.table.get_mut(id).filter(|replica| replica.is_pinned) else { return false };
+            replica.subscribe(id, replica.pace.expect("pinning subscribes"), &mut self.upstream, link);
+            replica.asked.is_some()
+        });
     }
 
     fn sweep(&mut self, link: &mut Link) {
@@ -374,14 +363,9 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Micros {
-        if !(self.changed.is_empty() && self.streamed.is_empty()) {
+        if !self.changed.is_empty() || self.fetches.has_due() || self.upstream.has_requests() {
             return 0;
         }
-        let sweep = (self.table.len() > self.pins.len()).then_some(self.next_sweep);
-        [sweep, self.next_repin, self.fetches.deadline(), self.upstream.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
-            .unwrap_or(Micros::MAX)
+        self.next_pin_check.min(if self.table.len() > self.pins.len() { self.next_sweep } else { Micros::MAX })
     }
 }
