@@ -61,7 +61,7 @@ pub enum PeerMessage {
         shard: ShardId,
         outcomes: Vec<(u64, Outcome)>,
     },
-    /// Shard `to` has missed a letter from `shard` and took none after it.
+    /// Shard `to` has missed a letter from `shard`, or had no room for it, and took none after it.
     LetterGap {
         shard: ShardId,
         to: ShardId,

@@ -135,6 +135,7 @@ impl Node {
     fn resend(&mut self) {
         if self.cx.link.resends.begin_check(self.cx.link.now) {
             self.cx.replicas.resend(&mut self.cx.link);
+            self.shards.owners.iter_mut().for_each(|owner| owner.resend_lost(&mut self.cx));
             self.resend_report();
         }
     }

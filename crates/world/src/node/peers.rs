@@ -129,7 +129,10 @@ impl Node {
                 }
             }
             PeerMessage::LetterGap { shard, to, session } => {
-                self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letter_gap(session, to, &self.cx));
+                self.shards
+                    .owner(shard)
+                    .into_iter()
+                    .for_each(|owner| owner.handle_letter_gap(session, to, &mut self.cx));
             }
             PeerMessage::Remind { slot, to, session } => {
                 if let Some(owner) = self.shards.owners.iter_mut().find(|owner| owner.saved.has_slot(slot)) {

@@ -92,8 +92,9 @@ impl Owner {
         let id = batch.session;
         let sender = self.sessions.by_id.entry(id).or_default().sender.get_or_insert(batch.from_slots);
         *sender = (sender.0.max(batch.from_slots.0), sender.1.min(batch.from_slots.1));
+        let gap = PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id };
         if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
-            return cx.link.send(from, PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id });
+            return cx.link.send(from, gap);
         }
         if batch.letters.is_empty() {
             self.free_heard(id, cx);
@@ -105,7 +106,7 @@ impl Owner {
             if self.sessions.is_clogged(id, seq, self.capacities.unheard_bytes)
                 || (is_send && self.check_room_for(&letter.to, asker, cx.link.now).is_err())
             {
-                break;
+                return cx.link.send(from, gap);
             }
             if let Some(origin) = self.admit(id, seq, None) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);

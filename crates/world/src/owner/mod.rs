@@ -280,8 +280,12 @@ impl Owner {
 
     /// Another shard has a new owner, so what was sent to the old one should go again now.
     pub fn reroute(&mut self, shard: ShardId, cx: &mut Context) {
-        self.outbox.rewind_all(shard, cx.link.now);
         self.hurry_trades(shard, cx);
+    }
+
+    /// Sends again what has been lost.
+    pub fn resend_lost(&mut self, cx: &mut Context) {
+        self.outbox.resend(&mut cx.link);
     }
 
     pub fn deadline(&self) -> Micros {

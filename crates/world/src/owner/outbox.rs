@@ -8,6 +8,7 @@ use super::Owner;
 use super::gate::Gated;
 use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect};
+use crate::resends::Sent;
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, wire};
@@ -15,22 +16,22 @@ use lanternfall_script::Answered;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-const CHECK_INTERVAL: Micros = 50 * MS;
-const PROBE_AFTER: Micros = 100 * MS;
-const RESEND_AFTER: Micros = 300 * MS;
-/// Gaps come in runs, and one resend mends them all.
+/// A receiver with no room refuses a run of batches, and gets them again this much later.
 const REWIND_INTERVAL: Micros = 50 * MS;
-/// An empty channel reports what it has heard this many times, since a report can be lost.
-const LAST_REPORTS: u8 = 3;
+/// A channel that stays empty reports what it has heard after one or two of these. If that is lost, it is reminded.
+const REPORT_INTERVAL: Micros = 200 * MS;
 
 #[derive(Default)]
 struct Channel {
     sent: BTreeSet<u64>,
     unsent: BTreeSet<u64>,
-    /// The oldest letter that was sent, and since when it has been the oldest.
-    oldest: (u64, Micros),
+    /// The first sending since `sent` was empty. Its time moves on whenever the oldest letter is answered.
+    oldest: Sent,
+    is_refused: bool,
     rewound: Micros,
-    reports_left: u8,
+    owes_report: bool,
+    /// Whether a letter has ended since the last check for reports.
+    is_active: bool,
     is_listed: bool,
 }
 
@@ -42,7 +43,7 @@ pub struct Outbox {
     listed: Vec<(u64, ShardId)>,
     /// Each creator's session, and the size of its letters.
     creators: Map<Name, (u64, usize)>,
-    next_check: Micros,
+    next_reports: Micros,
     map_version: u64,
 }
 
@@ -75,23 +76,23 @@ impl Outbox {
         channel
     }
 
-    /// Sends a channel's letters again from the oldest.
-    pub fn rewind(&mut self, session: u64, to: ShardId, now: Micros) {
-        if self.channels.get(&(session, to)).is_some_and(|channel| now >= channel.rewound + REWIND_INTERVAL) {
-            let channel = self.list((session, to));
-            channel.unsent.append(&mut channel.sent);
-            channel.rewound = now;
-        }
-    }
-
-    pub fn rewind_all(&mut self, to: ShardId, now: Micros) {
-        for (session, _) in self.channels.keys().copied().filter(|(_, shard)| *shard == to).collect::<Vec<_>>() {
-            self.rewind(session, to, now);
+    /// Sends a channel's letters again from the oldest, if any were lost or refused.
+    pub fn resend(&mut self, link: &mut Link) {
+        for (key, channel) in self.channels.iter_mut().filter(|(_, channel)| !channel.sent.is_empty()) {
+            if link.is_lost(key.1, channel.oldest)
+                || (channel.is_refused && link.now >= channel.rewound + REWIND_INTERVAL)
+            {
+                channel.unsent.append(&mut channel.sent);
+                (channel.is_refused, channel.rewound) = (false, link.now);
+                if !std::mem::replace(&mut channel.is_listed, true) {
+                    self.listed.push(*key);
+                }
+            }
         }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        if self.listed.is_empty() { (!self.channels.is_empty()).then_some(self.next_check) } else { Some(0) }
+        if self.listed.is_empty() { (!self.channels.is_empty()).then_some(self.next_reports) } else { Some(0) }
     }
 }
 
@@ -138,8 +139,11 @@ impl Owner {
         *bytes -= size_of(letter);
         let key = (*session, cx.link.routes.shard_of(&letter.to));
         let channel = self.outbox.channels.get_mut(&key).expect("channels are rebuilt with the map");
+        if channel.sent.first() == Some(&number) {
+            channel.oldest.at = cx.link.now;
+        }
         channel.sent.remove(&number);
-        channel.reports_left = LAST_REPORTS;
+        (channel.owes_report, channel.is_active) = (true, true);
         if !channel.unsent.remove(&number) && !channel.unsent.is_empty() {
             self.outbox.list(key);
         }
@@ -152,8 +156,11 @@ impl Owner {
         }
     }
 
-    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, cx: &Context) {
-        self.outbox.rewind(session, to, cx.link.now);
+    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, cx: &mut Context) {
+        if let Some(channel) = self.outbox.channels.get_mut(&(session, to)) {
+            channel.is_refused = true;
+            cx.link.resends.check_soon();
+        }
     }
 
     /// Shard `to` still keeps outcomes of this session.
@@ -163,7 +170,7 @@ impl Owner {
         }
         cx.link.probe(to);
         if self.ahead.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session) {
-            self.outbox.channels.entry((session, to)).or_default().reports_left = 1;
+            self.outbox.channels.entry((session, to)).or_default().owes_report = true;
         } else if self.ahead.outbox.iter().all(|(_, letter)| letter.session != session) {
             self.emit(Gated::ToShard(to, PeerMessage::Retired { to, session, slots: self.slots() }));
         }
@@ -213,25 +220,25 @@ impl Owner {
         }));
     }
 
-    /// Passes new and overdue letters to the gate.
+    /// Passes letters to the gate.
     pub fn send_letters(&mut self, cx: &mut Context) {
-        if cx.link.now >= self.outbox.next_check && !self.outbox.channels.is_empty() {
-            self.check_channels(cx);
+        if cx.link.now >= self.outbox.next_reports && !self.outbox.channels.is_empty() {
+            self.close_idle_channels(cx);
         }
         for key in std::mem::take(&mut self.outbox.listed) {
             self.outbox.channels.get_mut(&key).expect("a listed channel is kept").is_listed = false;
-            while let Some(letters) = self.next_letters(key, &cx.link) {
+            while let Some(letters) = self.next_letters(key, &mut cx.link) {
                 self.emit(Gated::ToShard(key.1, PeerMessage::Letters(letters)));
             }
         }
     }
 
-    fn next_letters(&mut self, (session, to): (u64, ShardId), link: &Link) -> Option<Letters> {
-        let (now, last_slot) = (link.now, link.routes.route(to).last_slot);
+    fn next_letters(&mut self, (session, to): (u64, ShardId), link: &mut Link) -> Option<Letters> {
+        let last_slot = link.routes.route(to).last_slot;
         let channel = self.outbox.channels.get_mut(&(session, to))?;
         let first = *channel.sent.first().or(channel.unsent.first())?;
         if channel.sent.is_empty() {
-            channel.oldest = (first, now);
+            channel.oldest = link.sent();
         }
         let from_slots = (self.saved.first_slot, self.saved.last_slot);
         let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
@@ -266,30 +273,13 @@ impl Owner {
         (!batch.letters.is_empty()).then_some(batch)
     }
 
-    fn check_channels(&mut self, cx: &mut Context) {
-        let now = cx.link.now;
-        self.outbox.next_check = now + CHECK_INTERVAL;
-        let (mut overdue, mut reports) = (Vec::new(), Vec::new());
-        self.outbox.channels.retain(|&key, channel| {
-            match channel.sent.first() {
-                Some(&oldest) if oldest != channel.oldest.0 => channel.oldest = (oldest, now),
-                Some(_) if now >= channel.oldest.1 + RESEND_AFTER => overdue.push(key),
-                Some(_) if now >= channel.oldest.1 + PROBE_AFTER => cx.link.probe(key.1),
-                None if channel.unsent.is_empty() && now >= channel.oldest.1 + RESEND_AFTER => {
-                    if channel.reports_left == 0 {
-                        return channel.is_listed;
-                    }
-                    (channel.reports_left, channel.oldest.1) = (channel.reports_left - 1, now);
-                    reports.push(key);
-                }
-                _ => {}
-            }
-            true
+    fn close_idle_channels(&mut self, cx: &mut Context) {
+        self.outbox.next_reports = (cx.link.now + 1).next_multiple_of(REPORT_INTERVAL);
+        let idle = self.outbox.channels.extract_if(|_, channel| {
+            let is_empty = channel.sent.is_empty() && channel.unsent.is_empty();
+            !std::mem::take(&mut channel.is_active) && is_empty && !channel.is_listed
         });
-        for (session, to) in overdue {
-            cx.link.probe(to);
-            self.outbox.rewind(session, to, now);
-        }
+        let reports: Vec<_> = idle.filter(|(_, channel)| channel.owes_report).map(|(key, _)| key).collect();
         // A report passes the gate too: a receipt counts as heard only once its turn is saved.
         for (session, to) in reports {
             let (from_slots, last_slot, heard) =
