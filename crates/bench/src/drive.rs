@@ -1,6 +1,7 @@
 //! One lane's open loop. Requests fall due on a fixed schedule whatever the cluster does, and a request's latency
 //! counts from when it was due, so a stall of the cluster or of the driver itself is never hidden.
 
+use crate::bystanders::Bystanders;
 use crate::lanes::Lane;
 use crate::tally::Tally;
 use crate::workload::{Pace, Workload};
@@ -58,6 +59,7 @@ struct Metronome {
 struct Sent {
     stream: usize,
     due_ms: f64,
+    stands_by: bool,
 }
 
 struct Followed {
@@ -74,11 +76,13 @@ struct Drive<'a> {
     sent: Vec<Sent>,
     free_slots: Vec<usize>,
     followed: Map<Name, Followed>,
+    bystanders: Option<Bystanders>,
     tally: Tally,
 }
 
-pub async fn drive(lane: &Lane, schedule: Schedule) -> Result<Tally> {
-    let streams = lane.workload.outline.streams.len();
+pub async fn drive(lane: &Lane, schedule: Schedule, bystanders: Option<Bystanders>) -> Result<Tally> {
+    let mut tally = Tally::new(lane.workload.outline.streams.len(), (schedule.end_ms - schedule.warm_ms) / 1000.0);
+    tally.bystanders = if bystanders.is_some() { tally.timeline.clone() } else { Vec::new() };
     let mut drive = Drive {
         workload: &lane.workload,
         schedule,
@@ -87,7 +91,8 @@ pub async fn drive(lane: &Lane, schedule: Schedule) -> Result<Tally> {
         sent: Vec::new(),
         free_slots: Vec::new(),
         followed: Map::default(),
-        tally: Tally::new(streams, (schedule.end_ms - schedule.warm_ms) / 1000.0),
+        bystanders,
+        tally,
     };
     let mut following = drive.follow(lane)?;
     let mut outcomes = Vec::new();
@@ -143,7 +148,7 @@ impl Drive<'_> {
             if metronome.due_ms > now_ms || allowance == 0 {
                 break Some(metronome.due_ms);
             }
-            let request = Sent { stream: metronome.stream, due_ms: metronome.due_ms };
+            let request = Sent { stream: metronome.stream, due_ms: metronome.due_ms, stands_by: false };
             metronome.due_ms += metronome.gap_ms;
             if self.schedule.is_timed(request.due_ms) {
                 self.tally.lag_ms = self.tally.lag_ms.max(now_ms - request.due_ms);
@@ -164,9 +169,10 @@ impl Drive<'_> {
             self.sent.push(request);
             self.sent.len() - 1
         });
-        self.sent[slot] = request;
         let (object, op) = (self.workload.request(request.stream, slot, request.due_ms))
             .with_context(|| format!("stream {:?}", self.workload.outline.streams[request.stream].name))?;
+        let stands_by = self.bystanders.as_ref().is_some_and(|bystanders| bystanders.include(&object, &op));
+        self.sent[slot] = Sent { stands_by, ..request };
         self.pipeline.submit(slot as u64, Call::new(object, op).timeout_ms(self.schedule.timeout_ms));
         Ok(())
     }
@@ -213,8 +219,12 @@ impl Drive<'_> {
     }
 
     fn mark_timeline(&mut self, request: Sent, now_ms: f64, answered: u64, errors: u64) {
-        let second = self.tally.timeline.get_mut(((request.due_ms - self.schedule.warm_ms) / 1000.0) as usize);
-        if let Some(second) = second.filter(|_| self.workload.outline.streams[request.stream].is_in_totals()) {
+        let at = ((request.due_ms - self.schedule.warm_ms) / 1000.0) as usize;
+        let seconds =
+            [self.tally.timeline.get_mut(at), self.tally.bystanders.get_mut(at).filter(|_| request.stands_by)];
+        for second in
+            seconds.into_iter().flatten().filter(|_| self.workload.outline.streams[request.stream].is_in_totals())
+        {
             second.answered += answered;
             second.errors += errors;
             second.note_wait(request.stream, now_ms - request.due_ms);
@@ -245,7 +255,7 @@ impl Drive<'_> {
         followed.heard_ms = now_ms;
         let (verdict, due_ms) = self.workload.check_emit(stream, &id, &name, &data)?;
         let is_right = self.tally.streams[stream].judge(verdict);
-        self.count_answer(Sent { stream, due_ms }, now_ms, is_right);
+        self.count_answer(Sent { stream, due_ms, stands_by: false }, now_ms, is_right);
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 
 mod audit;
 mod bulk;
+mod bystanders;
 mod census;
 mod convert;
 mod drive;

@@ -205,6 +205,7 @@ impl Report {
             "frames_per_node_s": self.per_node_s("frames_sent").round(),
             "messages_per_node_s": self.per_node_s("messages_sent").round(),
             "timeline": Vec::from_iter(self.tally.timeline.iter().map(figures_of_second)),
+            "bystanders": Vec::from_iter(self.tally.bystanders.iter().map(figures_of_second)),
             "streams": {},
             "counters": {},
         });

@@ -1,6 +1,7 @@
 //! One run from start to end: deploy, fill, warm up, measure, audit.
 
 use crate::audit::Auditor;
+use crate::bystanders::Bystanders;
 use crate::census::{self, Census};
 use crate::drive::{Schedule, drive};
 use crate::lanes::{self, Lanes};
@@ -62,6 +63,8 @@ pub struct Settings {
     pub threads: Option<usize>,
     pub batch_ms: Option<f64>,
     pub timeout_ms: u32,
+    /// A node of the machine whose bystanders get a timeline of their own.
+    pub apart: Option<u32>,
 }
 
 impl Settings {
@@ -94,6 +97,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let objects = settings.objects.or(outline.objects).context("this workload needs --objects")?;
     let client = Client::connect(cluster).await?;
     let map = client.map();
+    let bystanders = settings.apart.map(|node| Bystanders::to_machine_of(node, map.clone())).transpose()?;
 
     // Each part takes every Nth lane, so parts may have different numbers of threads.
     let threads = settings.threads();
@@ -119,7 +123,7 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let scraper = Scraper::new(cluster, &map, *part)?;
     let schedule = settings.schedule(&outline);
     let began_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + schedule.warm_ms as u64;
-    let driving = lanes.each(async move |lane| drive(lane, schedule).await);
+    let driving = lanes.each(async move |lane| drive(lane, schedule, bystanders).await);
     let (tallies, (mut servers, client_cpu_s)) = tokio::try_join!(driving, observe(&scraper, schedule))?;
     let mut tally = Tally::new(outline.streams.len(), settings.seconds);
     tallies.iter().for_each(|lane| tally.add(lane));

@@ -125,6 +125,7 @@ impl Second {
         self.answered += other.answered;
         self.errors += other.errors;
         self.max_ms = self.max_ms.max(other.max_ms);
+        self.waits.resize(other.waits.len().max(self.waits.len()), Waits::default());
         self.waits.iter_mut().zip(&other.waits).for_each(|(waits, other)| waits.add(other));
     }
 
@@ -166,6 +167,8 @@ impl Waits {
 pub struct Tally {
     pub streams: Vec<StreamTally>,
     pub timeline: Vec<Second>,
+    /// The same, of the requests that need nothing of the machine that was set apart. It is empty if none was.
+    pub bystanders: Vec<Second>,
     /// Events whose handlers ended in the timed part, to tell them from the handlers that no client asked for.
     pub events_handled: u64,
     /// The latest that the driver itself was in sending a request of the timed part.
@@ -182,6 +185,8 @@ impl Tally {
     pub fn add(&mut self, other: &Tally) {
         self.streams.iter_mut().zip(&other.streams).for_each(|(stream, other)| stream.add(other));
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(second, other)| second.add(other));
+        self.bystanders.resize(other.bystanders.len().max(self.bystanders.len()), Second::default());
+        self.bystanders.iter_mut().zip(&other.bystanders).for_each(|(second, other)| second.add(other));
         self.events_handled += other.events_handled;
         self.lag_ms = self.lag_ms.max(other.lag_ms);
     }

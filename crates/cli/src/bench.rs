@@ -48,6 +48,9 @@ pub struct Args {
     #[arg(long, value_name = "MS", default_value_t = limits::DEFAULT_TIMEOUT_MS,
         value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::TIMEOUT_MS)))]
     timeout_ms: u32,
+    /// Also time, second by second in --json, the requests that need no object of this node's machine
+    #[arg(long, value_name = "NODE")]
+    apart: Option<u32>,
     /// Print one JSON line instead of a table
     #[arg(long, global = true)]
     json: bool,
@@ -89,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
             threads: args.threads.map(usize::from),
             batch_ms: args.batch_ms,
             timeout_ms: args.timeout_ms,
+            apart: args.apart,
         })?,
     };
     if args.json {

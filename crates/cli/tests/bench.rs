@@ -174,3 +174,13 @@ fn mistakes_in_a_workload_are_named() {
     let message = refusal(&mut bench(&cluster, &boxes(&cluster, "taken", "streams = {}"), SMALL));
     assert!(message.contains("taken-1 already exists with another script"), "{message}");
 }
+
+#[test]
+fn bystanders_are_the_requests_that_name_nothing_on_one_machine() {
+    let cluster = Cluster::start(5);
+    let report = run(&cluster, &shipped("world"), "--objects 20000 --rate 1000 --seconds 1 --warm-up 0.2 --apart 2");
+    assert_right(&report);
+    // Most requests name two objects, and a fifth of all objects are on that machine.
+    let bystanders = report["bystanders"][0]["answered"].as_u64().unwrap();
+    assert!((450..800).contains(&bystanders), "{bystanders}");
+}
