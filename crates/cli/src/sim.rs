@@ -19,7 +19,7 @@ pub struct Args {
     /// How many seeds to run, counting up from the first
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
-    /// The cluster's size [default: the seed picks from 4 to 9]
+    /// The cluster's size [default: the seed picks from 4 to 16]
     #[arg(long, value_parser = clap::value_parser!(u32).range(4..))]
     nodes: Option<u32>,
     /// How many seeds to run at once [default: one for each core]

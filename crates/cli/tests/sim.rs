@@ -11,7 +11,10 @@ fn sim(args: &[&str]) -> String {
 
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_promise() {
-    sim(&["--seed", "1", "--seeds", "200"]);
+    let text = sim(&["--seed", "1", "--seeds", "200"]);
+    for rare_case in ["frames lost", "late", "gaps in the grid", "bystanders"] {
+        assert!(text.contains(rare_case) && !text.contains(&format!(" 0 {rare_case}")), "{text}");
+    }
 }
 
 #[test]

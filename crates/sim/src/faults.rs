@@ -81,6 +81,8 @@ type Deed = Box<dyn FnOnce(&mut Faults, &mut Cluster)>;
 pub struct Victim {
     pub since: Micros,
     pub shards: Set<ShardId>,
+    /// Whether it is only a hop or a way in for the actors' frames, and owns none of them.
+    pub is_bystander: bool,
 }
 
 pub struct Faults {
@@ -222,10 +224,16 @@ impl Faults {
 
     fn fell_one_victim(&mut self, cluster: &mut Cluster) {
         let (node, span, mut rng) = (self.target(cluster), self.rng.u64(100 * MS..4 * SECOND), self.rng.fork());
-        let machine = grid_faults::draw_victim(cluster, &mut rng).filter(|_| rng.u8(..3) > 0);
+        let owners: Vec<_> = self.actors.iter().filter_map(|actor| cluster.owner_of(actor)).collect();
+        let mut bystanders = grid_faults::thoroughfares(cluster);
+        bystanders.retain(|machine| owners.iter().all(|owner| cluster.host(*owner).machine != *machine));
+        let machine = [None, Some(cluster.host(node).machine), rng.choice(bystanders.clone())][rng.usize(..3)];
+        let machine = machine.filter(|machine| grid_faults::can_be_spared(cluster, *machine));
+        let is_bystander = machine.is_some_and(|machine| bystanders.contains(&machine));
         let nodes = machine.map_or(vec![node], |machine| cluster.machine(machine).nodes.clone());
         let owned = nodes.iter().flat_map(|node| cluster.host(*node).status().expect("nothing else has failed").owned);
-        self.victim = Some(Victim { since: cluster.now(), shards: owned.map(|owned| owned.shard).collect() });
+        self.victim =
+            Some(Victim { since: cluster.now(), shards: owned.map(|owned| owned.shard).collect(), is_bystander });
         match machine {
             Some(machine) => GridFault::OF_ONE_MACHINE[rng.usize(..5)].strike(self, cluster, machine, span, &mut rng),
             None => {

@@ -94,12 +94,15 @@ impl GridFault {
     }
 }
 
-/// A machine whose loss leaves every shard three members. It is one that a client links to, or any.
-pub fn draw_victim(cluster: &Cluster, rng: &mut Rng) -> Option<MachineNumber> {
-    let ways = cluster.ways_of(rng.usize(cluster.clients()));
-    let candidates = if rng.bool() { ways } else { cluster.machines() };
-    let machine = rng.choice(candidates)?;
-    let nodes = &cluster.machine(machine).nodes;
-    let is_spared = |members: &Vec<_>| members.iter().filter(|member| nodes.contains(member)).count() <= 1;
-    cluster.map().shards.iter().all(|shard| is_spared(&shard.members)).then_some(machine)
+/// The machines that others' frames pass through: those that have forwarded any, and clients' ways in.
+pub fn thoroughfares(cluster: &Cluster) -> Vec<MachineNumber> {
+    let ways: Vec<_> = cluster.clients().flat_map(|client| cluster.ways_of(client)).collect();
+    let has_forwarded = |machine| cluster.machine(machine).traffic().is_some_and(|(it, _)| it.bundles_forwarded > 0);
+    cluster.machines().into_iter().filter(|machine| ways.contains(machine) || has_forwarded(*machine)).collect()
+}
+
+/// Whether every shard would keep three members without the machine.
+pub fn can_be_spared(cluster: &Cluster, machine: MachineNumber) -> bool {
+    let is_there = |member: &&_| cluster.machine(machine).nodes.contains(member);
+    cluster.map().shards.iter().all(|shard| shard.members.iter().filter(is_there).count() <= 1)
 }

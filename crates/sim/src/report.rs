@@ -1,5 +1,6 @@
 //! What a run has to say for itself.
 
+use crate::cluster::Mishaps;
 use crate::history::{History, Party};
 use crate::scenario::Scenario;
 use crate::workload::Action;
@@ -24,6 +25,9 @@ pub struct Tally {
     pub overloaded: u64,
     pub denied: u64,
     pub backups: u64,
+    pub mishaps: Mishaps,
+    /// Runs whose one victim was a machine that served others as a hop or a way in, and owned none of their actors.
+    pub bystanders: u64,
     pub simulated: Micros,
 }
 
@@ -53,6 +57,8 @@ impl Tally {
             overloaded: count(Code::Overloaded),
             denied: count(Code::Denied),
             backups: history.ending.backups.len() as u64,
+            mishaps: history.cluster.mishaps,
+            bystanders: history.victim.iter().filter(|victim| victim.is_bystander).count() as u64,
             simulated: history.cluster.now(),
         }
     }
@@ -66,14 +72,28 @@ impl Tally {
         self.overloaded += other.overloaded;
         self.denied += other.denied;
         self.backups += other.backups;
+        self.mishaps.frames_lost += other.mishaps.frames_lost;
+        self.mishaps.frames_late += other.mishaps.frames_late;
+        self.mishaps.gaps += other.mishaps.gaps;
+        self.bystanders += other.bystanders;
         self.simulated += other.simulated;
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { requests, steps_applied, trades_applied, views, errors, overloaded, denied, backups, simulated } =
-            self;
+        let Tally {
+            requests,
+            steps_applied,
+            trades_applied,
+            views,
+            errors,
+            overloaded,
+            denied,
+            backups,
+            simulated,
+            ..
+        } = self;
         let seconds = simulated / MS / 1000;
         write!(
             f,
@@ -82,6 +102,11 @@ impl fmt::Display for Tally {
         write!(
             f,
             " and {errors} errors ({overloaded} overloaded, {denied} denied) checked, in {seconds} simulated seconds"
+        )?;
+        let (Mishaps { frames_lost, frames_late, gaps }, bystanders) = (self.mishaps, self.bystanders);
+        write!(
+            f,
+            "; {frames_lost} frames lost, {frames_late} late, {gaps} gaps in the grid, {bystanders} bystanders failed"
         )
     }
 }

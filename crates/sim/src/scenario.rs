@@ -102,8 +102,12 @@ impl Scenario {
             175..225 => Trouble::Calm,
             _ => Trouble::Storm,
         };
-        let nodes = nodes.unwrap_or([4, 4, 5, 5, 5, 5, 6, 8, 9, 12][rng.usize(..10)]);
         // Machines that share a log are linked, so only eight or more have hops between them.
+        let sizes = match trouble {
+            Trouble::OneVictim => [4, 5, 5, 6, 8, 9, 12, 12, 12, 16],
+            _ => [4, 4, 5, 5, 5, 5, 6, 8, 9, 12],
+        };
+        let nodes = nodes.unwrap_or(sizes[rng.usize(..sizes.len())]);
         let machines = [nodes, nodes, nodes, (nodes / 2).max(4), rng.u32(1..=nodes)][rng.usize(..5)];
         let has_death = trouble == Trouble::Reshaping && rng.u8(..12) == 0;
         let (is_stormy, has_heat) = (trouble.is_stormy(), trouble == Trouble::Storm && rng.u8(..40) == 0);

@@ -119,7 +119,7 @@ fn span(ms: f64) -> Result<Micros, Error> {
 impl SimWorld {
     pub fn new(folder: &Path, apart: &[Name], seed: u64) -> SimWorld {
         SimWorld {
-            cluster: Cluster::ready(Setup { seed, ..Setup::with_map(lay_out(apart)) }),
+            cluster: Cluster::ready(Setup { seed, checks_contract: false, ..Setup::with_map(lay_out(apart)) }),
             folder: folder.to_owned(),
             apart: apart.to_vec(),
             region_to_set_apart: None,

@@ -1,7 +1,8 @@
-//! Promise 5: with one node paused, dead or cut off, only those who need its objects are delayed. They get an answer
-//! or a timeout by their deadline, and its objects answer again within a second.
+//! Promise 5: with one node or machine paused, dead or cut off, only those who need its objects are delayed. They get an
+//! answer or a timeout by their deadline, and its objects answer again within a second.
 //!
-//! The failed node is also a backup of other shards and may be the home of the script, and that excuses nothing.
+//! It is also a backup of other shards, and may be the home of the script, a hop on others' paths or a client's way in.
+//! That excuses nothing.
 
 use super::Verdict;
 use crate::faults::Victim;

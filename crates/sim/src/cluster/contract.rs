@@ -93,17 +93,20 @@ impl Contract {
         of_flow.max(self.all_reset_at.get(&flow.to).copied().unwrap_or(0))
     }
 
-    fn judge_arrival(&mut self, flow: Flow, serial: u64) -> Result<(), &'static str> {
+    /// Says whether the frame follows a gap.
+    fn judge_arrival(&mut self, flow: Flow, serial: u64) -> Result<bool, &'static str> {
         let at = self.next();
         let record = self.flows.entry(flow).or_default();
         if serial <= record.newest_arrived {
-            return (self.reset_at(flow) > serial).then_some(()).ok_or("came late or twice with no reset since");
+            return (self.reset_at(flow) > serial).then_some(false).ok_or("came late or twice with no reset since");
         }
         let lost = std::iter::from_fn(|| record.on_the_way.pop_front_if(|earlier| *earlier < serial)).last();
         record.on_the_way.pop_front_if(|next| *next == serial);
         (record.newest_arrived, record.newest_lost) = (serial, lost.unwrap_or(record.newest_lost));
         let arrived_at = std::mem::replace(&mut record.arrived_at, at);
-        (lost.is_none() || self.reset_at(flow) > arrived_at).then_some(()).ok_or("followed a gap with no reset")
+        (lost.is_none() || self.reset_at(flow) > arrived_at)
+            .then_some(lost.is_some())
+            .ok_or("followed a gap with no reset")
     }
 
     /// An end that has yet to be told of the loss of a frame up to `serial`.
@@ -122,6 +125,7 @@ impl Cluster {
     /// `sent_after` is by the receiver's clock.
     pub(super) fn judge_arrival(&mut self, flow: Flow, tag: Tag, sent_after: Micros) {
         let mut verdict = self.contract.judge_arrival(flow, tag.serial);
+        self.mishaps.gaps += u64::from(verdict == Ok(true));
         if let Address::Node(node) = flow.to
             && sent_after > self.machine(self.host(node).machine).clock.monotonic(tag.stamped_at)
         {

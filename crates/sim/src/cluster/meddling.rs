@@ -126,7 +126,6 @@ impl Cluster {
     }
 
     fn take_reset(&mut self, flow: Flow) {
-        self.mishaps.resets += 1;
         if self.setup.checks_contract {
             self.contract.note_reset(flow);
         }

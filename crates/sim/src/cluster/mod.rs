@@ -3,6 +3,7 @@
 //! Everything happens by taking the earliest event off one agenda, and all chance comes from one seeded generator, so
 //! the same calls give the same run. Nothing fails here by itself: a test or a fault schedule says what does.
 
+mod agenda;
 mod client;
 mod clock;
 mod contract;
@@ -27,6 +28,7 @@ pub use network::{Network, Weather};
 pub use packet::{Address, ClientIndex, MachineNumber, Packet};
 pub use requests::{create_op, event_op};
 
+use agenda::Agenda;
 use client::Client;
 use contract::{Contract, Tag};
 use fastrand::Rng;
@@ -118,14 +120,14 @@ pub fn node_on(id: NodeId, machine: u32) -> NodeInfo {
     NodeInfo { id, address, http, machine, zone: String::new(), cell: 0 }
 }
 
-/// How often the rare cases came up.
+/// How often the network's rare cases came up.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Mishaps {
-    /// By meddling.
+    /// By meddling. Those that came late or twice are among the lost.
     pub frames_lost: u64,
     pub frames_late: u64,
-    /// By the grid itself.
-    pub resets: u64,
+    /// Frames that followed others which the grid itself had lost.
+    pub gaps: u64,
 }
 
 enum Event {
@@ -177,8 +179,7 @@ pub struct Cluster {
     pub mishaps: Mishaps,
     now: Micros,
     rng: Rng,
-    agenda: BTreeMap<(Micros, u64), Event>,
-    events_made: u64,
+    agenda: Agenda<Event>,
     hosts: BTreeMap<NodeId, Host>,
     clients: Vec<Client>,
     machines: Vec<Machine>,
@@ -206,8 +207,7 @@ impl Cluster {
             mishaps: Mishaps::default(),
             now: setup.begins_at,
             rng: Rng::with_seed(setup.seed),
-            agenda: BTreeMap::new(),
-            events_made: 0,
+            agenda: Agenda::new(),
             hosts: BTreeMap::new(),
             clients: Vec::new(),
             machines: Vec::new(),
@@ -295,19 +295,18 @@ impl Cluster {
     }
 
     fn schedule(&mut self, time: Micros, event: Event) {
-        self.events_made += 1;
-        self.agenda.insert((time.max(self.now), self.events_made), event);
+        self.agenda.push(time.max(self.now), event);
     }
 
     fn run_next_before(&mut self, end: Micros) -> bool {
-        let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) else {
+        let Some((time, number, event)) = self.agenda.pop_until(end) else {
             self.now = self.now.max(end);
             return false;
         };
-        self.now = next.key().0;
+        self.now = time;
         // Tables that are made at different moments iterate in different orders, as they do on real servers.
-        repeat_hashes_from(self.setup.seed ^ next.key().1.rotate_left(32));
-        match next.remove() {
+        repeat_hashes_from(self.setup.seed ^ number.rotate_left(32));
+        match event {
             Event::Pipe { link, side } => self.move_pipe(link, side),
             Event::DialLate { link, is_last } => self.give_up_dial(link, is_last),
             Event::Delayed(flow, item) => self.end_delay(flow, *item),
