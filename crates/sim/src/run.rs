@@ -164,7 +164,11 @@ impl Run<'_> {
             return by("progress", Err("no shard leaves a hot node".into()));
         }
         if !self.scenario.trouble.is_stormy() {
-            // Ownership must have stopped moving, for the victim's objects to be the only ones delayed.
+            // Ownership must have stopped moving, for the victim's objects to be the only ones delayed. Uneven machines
+            // found some shards with two members on one, which the directory soon sets about changing.
+            if !self.scenario.nodes.is_multiple_of(self.scenario.machines) {
+                self.cluster.run_for(progress::PLANNING);
+            }
             by("progress", progress::await_preferred_owners(self.cluster))?;
         }
         Ok(())

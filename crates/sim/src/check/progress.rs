@@ -13,7 +13,7 @@ const RECOVERY: Micros = 10 * SECOND;
 /// Handlers may queue for a lock behind calls that each wait in a circle for their whole timeout.
 const DRAINING: Micros = 120 * SECOND;
 /// The director takes its next step within this time.
-const PLANNING: Micros = 3 * SECOND;
+pub const PLANNING: Micros = 3 * SECOND;
 
 pub fn await_ready(cluster: &mut Cluster) -> Verdict {
     require!(
