@@ -407,6 +407,24 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Holder", required: [id], properties: { id: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The id of the node that answers, and every node's address.
+      responses:
+        "200":
+          description: The nodes, up or not.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, nodes]
+                properties:
+                  node: { type: integer }
+                  nodes:
+                    type: array
+                    items: { type: object, required: [id, http], properties: { id: { type: integer }, http: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster:
     get:
       operationId: getCluster
@@ -418,10 +436,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, shards, map_version]
+                required: [nodes, shards, waiting, map_version]
                 properties:
                   nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
                   shards: { type: integer }
+                  waiting:
+                    type: array
+                    description: The shards that cannot serve, because two or more of their members are down.
+                    items:
+                      type: object
+                      required: [shard, down]
+                      properties: { shard: { type: integer }, down: { type: array, items: { type: integer } } }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/drain:
@@ -557,6 +582,7 @@ components:
       properties:
         id: { type: integer }
         up: { type: boolean }
+        waiting: { type: integer, description: How many of the waiting shards it is a member of. }
         draining: { type: boolean }
         replaced: { type: boolean, description: It has been down so long that its copies are rebuilt elsewhere. }
         http: { type: string }

@@ -1,12 +1,13 @@
 // The cluster's nodes. Every node is one square of the map, and the table holds only the first rows of the chosen
 // order, so the page costs about the same at 2,000 nodes as at five.
 
-import { get, repeat } from "./api.js";
+import { get, holder, repeat } from "./api.js";
+import { contact } from "./contact.js";
 import { card, clock, count, fill, h, input, note, problem, svg, table } from "./dom.js";
 
 /**
  * What a node reports. Counts are totals since it started, and a node that is down has none.
- * @typedef {{ id: number, up: boolean, ready?: boolean, http: string, zone: string } & Partial<Record<Figure, number>>} Report
+ * @typedef {{ id: number, up: boolean, ready?: boolean, waiting?: number, isOld?: boolean, http: string, zone: string } & Partial<Record<Figure, number>>} Report
  * @typedef {"owned" | "objects" | "requests" | "handlers_run" | "takeovers" | "replica_hits" | "replica_misses" | "cpu_s" | "memory_bytes" | "p50_ms" | "p99_ms"} Figure
  * @typedef {Report & Partial<Record<"requestRate" | "handlerRate" | "cpuPercent" | "memoryMb", number>>} NodeRow
  */
@@ -14,8 +15,9 @@ import { card, clock, count, fill, h, input, note, problem, svg, table } from ".
 const TABLE_ROWS = 50;
 const HISTORY_POINTS = 60;
 const EVENT_LINES = 50;
+const LISTED_SHARDS = 40;
 
-/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "http" | "zone">} Column */
+/** @typedef {Exclude<keyof NodeRow, "up" | "ready" | "isOld" | "http" | "zone">} Column */
 
 /** @type {[string, Column][]} */
 const COLUMNS = [
@@ -53,7 +55,28 @@ function withRates(now, before, seconds) {
 }
 
 /** @param {Report} node */
-const health = (node) => (!node.up ? "down" : node.ready === false ? "starting" : "up");
+function health({ up, isOld, waiting, ready }) {
+  if (!up) return "down";
+  if (isOld) return "unknown";
+  return waiting ? "waiting" : ready === false ? "starting" : "up";
+}
+
+/**
+ * @param {{ shard: number, down: number[] }[]} waiting
+ * @param {number} shards
+ */
+function describeWaiting(waiting, shards) {
+  const named = waiting
+    .slice(0, LISTED_SHARDS)
+    .map(({ shard }) => shard)
+    .join(", ");
+  const down = [...new Set(waiting.flatMap((shard) => shard.down))].sort((a, b) => a - b);
+  return problem(
+    `${count(waiting.length)} of ${count(shards)} shards wait, because too few of their copies are up: ` +
+      `${named}${waiting.length > LISTED_SHARDS ? " and others" : ""}. ` +
+      `Their objects answer again when nodes among ${down.slice(0, LISTED_SHARDS).join(", ")} come back.`,
+  );
+}
 
 /**
  * @param {Report} now
@@ -82,6 +105,7 @@ function sparkline(points) {
 
 /** @param {AbortSignal} signal */
 export function clusterPage(signal) {
+  if (holder().role !== "operator") return card("Cluster", null, note("This page needs an operator's token."));
   /** @type {Map<number, NodeRow>} */
   let nodes = new Map();
   /** @type {Map<string, number[]>} */
@@ -125,7 +149,7 @@ export function clusterPage(signal) {
       all.some((node) => node[key] !== undefined) ? tile(title, count(total(key)), total(key)) : tile(title, "–");
     fill(
       tiles,
-      tile("Nodes up", `${count(up)} of ${count(all.length)}`, up),
+      tile("Nodes up", `${contact.isLost ? "?" : count(up)} of ${count(all.length)}`, up),
       tile("Objects", count(total("objects")), total("objects")),
       rateTile("Requests a second", "requestRate"),
       rateTile("Handlers a second", "handlerRate"),
@@ -172,12 +196,9 @@ export function clusterPage(signal) {
     fill(rows, table(headings, cells, "No node matches."), rest);
   }
 
-  async function refresh() {
-    /** @type {{ nodes: Report[] }} */
-    const cluster = await get("/v1/cluster");
-    const seconds = (performance.now() - fetchedAt) / 1000;
-    fetchedAt = performance.now();
-    for (const node of cluster.nodes) {
+  /** @param {NodeRow[]} reports */
+  function showReports(reports) {
+    for (const node of reports) {
       const [tone, tag, text] = change(node, nodes.get(node.id)) ?? [];
       if (!tag) continue;
       calm.remove();
@@ -192,11 +213,25 @@ export function clusterPage(signal) {
       );
       events.children[EVENT_LINES]?.remove();
     }
-    nodes = new Map(cluster.nodes.map((node) => [node.id, withRates(node, nodes.get(node.id), seconds)]));
-    fill(banner);
+    nodes = new Map(reports.map((node) => [node.id, node]));
     showTiles();
     showMap();
     showRows();
+  }
+
+  // With the serving node gone, nothing is known of the others.
+  function markOld() {
+    showReports([...nodes.values()].map((node) => ({ ...node, up: node.up && node.id !== contact.node, isOld: true })));
+  }
+  addEventListener("contact-lost", markOld, { signal });
+
+  async function refresh() {
+    /** @type {{ nodes: Report[], shards: number, waiting: { shard: number, down: number[] }[] }} */
+    const { nodes: reports, shards, waiting } = await get("/v1/cluster");
+    fill(banner, waiting.length > 0 && describeWaiting(waiting, shards));
+    const seconds = (performance.now() - fetchedAt) / 1000;
+    fetchedAt = performance.now();
+    showReports(reports.map((node) => withRates(node, nodes.get(node.id), seconds)));
     // The serving node asks every other, so a large cluster is asked less often.
     return 1000 + 2 * nodes.size;
   }
@@ -205,7 +240,7 @@ export function clusterPage(signal) {
     filter.value = /** @type {HTMLElement} */ (target).dataset.node ?? "";
     showRows();
   });
-  void repeat(signal, refresh, (error) => fill(banner, problem(error)));
+  void repeat(signal, refresh, (error) => fill(banner, !contact.isLost && problem(error)));
   const middle = [card("Load", note("brighter is more CPU, red is down"), map), card("Failovers", null, calm, events)];
   const content = [tiles, h("div", { class: "columns wide-left" }, ...middle), card("Nodes", filter, rows)];
   return h("div", {}, banner, h("div", { class: "stack" }, ...content));

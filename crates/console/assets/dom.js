@@ -1,5 +1,7 @@
 // Builds elements. Text only ever becomes text nodes, so markup in a user's state or log is shown and never run.
 
+import { Unsettled } from "./api.js";
+
 /** @typedef {Node | string | number | null | false} Child */
 /** @typedef {Record<string, string | number | boolean | EventListener>} Attributes */
 
@@ -73,8 +75,31 @@ export function table(headings, rows, ifEmpty) {
 export const note = (...children) => h("p", { class: "note" }, ...children);
 
 /** @param {unknown} error */
-export const problem = (error) =>
-  h("p", { class: "problem", role: "alert" }, error instanceof Error ? error.message : String(error));
+export function problem(error) {
+  const text = h("p", { class: "problem", role: "alert" }, error instanceof Error ? error.message : String(error));
+  if (error instanceof Unsettled) {
+    const click = () => (error.forget(), fill(text, "The next try will be a new request, and may apply as well."));
+    text.append(" ", h("button", { type: "button", class: "quiet", click }, "Start afresh"));
+  }
+  return text;
+}
+
+/**
+ * Runs `step` with the controls disabled, unless an earlier one still has them.
+ * @param {(HTMLButtonElement | HTMLFieldSetElement)[]} controls
+ * @param {() => Promise<unknown>} step
+ */
+export async function whileBusy(controls, step) {
+  if (controls.some((control) => control.disabled)) return;
+  const focused = document.activeElement;
+  controls.forEach((control) => (control.disabled = true));
+  try {
+    await step();
+  } finally {
+    controls.forEach((control) => (control.disabled = false));
+    if (focused instanceof HTMLElement && document.activeElement === document.body) focused.focus();
+  }
+}
 
 /**
  * A form that shows what `submit` returns, or what it throws.
@@ -84,13 +109,17 @@ export const problem = (error) =>
 export function form(submit, ...children) {
   const outcome = h("output");
   /** @param {Event} event */
-  async function run(event) {
+  function run(event) {
     event.preventDefault();
-    try {
-      fill(outcome, await submit());
-    } catch (error) {
-      fill(outcome, problem(error));
-    }
+    const buttons = children.filter((child) => child instanceof HTMLButtonElement);
+    return whileBusy(buttons, async () => {
+      fill(outcome, note("Waiting for the answer…"));
+      try {
+        fill(outcome, await submit());
+      } catch (error) {
+        fill(outcome, problem(error));
+      }
+    });
   }
   return h("form", { submit: run }, ...children, outcome);
 }
@@ -118,7 +147,17 @@ export const count = (value) =>
   value.toLocaleString("en", { maximumFractionDigits: value < 1 ? 2 : value < 100 ? 1 : 0 });
 
 /** @param {number} unixMs */
-export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");
+export const dateAndTime = (unixMs) =>
+  new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+
+/**
+ * The time, with the date unless that is today's.
+ * @param {number} unixMs
+ */
+export function clock(unixMs) {
+  const date = new Date(unixMs);
+  return date.toDateString() === new Date().toDateString() ? date.toLocaleTimeString("en-GB") : dateAndTime(unixMs);
+}
 
 /** @param {Record<string, number>} items */
 export function itemChips(items) {

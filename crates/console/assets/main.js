@@ -1,7 +1,8 @@
 // Chooses the page from the URL's fragment. A page stops its streams and polling when its signal aborts.
 
-import { setToken, token } from "./api.js";
+import { ApiError, get, session, setToken, sleep, token } from "./api.js";
 import { clusterPage } from "./cluster.js";
+import { keepContact } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
 import { objectsPage } from "./objects.js";
 import { scriptsPage } from "./scripts.js";
@@ -14,17 +15,20 @@ const PAGES = new Map([
   ["scripts", scriptsPage],
   ["cluster", clusterPage],
 ]);
+const REFUSED = "That token was refused.";
+const RETRY_MS = 1000;
 
-const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-const signOut = /** @type {HTMLElement} */ (document.querySelector("#sign-out"));
-let shown = new AbortController();
+/** @param {string} selector */
+const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+const [main, signOut, who] = [find("main"), find("#sign-out"), find("#holder")];
+let [shown, signedIn] = [new AbortController(), new AbortController()];
 
-/** @param {boolean} refused */
-function signInPage(refused) {
+/** @param {string} refusal */
+function signInPage(refusal) {
   const field = input("Token", "Token", { type: "password", required: true });
   function signIn() {
     setToken(field.value.trim());
-    show();
+    void show();
     return null;
   }
   const hint = note(
@@ -32,15 +36,45 @@ function signInPage(refused) {
     h("code", {}, "lanternfall token"),
     ".",
   );
-  const content = [
-    hint,
-    form(signIn, field, h("button", {}, "Sign in")),
-    refused && problem("That token was refused."),
-  ];
+  const content = [hint, form(signIn, field, h("button", {}, "Sign in")), refusal !== "" && problem(refusal)];
   return h("div", { class: "narrow" }, card("Sign in", null, ...content));
 }
 
-function show(refused = false) {
+/**
+ * Asks whose the token is, until the node says or `signal` aborts.
+ * @param {AbortSignal} signal
+ */
+async function identify(signal) {
+  if (!/^[\w.-]+$/.test(token() ?? "")) {
+    return forgetToken(`${REFUSED} A token has only letters, digits and _ . - and no quotes or spaces.`);
+  }
+  fill(main, note("Signing in…"));
+  while (!signal.aborted) {
+    try {
+      const holder = await get("/v1/whoami");
+      if (signal.aborted) return;
+      session.holder = holder;
+      signedIn = new AbortController();
+      return keepContact(find("#notice"), signedIn.signal);
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error instanceof ApiError) return forgetToken(`${REFUSED} ${error.reason}`);
+      fill(main, problem(error));
+      await sleep(RETRY_MS);
+    }
+  }
+}
+
+/** @param {string} text */
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+async function show(refusal = "") {
   // A fragment never reaches a server or its logs. It is taken out of the address bar so that links can be shared.
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
   if (given) {
@@ -48,24 +82,45 @@ function show(refused = false) {
     history.replaceState(null, "", "#/world");
   }
   shown.abort();
-  shown = new AbortController();
-  const [, asked = "", subject = ""] = location.hash.split("/");
+  const { signal } = (shown = new AbortController());
+  const [, asked = "", ...subject] = location.hash.split("/");
   const name = PAGES.has(asked) ? asked : "world";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#/${name}` ? "page" : null;
   }
   signOut.hidden = !token();
-  const page = PAGES.get(name) ?? worldPage;
-  fill(main, token() ? page(shown.signal, decodeURIComponent(subject)) : signInPage(refused));
+  if (!session.holder) {
+    signedIn.abort();
+    fill(who);
+    if (token()) await identify(signal);
+    else fill(main, signInPage(refusal));
+  }
+  if (signal.aborted || !session.holder) return;
+  fill(who, h("b", {}, session.holder.name), " ", h("span", { class: "tag" }, session.holder.role));
+  fill(main, (PAGES.get(name) ?? worldPage)(signal, decoded(subject.join("/"))));
 }
 
-/** @param {boolean} refused */
-function forgetToken(refused) {
+/** @param {string} refusal */
+function forgetToken(refusal) {
   setToken(null);
-  show(refused);
+  void show(refusal);
 }
 
+/**
+ * An answer can come between the halves of a double click, or before a held key repeats. Those are one press.
+ * @param {Event} event
+ */
+function ignoreEcho(event) {
+  const isSecondClick = event instanceof MouseEvent && event.detail > 1 && event.target instanceof HTMLButtonElement;
+  const isHeldEnter = event instanceof KeyboardEvent && event.repeat && event.key === "Enter";
+  if (isSecondClick || (isHeldEnter && !(event.target instanceof HTMLTextAreaElement))) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+for (const kind of ["click", "keydown"]) addEventListener(kind, ignoreEcho, { capture: true });
 addEventListener("hashchange", () => show());
-addEventListener("token-refused", () => forgetToken(true));
-signOut.addEventListener("click", () => forgetToken(false));
-show();
+addEventListener("token-refused", () => forgetToken(REFUSED));
+signOut.addEventListener("click", () => forgetToken(""));
+void show();

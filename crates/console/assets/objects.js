@@ -1,14 +1,20 @@
 // The inspector: one object live, with its region, transfers, emits and log.
 
-import { call, get, repeat, url, watch } from "./api.js";
-import { card, clock, fill, form, h, input, itemChips, note, objectLink, problem, scriptLink, table } from "./dom.js";
+import { change, get, hasCode, holder, isId, repeat, url } from "./api.js";
+import { card, dateAndTime, fill, form, h, input, itemChips, note, objectLink } from "./dom.js";
+import { problem, scriptLink, table, whileBusy } from "./dom.js";
 import { logCard } from "./logs.js";
+import { watch } from "./watch.js";
 
-/** @import { Emit, WorldObject } from "./api.js" */
+/** @import { WorldObject } from "./api.js" */
 /** @typedef {{ with: string, gave: Record<string, number>, got: Record<string, number>, unix_ms: number }} Transfer */
 
 const PAGE_IDS = 200;
 const EMIT_LINES = 8;
+const ID_RULE = "An id is region:name or a bare name, in up to 128 letters, digits and _ . -";
+const AVATAR_RULE =
+  "An avatar or an offer needs a game server's or an operator's token. " +
+  "As a creator, try an offer in a .test.luau file, with `lanternfall test`.";
 
 /** @param {string} region */
 function regionList(region) {
@@ -19,7 +25,12 @@ function regionList(region) {
       /** @type {{ ids: string[] }} */
       const { ids } = await get(url`/v1/regions/${region}/objects?limit=${PAGE_IDS}&after=${after}`);
       list.append(...ids.map((id) => h("li", {}, objectLink(id))));
-      const next = h("button", { class: "quiet", click: () => load(ids[PAGE_IDS - 1]) }, "More");
+      /** @type {HTMLButtonElement} */
+      const next = h(
+        "button",
+        { class: "quiet", click: () => whileBusy([next], () => load(ids[PAGE_IDS - 1])) },
+        "More",
+      );
       fill(more, ids.length === PAGE_IDS && next, list.children.length === 0 && note(`Region ${region} is empty.`));
     } catch (error) {
       fill(more, problem(error));
@@ -30,44 +41,44 @@ function regionList(region) {
 }
 
 /**
- * Refuses a number that parsing may have rounded, since the server would never see its true digits.
- * @param {string} _key
- * @param {unknown} value
+ * A JSON object of the fields that are filled in. JSON goes as it was typed, since parsing would round large numbers.
+ * @param {Record<string, HTMLInputElement>} texts
+ * @param {Record<string, HTMLInputElement>} values
  */
-function exact(_key, value) {
-  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) {
-    throw new RangeError("a whole number of 2^53 or more cannot be held exactly; write it as a string, in quotes");
-  }
-  return value;
-}
-
-/** @param {HTMLInputElement} field */
-function jsonIn(field) {
-  try {
-    return field.value.trim() ? JSON.parse(field.value, exact) : undefined;
-  } catch (cause) {
-    const problem = cause instanceof RangeError ? "is invalid" : "is not JSON";
-    throw new Error(`${field.ariaLabel} ${problem}: ${cause}`, { cause });
-  }
+function bodyOf(texts, values) {
+  const members = Object.entries({ ...texts, ...values }).flatMap(([name, field]) => {
+    const typed = field.value.trim();
+    if (!typed) return [];
+    if (name in texts) return `"${name}":${JSON.stringify(typed)}`;
+    try {
+      JSON.parse(typed);
+    } catch (cause) {
+      throw new Error(`${field.ariaLabel} is not JSON: ${cause}`, { cause });
+    }
+    return `"${name}":${typed}`;
+  });
+  return `{${members.join(",")}}`;
 }
 
 /** @param {string} id */
 function eventForm(id) {
   const [name, avatar] = [input("Handler", "handler", { required: true }), input("Avatar", "avatar")];
   const [args, offer] = [input("Args", "args, as JSON"), input("Offer", 'offer: {"give": {"coins": 10}}')];
+  const isCreator = holder().role === "creator";
   async function send() {
-    const event = { avatar: avatar.value || undefined, args: jsonIn(args), offer: jsonIn(offer) };
-    const { result, version } = await call("POST", url`/v1/objects/${id}/events/${name.value}`, event);
+    if (isCreator && (avatar.value || offer.value)) throw new Error(`Nothing was sent. ${AVATAR_RULE}`);
+    const event = bodyOf({ avatar }, { args, offer });
+    const { result, version } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event);
     return h("pre", {}, `v${version}: ${JSON.stringify(result)}`);
   }
-  return form(send, name, avatar, args, offer, h("button", {}, "Send"));
+  return form(send, name, avatar, args, offer, h("button", {}, "Send"), isCreator && note(AVATAR_RULE));
 }
 
 /** @param {string} id */
 function createForm(id) {
   const [script, state] = [input("Script", "script"), input("State", "state, as JSON")];
   async function create() {
-    await call("PUT", url`/v1/objects/${id}`, { script: script.value || undefined, state: jsonIn(state) });
+    await change("PUT", url`/v1/objects/${id}`, bodyOf({ script }, { state }));
     return null;
   }
   return form(create, script, state, h("button", {}, "Spawn it"));
@@ -88,42 +99,97 @@ function describe({ script, creator, version, state, items }) {
 /**
  * @param {AbortSignal} signal
  * @param {string} id
+ * @param {HTMLElement} owner
  */
-function inspect(signal, id) {
-  const [body, owner, transfers] = [h("div"), h("span", { class: "note" }), h("div")];
-  const emits = h("ol", { class: "feed log" });
-  /** @param {Emit} emit */
-  function emit({ name, data }) {
-    emits.prepend(h("li", {}, h("span", { class: "tag" }, `emit ${name}`), h("span", {}, JSON.stringify(data))));
-    emits.children[EMIT_LINES]?.remove();
-  }
-  watch([id], signal, {
-    view: (_, object) =>
-      fill(body, ...(object ? describe(object) : [note("There is no such object."), createForm(id)])),
-    emit,
-    error: (error) => fill(body, problem(error)),
-  });
+function pollOwner(signal, id, owner) {
   async function refresh() {
     const { node, followers } = await get(url`/v1/objects/${id}/owner`);
     fill(owner, h("span", { class: "node" }, `node ${node}`), ` with copies on ${followers.join(", ")}`);
+    return 2000;
+  }
+  void repeat(signal, refresh, () => fill(owner, h("span", { class: "tag bad" }, "no owner answers")));
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} id
+ */
+function transfersCard(signal, id) {
+  const body = h("div");
+  async function refresh() {
     /** @type {{ transfers: Transfer[] }} */
-    const recent = await get(url`/v1/objects/${id}/transfers?limit=20`);
-    const rows = recent.transfers.map((one) => [
-      clock(one.unix_ms),
+    const { transfers } = await get(url`/v1/objects/${id}/transfers?limit=20`);
+    const rows = transfers.map((one) => [
+      dateAndTime(one.unix_ms),
       objectLink(one.with),
       itemChips(one.gave),
       itemChips(one.got),
     ]);
-    fill(transfers, table(["Time", "With", "Gave", "Got"], rows, "None yet."));
+    fill(body, table(["Time", "With", "Gave", "Got"], rows, "None yet."));
     return 2000;
   }
-  void repeat(signal, refresh, (error) => fill(transfers, problem(error)));
-  return [
-    card(id, owner, body),
-    card("Send an event", null, eventForm(id), emits),
-    card("Recent transfers", null, transfers),
-    logCard(signal, { object: id }),
+  const hidden = note("Only the object's creator and operators can see these.");
+  void repeat(signal, refresh, (error) => fill(body, hasCode(error, "denied") ? hidden : problem(error)));
+  return card("Recent transfers", null, body);
+}
+
+/** @param {string} id */
+function absenceCard(id) {
+  const { role } = holder();
+  const canSpawn = role === "operator" || (role === "creator" && id.includes(":"));
+  const text = id.includes(":")
+    ? "There is no such object."
+    : "There is no such object. The region of this name is on the left.";
+  return card(id, null, note(text), canSpawn && createForm(id));
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} id
+ */
+function inspect(signal, id) {
+  const [page, trouble, body] = [
+    h("div", { class: "stack" }, note("Looking…")),
+    h("div", { class: "banner" }),
+    h("div"),
   ];
+  const emits = h("ol", { class: "feed log" });
+  /** @type {boolean | undefined} */
+  let exists;
+  let cards = new AbortController();
+
+  /**
+   * @param {string} tone
+   * @param {string} tag
+   * @param {string} text
+   */
+  function tell(tone, tag, text) {
+    emits.prepend(h("li", {}, h("span", { class: `tag ${tone}` }, tag), h("span", {}, text)));
+    emits.children[EMIT_LINES]?.remove();
+  }
+
+  /** @param {WorldObject | null} object */
+  function view(object) {
+    fill(trouble);
+    if (object) fill(body, ...describe(object));
+    if (exists === (object !== null)) return;
+    exists = object !== null;
+    cards.abort();
+    cards = new AbortController();
+    if (!exists) return fill(page, absenceCard(id));
+    const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
+    pollOwner(life, id, owner);
+    const log = holder().role !== "game" && logCard(life, { object: id });
+    fill(page, card(id, owner, body), card("Send an event", null, eventForm(id), emits), transfersCard(life, id), log);
+  }
+
+  watch([id], signal, {
+    view: (_, object) => view(object),
+    emit: ({ name, data }) => tell("", `emit ${name}`, JSON.stringify(data)),
+    missed: () => emits.firstElementChild?.querySelector(".warn") || tell("warn", "gap", "Emits may be missing here."),
+    error: (error) => fill(trouble, problem(error)),
+  });
+  return h("div", {}, trouble, page);
 }
 
 /**
@@ -140,9 +206,11 @@ export function objectsPage(signal, id) {
     "Find",
     null,
     form(open, field, h("button", {}, "Open")),
-    id ? regionList(id.split(":")[0]) : null,
+    isId(id) ? regionList(id.split(":")[0]) : null,
   );
   const hint = note("Type an object's id, such as ", objectLink("market:stall"), ", or a region's name to list it.");
-  const content = id ? inspect(signal, id) : [card("Inspector", null, hint)];
-  return h("div", { class: "columns wide-right" }, finder, h("div", { class: "stack" }, ...content));
+  const content = isId(id)
+    ? inspect(signal, id)
+    : card("Inspector", null, id ? note(`${id} is not an id. ${ID_RULE}`) : hint);
+  return h("div", { class: "columns wide-right" }, finder, content);
 }

@@ -1,16 +1,20 @@
 // The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
 
-import { ApiError, call, get, repeat, url, watch } from "./api.js";
-import { card, clock, count, fill, h, itemChips, note, objectLink, problem } from "./dom.js";
+import { ApiError, change, get, hasCode, repeat, url } from "./api.js";
+import { card, clock, count, fill, h, itemChips, note, objectLink, problem, whileBusy } from "./dom.js";
 import { drawDoor, drawStage, drawStall } from "./drawings.js";
+import { watch } from "./watch.js";
 
-/** @import { Emit, WorldObject } from "./api.js" */
+/** @import { WorldObject } from "./api.js" */
+/** @import { Emit } from "./watch.js" */
 
 const [DOOR, STALL, PERFORMER, KEY] = ["gate:door", "market:stall", "stage:performer", "brass-key"];
 const LIGHTS = ["left-rig:light", "centre-rig:light", "right-rig:light"];
 const AVATARS = ["ada", "bo"];
 const EVERYTHING = [DOOR, STALL, PERFORMER, ...LIGHTS, ...AVATARS];
 const FEED_LINES = 7;
+/** The performer moves many times a second, so a light that is quiet for this long has stalled. */
+const STALLED_MS = 1500;
 
 /** @param {AbortSignal} signal */
 export function worldPage(signal) {
@@ -19,6 +23,8 @@ export function worldPage(signal) {
   const owners = new Map(EVERYTHING.map((id) => [id, h("span", { class: "node" }, "node ?")]));
   const details = new Map(EVERYTHING.map((id) => [id, h("div", { class: "detail", "data-object": id })]));
   const [stage, door, banner] = [drawStage(), drawDoor(), h("div", { class: "banner" })];
+  /** @type {Map<string, number>} */
+  const aimedAt = new Map(LIGHTS.map((id) => [id, performance.now()]));
   const invitation = h("li", { class: "note" }, "Touch the door or buy an apple, and see what each script read.");
   const feed = h("ol", { class: "feed", "aria-live": "polite" }, invitation);
 
@@ -57,21 +63,29 @@ export function worldPage(signal) {
         );
       }
     }
-    return h("button", { click }, caption);
+    /** @type {HTMLButtonElement} */
+    const button = h("button", { click: () => whileBusy([button], click) }, caption);
+    return button;
   }
 
   /** @param {string} avatar */
-  const touch = async (avatar) => (await call("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
+  const touch = async (avatar) => (await change("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
 
   /** @param {string} avatar */
   async function buy(avatar) {
     const offer = { give: { coins: objects.get(STALL)?.state.price }, want: { apple: 1 } };
-    return (await call("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
+    return (await change("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
   }
 
+  /** @type {string[] | null} Kept while its outcome is not known, so that trying again does not hand the key back. */
+  let handover = null;
   async function handOverKey() {
-    const [from, to] = objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed();
-    await call("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } });
+    const [from, to] = (handover ??= objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed());
+    await change("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } }).catch((error) => {
+      if (!hasCode(error, "timeout")) handover = null;
+      throw error;
+    });
+    handover = null;
     return `to ${to}`;
   }
 
@@ -106,9 +120,11 @@ export function worldPage(signal) {
     const light = stage.lights[LIGHTS.indexOf(id)];
     if (light && name === "aim") {
       light.aim(data.position);
+      aimedAt.set(id, performance.now());
       fill(detail(id), `read v${data.version}, `, h("b", {}, `${data.age_ms} ms old`));
     } else if (light && name === "dim") {
       light.aim(null);
+      aimedAt.delete(id);
       fill(detail(id), "has lost the performer");
     } else if (id === DOOR && name === "checked") {
       tell(
@@ -119,9 +135,19 @@ export function worldPage(signal) {
     }
   }
 
+  async function markStalledLights() {
+    for (const [id, at] of aimedAt) {
+      const quietMs = performance.now() - at;
+      if (quietMs < STALLED_MS) continue;
+      stage.lights[LIGHTS.indexOf(id)].aim(null);
+      fill(detail(id), h("span", { class: "tag bad" }, "stalled"), `no news for ${Math.round(quietMs / 1000)} s`);
+    }
+    return 500;
+  }
+
   async function findOwners() {
     for (const [id, badge] of owners) {
-      const { node } = await get(url`/v1/objects/${id}/owner`).catch(() => ({ node: "?" }));
+      const { node } = await get(url`/v1/objects/${id}/owner?timeout_ms=1000`).catch(() => ({ node: "?" }));
       fill(badge, `node ${node}`);
     }
     return 2000;
@@ -131,6 +157,7 @@ export function worldPage(signal) {
   const showError = (error) => fill(banner, problem(error));
   watch(EVERYTHING, signal, { view, emit, error: showError });
   void repeat(signal, findOwners, showError);
+  void repeat(signal, markStalledLights, showError);
 
   /**
    * @param {Element} picture

@@ -81,9 +81,19 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     let map = gateway.map().await?;
     let gathered = gateway.gather(&Question::Load).await?;
     let loads: Map<NodeId, NodeLoad> = gathered.loads.into_iter().map(|load| (load.id, load)).collect();
+    let (mut waiting, mut waits_at) = (Vec::new(), Map::<NodeId, usize>::default());
+    for shard in &map.shards {
+        let down = Vec::from_iter(shard.members.iter().filter(|member| !loads.contains_key(member)));
+        // An entry needs every voter but one.
+        if down.len() > 1 {
+            shard.members.iter().for_each(|member| *waits_at.entry(*member).or_default() += 1);
+            waiting.push(json!({ "shard": shard.id, "down": down }));
+        }
+    }
     let nodes = map.nodes.iter().map(|info| {
         let mut node = json!(info);
         node["up"] = loads.contains_key(&info.id).into();
+        node["waiting"] = waits_at.get(&info.id).copied().unwrap_or(0).into();
         node["draining"] = map.plan.draining.contains(&info.id).into();
         node["replaced"] = map.plan.down.contains(&info.id).into();
         if let (Value::Object(fields), Value::Object(load)) = (&mut node, json!(loads.get(&info.id))) {
@@ -91,7 +101,15 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         }
         node
     });
-    Ok(json!({ "nodes": nodes.collect::<Vec<_>>(), "shards": map.shards.len(), "map_version": map.version }))
+    let (nodes, shards) = (Vec::from_iter(nodes), map.shards.len());
+    Ok(json!({ "nodes": nodes, "shards": shards, "waiting": waiting, "map_version": map.version }))
+}
+
+/// Where else to ask. Any client of the binary protocol learns as much from the map.
+pub async fn nodes(caller: Caller) -> Answer<Json<Value>> {
+    let map = caller.gateway.map().await?;
+    let nodes = Vec::from_iter(map.nodes.iter().map(|node| json!({ "id": node.id, "http": node.http })));
+    Ok(Json(json!({ "node": caller.gateway.config.node, "nodes": nodes })))
 }
 
 /// Safe to repeat.

@@ -35,6 +35,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/tokens/{id}", delete(register::revoke))
         .route("/v1/tokens/{id}/rotate", post(register::rotate))
         .route("/v1/whoami", get(register::whoami))
+        .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route(gather::PATH, post(gather::answer_peer))

@@ -25,6 +25,7 @@ struct Node {
     id: u32,
     up: bool,
     ready: bool,
+    waiting: u64,
     http: String,
     owned: u64,
     objects: u64,
@@ -69,6 +70,8 @@ fn show_nodes(mut nodes: Vec<Node>, rows: usize) {
     let row = |node: &Node| {
         let state = if !node.up {
             "down"
+        } else if node.waiting > 0 {
+            "waiting"
         } else if node.ready {
             "up"
         } else {

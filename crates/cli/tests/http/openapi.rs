@@ -51,6 +51,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/tokens", "", ""),
         ("post", "/v1/tokens/{id}/rotate", "/v1/tokens/00000000000000fe/rotate", r#"{"role": "game", "name": "old"}"#),
         ("get", "/v1/whoami", "", ""),
+        ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
         ("get", "/metrics", "", ""),
         ("get", "/healthz", "", ""),

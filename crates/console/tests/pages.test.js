@@ -1,86 +1,11 @@
-// The console in a real browser, against `lanternfall demo`. With SCREENSHOTS set to a folder, it saves each page.
+// What each page shows.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { folder, inBrowser, lanternfall, openTab, press, see, signIn } from "./stage.js";
 
-/** @import { Browser, Page } from "playwright-core" */
-
-const PROGRAM = process.env.LANTERNFALL ?? fileURLToPath(new URL("../../../target/debug/lanternfall", import.meta.url));
 const MARKUP = `<img src=x onerror="document.title='run'"><b id="planted">bold</b>`;
-
-const folder = mkdtempSync(join(tmpdir(), "lanternfall-console-"));
-const clusterFile = join(folder, "cluster.json");
-const demo = spawn(PROGRAM, ["demo", "--port", "0", "--dir", folder], { stdio: ["ignore", "pipe", "inherit"] });
-const ended = once(demo, "exit");
-let link = "";
-/** @type {Browser} */
-let browser;
-
-/** @param {string[]} args */
-const lanternfall = (...args) => execFileSync(PROGRAM, [...args, "--cluster", clusterFile], { encoding: "utf8" });
-
-before(async () => {
-  for await (const line of createInterface(demo.stdout)) {
-    link = /http\S+#token=\S+/.exec(line)?.[0] ?? link;
-    if (line.startsWith("Ctrl-C")) break;
-  }
-  assert.ok(link, "the demo prints the console's link");
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-});
-
-after(async () => {
-  await browser?.close();
-  demo.kill();
-  await ended;
-  rmSync(folder, { recursive: true });
-});
-
-/**
- * A test in a signed-in page. It also fails on an uncaught error, a breach of the policy or a request to another host.
- * @param {string} name
- * @param {(page: Page, go: (route: string) => Promise<unknown>) => Promise<void>} body
- */
-function inBrowser(name, body) {
-  test(name, async () => {
-    const page = await browser.newPage({ viewport: { width: 1360, height: 812 } });
-    const { origin } = new URL(link);
-    /** @type {string[]} */
-    const faults = [];
-    page.on("pageerror", (error) => faults.push(error.message));
-    page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (request) => request.url().startsWith(origin) || faults.push(request.url()));
-    await page.goto(link);
-    try {
-      await body(page, (route) => page.goto(`${origin}/#/${route}`));
-    } finally {
-      if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
-      await page.close();
-    }
-    assert.deepEqual(faults, []);
-  });
-}
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
-
-/**
- * @param {Page} page
- * @param {string} selector
- * @param {string | RegExp} hasText
- */
-const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 inBrowser("the demo world is live", async (page) => {
   await see(page, '[data-object="left-rig:light"]', /read v\d+, \d+ ms old/);
@@ -165,11 +90,62 @@ inBrowser("an operator opens a creator's script from its object", async (page, g
   assert.match(await page.getByLabel("Source").inputValue(), /by mia/);
 });
 
-inBrowser("a wrong token is refused", async (page) => {
-  await press(page, "Sign out");
-  await page.getByLabel("Token").fill("wrong");
-  await press(page, "Sign in");
+inBrowser("a wrong token is refused on any page, and a good one is named", async (page, go) => {
+  await go("objects");
+  await signIn(page, "wrong");
   await see(page, ".problem", "That token was refused");
+  await page.getByLabel("Token").fill("“operator.quoted”");
+  await press(page, "Sign in");
+  await see(page, ".problem", "no quotes");
+  await page.getByLabel("Token").fill(lanternfall("token", "creator", "noor"));
+  await press(page, "Sign in");
+  await see(page, "#holder", "noor creator");
+});
+
+inBrowser("a creator is told who can make an offer", async (page, go) => {
+  await go("objects/market:stall");
+  await signIn(page, lanternfall("token", "creator", "noor"));
+  await page.getByLabel("Handler").fill("buy");
+  await page.getByLabel("Avatar").fill("ada");
+  await press(page, "Send");
+  await see(page, "output .problem", /needs a game server's.*lanternfall test/);
+  await see(page, ".note", "Only the object's creator and operators");
+});
+
+inBrowser("a region, a bad id and a missing object each get their own page", async (page, go) => {
+  const file = join(folder, "field.jsonl");
+  writeFileSync(file, Array.from({ length: 450 }, (_, at) => `{"id": "field:${at}"}`).join("\n"));
+  lanternfall("load", file);
+  for (const [subject, text] of [
+    ["ada,bo", "is not an id"],
+    ["%E0", "is not an id"],
+    ["field:none", "no such object"],
+    ["field", "The region of this name"],
+  ]) {
+    await go(`objects/${subject}`);
+    await see(page, ".note", text);
+    assert.equal(await page.locator("main .problem, main .node, main .chip").count(), 0);
+  }
+  await page
+    .getByRole("button", { name: "More" })
+    .evaluate((/** @type {HTMLElement} */ more) => (more.click(), more.click()));
+  await page.locator(".list li").nth(399).waitFor();
+  await press(page, "More");
+  await page.getByRole("button", { name: "More" }).waitFor({ state: "detached" });
+  assert.equal(await page.locator(".list li").count(), 450);
+  await go("objects/market:stall");
+  await see(page, "td", String(new Date().getFullYear()));
+});
+
+inBrowser("eight live tabs all stay live", async (page) => {
+  const tabs = [];
+  for (let count = 0; count < 7; count++) tabs.push(await openTab(page, count % 2 ? "world" : "objects/ada"));
+  const before = JSON.parse(lanternfall("get", "ada", "--json")).items.coins;
+  await press(tabs[5], "ada buys");
+  for (const tab of [page, ...tabs]) await see(tab, ".chip", new RegExp(`^${before - 10} coins`));
+  await page.close();
+  await press(tabs[5], "ada buys");
+  for (const tab of tabs) await see(tab, ".chip", new RegExp(`^${before - 20} coins`));
 });
 
 inBrowser("2,000 made-up nodes can be searched and sorted", async (page, go) => {
@@ -183,7 +159,7 @@ inBrowser("2,000 made-up nodes can be searched and sorted", async (page, go) => 
       const figures = { ready: true, owned: 4, objects: 200000, p50_ms: 2, p99_ms: at === 1233 ? 480 : 9, ...totals };
       return node.up ? { ...node, ...figures } : node;
     });
-    return route.fulfill({ json: { shards: 8000, nodes } });
+    return route.fulfill({ json: { shards: 8000, waiting: [], nodes } });
   });
   await go("cluster");
   await see(page, ".tile", "1,998 of 2,000");
@@ -195,14 +171,4 @@ inBrowser("2,000 made-up nodes can be searched and sorted", async (page, go) => 
   assert.deepEqual(await page.locator("td:first-child").allTextContents(), ["1999"]);
   await page.getByLabel("Filter nodes").fill("");
   await see(page, ".tile", /Requests a second[1-9]/);
-});
-
-// Last, because the node stays down.
-inBrowser("a failover shows on the cluster page", async (page, go) => {
-  await go("cluster");
-  await see(page, ".tile", "5 of 5");
-  process.kill(JSON.parse(readFileSync(clusterFile, "utf8")).nodes[2].pid, "SIGKILL");
-  await see(page, ".feed li", "node 3 stopped answering");
-  await see(page, ".feed li", /took over \d+ shard/);
-  await see(page, ".tile", "4 of 5");
 });

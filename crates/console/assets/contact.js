@@ -1,0 +1,57 @@
+// Notices when the node that serves the page stops answering, says so, and offers the others.
+
+import { get, repeat } from "./api.js";
+import { clock, fill, h } from "./dom.js";
+
+const PULSE_MS = 1000;
+const SILENCE_MS = 2500;
+const LINKS = 6;
+
+/** Also fires `contact-lost` on the window. */
+export const contact = { node: 0, isLost: false };
+
+/**
+ * @param {HTMLElement} notice
+ * @param {AbortSignal} signal
+ */
+export function keepContact(notice, signal) {
+  /** @type {{ id: number, http: string }[]} */
+  let nodes = [];
+  let heardAt = Date.now();
+
+  /** @param {boolean} isLost */
+  function mark(isLost) {
+    contact.isLost = document.body.classList.toggle("cut-off", isLost);
+    if (!isLost) fill(notice);
+  }
+
+  async function pulse() {
+    const response = await fetch("/healthz", { signal: AbortSignal.timeout(SILENCE_MS), cache: "no-store" });
+    if (!response.ok) throw new Error("the node's core is stuck");
+    heardAt = Date.now();
+    mark(false);
+    if (nodes.length === 0) ({ node: contact.node, nodes } = await get("/v1/nodes"));
+    return PULSE_MS;
+  }
+
+  function lose() {
+    if (contact.isLost) return;
+    mark(true);
+    const others = nodes.filter(({ id, http }) => id !== contact.node && /^https?:\/\//.test(http));
+    const links = others
+      .filter((_, at) => at % Math.ceil(others.length / LINKS) === 0)
+      .map(({ id, http }) => {
+        const link = h("a", { href: `${http}/${location.hash}` }, `node ${id}`);
+        // The page may change while the node is away.
+        link.addEventListener("click", () => (link.href = `${http}/${location.hash}`));
+        return link;
+      });
+    const who = contact.node ? `Node ${contact.node}, which serves this page,` : "The node that serves this page";
+    const text = `${who} is down or out of reach. What you see is from ${clock(heardAt)}.`;
+    fill(notice, h("b", {}, text), links.length > 0 && h("span", {}, "Go on at"), ...links);
+    dispatchEvent(new Event("contact-lost"));
+  }
+
+  signal.addEventListener("abort", () => mark(false));
+  void repeat(signal, pulse, lose);
+}

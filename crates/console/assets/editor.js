@@ -1,0 +1,170 @@
+// One script's editor. It always says how its text stands to the deployed code, and drops no edit without asking.
+
+import { change, get, hasCode, repeat, url } from "./api.js";
+import { card, fill, h, note, problem, whileBusy } from "./dom.js";
+import { draftOf } from "./drafts.js";
+
+/** @import { Draft } from "./drafts.js" */
+
+const POLL_MS = 2000;
+const TEMPLATE = `local script = {}
+
+function script.touch(self, event)
+    self.state.touches = (self.state.touches or 0) + 1
+    return \`touched {self.state.touches} times\`
+end
+
+return script
+`;
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} name
+ * @param {string} creator
+ * @param {() => void} onChange Called when the script has been deployed or deleted.
+ */
+export function editor(signal, name, creator, onChange) {
+  const [path, query] = [url`/v1/scripts/${name}`, url`?creator=${creator}`];
+  const text = h("textarea", { "aria-label": "Source", spellcheck: "false", wrap: "off", disabled: true });
+  const gutter = h("div", { class: "gutter", "aria-hidden": "true" });
+  const [standing, outcome] = [h("div"), h("div")];
+  const stored = draftOf(`${creator}/${name}`);
+  let draft = stored.read();
+  /** @type {string | null} */
+  let deployed = null;
+  /** Counts this tab's changes, so that a read which began before one is not believed. */
+  let changes = 0;
+
+  function numberLines(badLine = 0) {
+    const lines = text.value.split("\n");
+    text.rows = lines.length + 1;
+    fill(gutter, ...lines.map((_, at) => h("div", { class: at + 1 === badLine && "bad" }, String(at + 1))));
+  }
+
+  const isOutdated = () => draft !== null && draft.base !== deployed;
+
+  function show() {
+    const source = draft?.text ?? deployed ?? TEMPLATE;
+    if (text.value !== source) {
+      text.value = source;
+      numberLines();
+    }
+    const [tone, tag, meaning] = isOutdated()
+      ? ["bad", "outdated", "The deployed code has changed since you began these edits."]
+      : draft
+        ? ["warn", "unsaved", "You have changes that are not deployed. Ctrl+S deploys them."]
+        : deployed === null
+          ? ["", "new", "A new script. Deploy it, then spawn an object that uses it."]
+          : ["good", "live", "This is the deployed code."];
+    fill(standing, note(h("span", { class: `tag ${tone}` }, tag), ` ${meaning}`));
+  }
+
+  /** @param {Draft | null} next */
+  function keep(next) {
+    draft = next?.text === deployed ? null : next;
+    show();
+    try {
+      stored.write(draft);
+      onbeforeunload = null;
+    } catch {
+      fill(outcome, problem("This browser has no room to keep your edits. Deploy them before you leave."));
+      onbeforeunload = (event) => event.preventDefault();
+    }
+  }
+
+  async function refresh(isOwnDoing = false) {
+    const before = changes;
+    const found = await get(path + query).catch((error) =>
+      hasCode(error, "not_found") ? null : Promise.reject(error),
+    );
+    if (signal.aborted || (!isOwnDoing && (before !== changes || buttons.disabled))) return POLL_MS;
+    const source = found?.source.replace(/\r\n?/g, "\n") ?? null;
+    if (!isOwnDoing && !text.disabled && source !== deployed)
+      fill(outcome, note("It was changed from somewhere else."));
+    [deployed, text.disabled, buttons.hidden] = [source, false, false];
+    // A deploy whose answer was lost, or that another tab made, has saved the draft.
+    if (draft?.text === deployed) keep(null);
+    show();
+    return POLL_MS;
+  }
+
+  /**
+   * @param {string} doing
+   * @param {() => Promise<string | null>} step Returns what to say if it worked.
+   */
+  const attempt = (doing, step) =>
+    whileBusy([buttons], async () => {
+      fill(outcome, note(doing));
+      try {
+        fill(outcome, note(await step()));
+        numberLines();
+      } catch (error) {
+        fill(outcome, problem(error));
+        numberLines(Number(/:(\d+):/.exec(String(error))?.[1]));
+      }
+      changes += 1;
+      onChange();
+    });
+
+  async function deploy() {
+    if (isOutdated() && !confirm("Someone has changed this script since you began. Replace their code?")) return null;
+    const source = text.value;
+    const { hash } = await change("PUT", path + query, source, stored.key);
+    deployed = source;
+    // The user may have left the page, and gone on editing in another.
+    const newest = signal.aborted ? stored.read() : draft;
+    keep(newest && { text: newest.text, base: source });
+    return `Deployed ${hash.slice(0, 12)}. Objects keep their state, and running handlers finish on the old code.`;
+  }
+
+  async function rollBack() {
+    const { hash } = await change("POST", `${path}/rollback${query}`, undefined, stored.key);
+    await refresh(true);
+    return `Rolled back to ${hash.slice(0, 12)}.`;
+  }
+
+  function discard() {
+    if (!draft || !confirm("Discard your changes? They cannot be brought back.")) return;
+    keep(null);
+    fill(outcome);
+  }
+
+  function edited() {
+    if (!buttons.disabled && !outcome.querySelector(".problem")) fill(outcome);
+    keep({ text: text.value, base: draft ? draft.base : deployed });
+    numberLines();
+  }
+
+  const buttons = h(
+    "fieldset",
+    { class: "row", hidden: true },
+    h("button", { class: "quiet", click: discard }, "Discard changes"),
+    h("button", { class: "quiet", click: () => attempt("Rolling back…", rollBack) }, "Roll back"),
+    h("button", { click: () => attempt("Deploying…", deploy) }, "Deploy"),
+  );
+  text.addEventListener("input", edited);
+  text.addEventListener("keydown", (event) => {
+    if (event.key === "s" && (event.ctrlKey || event.metaKey)) {
+      event.preventDefault();
+      void attempt("Deploying…", deploy);
+    } else if (event.key === "Tab" && !event.shiftKey) {
+      event.preventDefault();
+      text.setRangeText("    ", text.selectionStart, text.selectionStart, "end");
+      edited();
+    }
+  });
+  /** @param {StorageEvent} event */
+  function followOtherTab({ key }) {
+    if (key !== stored.key) return;
+    draft = stored.read();
+    if (!text.disabled) show();
+  }
+  addEventListener("storage", followOtherTab, { signal });
+  void repeat(signal, refresh, (error) => fill(standing, problem(error)));
+  return card(
+    name,
+    buttons,
+    h("div", { class: "editor" }, gutter, text),
+    h("div", { role: "status" }, standing, outcome),
+  );
+}

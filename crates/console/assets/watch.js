@@ -1,0 +1,126 @@
+// Live views and emits. A browser allows six connections to a host, so the tabs that hold one token share one stream.
+//
+// Each tab that is showing says now and then which objects it wants. The one that holds the lock streams them all and
+// passes on what it hears. A newcomer makes it connect again, which brings everyone a fresh view.
+
+import { ApiError, holder, repeat, request } from "./api.js";
+
+/** @import { WorldObject } from "./api.js" */
+/** @typedef {{ id: string, name: string, data: any }} Emit */
+/** @typedef {{ kind: string, data?: any }} Message */
+
+const ASK_MS = 1000;
+const FORGET_MS = 5000;
+/** The node sends a comment each second on a quiet stream. */
+const SILENCE_MS = 4000;
+const RECONNECT_MS = 500;
+
+/**
+ * @param {string[]} ids
+ * @param {AbortController} stop
+ * @param {(message: Message) => void} tell
+ */
+async function stream(ids, stop, tell) {
+  let silence = setTimeout(() => stop.abort(), SILENCE_MS);
+  try {
+    const { body } = await request("/v1/watch", { method: "POST", body: JSON.stringify({ ids }), signal: stop.signal });
+    tell({ kind: "opened" });
+    const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
+    let [rest, kind] = ["", ""];
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      clearTimeout(silence);
+      silence = setTimeout(() => stop.abort(), SILENCE_MS);
+      const lines = (rest + chunk.value).split("\n");
+      rest = lines.pop() ?? "";
+      for (const line of lines) {
+        if (line.startsWith("event:")) kind = line.slice("event:".length).trim();
+        if (line.startsWith("data:")) tell({ kind, data: JSON.parse(line.slice("data:".length)) });
+      }
+    }
+  } finally {
+    clearTimeout(silence);
+  }
+}
+
+/**
+ * Streams for all tabs, until `signal` aborts.
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+async function lead(name, signal) {
+  const channel = new BroadcastChannel(name);
+  /** @type {Map<string, { ids: string[], at: number }>} */
+  const wishes = new Map();
+  let stop = new AbortController();
+  channel.onmessage = (/** @type {MessageEvent<Message>} */ { data: { kind, data } }) => {
+    if (kind !== "wish") return;
+    const isNew = !wishes.has(data.tab);
+    wishes.set(data.tab, { ids: data.ids, at: performance.now() });
+    const gone = [...wishes].filter(([, { at }]) => performance.now() - at > FORGET_MS);
+    gone.forEach(([tab]) => wishes.delete(tab));
+    if (isNew) stop.abort();
+  };
+  signal.addEventListener("abort", () => stop.abort());
+  channel.postMessage({ kind: "roll-call" });
+  while (!signal.aborted) {
+    const ids = [...new Set([...wishes.values()].flatMap((wish) => wish.ids))];
+    const ended = (stop = new AbortController());
+    // A node that is gone is the page's own news, so only its refusals are passed on.
+    const report = (/** @type {unknown} */ error) =>
+      error instanceof ApiError &&
+      channel.postMessage({ kind: "error", data: { error: { code: error.code, message: error.reason } } });
+    if (ids.length > 0) await stream(ids, ended, (message) => channel.postMessage(message)).catch(report);
+    await new Promise((resolve) => {
+      ended.signal.addEventListener("abort", resolve);
+      setTimeout(resolve, ended.signal.aborted ? 0 : RECONNECT_MS);
+    });
+  }
+  channel.close();
+}
+
+/**
+ * @param {string[]} ids Well-formed ones, since a bad one would end the stream for every tab.
+ * @param {AbortSignal} signal
+ * @param {object} on
+ * @param {(id: string, object: WorldObject | null) => void} on.view
+ * @param {(emit: Emit) => void} on.emit
+ * @param {() => void} [on.missed]
+ * @param {(error: unknown) => void} on.error
+ */
+export function watch(ids, signal, on) {
+  const name = `lanternfall-watch/${holder().id}`;
+  const channel = new BroadcastChannel(name);
+  let tab = crypto.randomUUID();
+  /** @type {Map<string, number>} */
+  const versions = new Map();
+  const wish = () => document.hidden || channel.postMessage({ kind: "wish", data: { tab, ids } });
+
+  channel.onmessage = (/** @type {MessageEvent<Message>} */ { data: { kind, data } }) => {
+    if (kind === "roll-call") wish();
+    if (kind === "error") on.error(new ApiError(data.error));
+    if (kind === "opened" && versions.size > 0) on.missed?.();
+    if (!ids.includes(data?.id)) return;
+    if (kind === "view" && data.version >= (versions.get(data.id) ?? 0)) {
+      versions.set(data.id, data.version);
+      on.view(data.id, "state" in data ? data : null);
+    }
+    if (kind === "emit") on.emit(data);
+    if (kind === "missed") on.missed?.();
+  };
+  signal.addEventListener("abort", () => channel.close());
+
+  // A browser slows or freezes a hidden tab, so only one that is showing may lead.
+  let showing = new AbortController();
+  function standForLeader() {
+    showing.abort();
+    if (document.hidden) return;
+    [showing, tab] = [new AbortController(), crypto.randomUUID()];
+    const term = AbortSignal.any([signal, showing.signal]);
+    navigator.locks
+      .request(name, { signal: term }, () => lead(name, term))
+      .catch((error) => term.aborted || on.error(error));
+  }
+  document.addEventListener("visibilitychange", standForLeader, { signal });
+  standForLeader();
+  void repeat(signal, async () => (wish(), ASK_MS), on.error);
+}

@@ -1,0 +1,159 @@
+// Nothing that a user does is applied twice, lost, or shown to the next user.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { folder, inBrowser, lanternfall, openTab, press, see, signIn } from "./stage.js";
+
+/** @import { Page } from "playwright-core" */
+
+const edition = (/** @type {number} */ number) => `return { edition = function() return ${number} end }`;
+
+/** @param {string} name @param {string} source */
+function deploy(name, source) {
+  writeFileSync(join(folder, `${name}.luau`), source);
+  lanternfall("deploy", join(folder, `${name}.luau`));
+}
+
+/** The first click is answered before the second comes. @param {Page} page @param {string} name @param {string} done */
+async function doubleClick(page, name, done) {
+  await page.getByRole("button", { name, exact: true }).hover();
+  for (const clickCount of [1, 2]) {
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+    await see(page, "main", done);
+  }
+}
+
+/** Holds the next matching request back until the returned function is called. @param {Page} page @param {string} method */
+async function holdBack(page, method) {
+  let release = () => {};
+  const released = new Promise((resolve) => (release = () => resolve(null)));
+  await page.route("**/v1/**", async (route) => {
+    if (route.request().method() === method && !route.request().url().endsWith("/watch")) await released;
+    await route.continue();
+  });
+  return release;
+}
+
+/** @param {Page} page @param {(route: string) => Promise<unknown>} go @param {string} buyer */
+async function preparePurchase(page, go, buyer) {
+  await go("objects/market:stall");
+  await page.getByLabel("Handler").fill("buy");
+  await page.getByLabel("Avatar").fill(buyer);
+  await page.getByLabel("Offer").fill('{"give": {"coins": 10}, "want": {"apple": 1}}');
+}
+
+const apples = (/** @type {string} */ id) => JSON.parse(lanternfall("get", id, "--json")).items.apple;
+
+inBrowser("a double click buys once", async (page, go) => {
+  lanternfall("spawn", "cy", "--item", "coins=100");
+  await preparePurchase(page, go, "cy");
+  await doubleClick(page, "Send", "enjoy");
+  await see(page, "td", "cy");
+  assert.equal(apples("cy"), 1);
+});
+
+inBrowser("a purchase whose answer is lost is made once, even across a reload", async (page, go) => {
+  lanternfall("spawn", "di", "--item", "coins=100");
+  await preparePurchase(page, go, "di");
+  await page.route("**/events/buy", async (route) => (await route.fetch(), route.abort()), { times: 1 });
+  await press(page, "Send");
+  await see(page, "output .problem", "may still apply");
+  await page.reload();
+  await preparePurchase(page, go, "di");
+  for (const bought of [1, 2]) {
+    await Promise.all([page.waitForResponse("**/events/buy"), press(page, "Send")]);
+    assert.equal(apples("di"), bought);
+  }
+});
+
+inBrowser("a slow event shows that it waits, and then that it may apply", async (page, go) => {
+  deploy("sloth", "return { nap = function(_, event) world.sleep(event.args) return event.args end }");
+  lanternfall("spawn", "tree:sloth", "--script", "sloth");
+  await go("objects/tree:sloth");
+  await page.getByLabel("Handler").fill("nap");
+  await page.getByLabel("Args").fill("1");
+  await press(page, "Send");
+  await see(page, "output pre", /: 1$/);
+  await page.getByLabel("Args").fill("7000");
+  await press(page, "Send");
+  assert.equal(await page.locator("form:has([aria-label=Args]) output").textContent(), "Waiting for the answer…");
+  await see(page, "output .problem", "may still apply");
+  await press(page, "Send");
+  await see(page, "output pre", /: 7000$/);
+});
+
+inBrowser("a large number is not rounded on its way", async (page, go) => {
+  await go("objects/gate:door");
+  await page.getByLabel("Handler").fill("touch");
+  await page.getByLabel("Args").fill("9007199254740993");
+  await press(page, "Send");
+  await see(page, "output .problem", "9007199254740993");
+});
+
+inBrowser("a double click rolls back once", async (page, go) => {
+  [1, 2].forEach((number) => deploy("gazette", edition(number)));
+  lanternfall("spawn", "kiosk:gazette", "--script", "gazette");
+  await go("scripts/gazette");
+  await see(page, "[role=status]", "This is the deployed code");
+  await doubleClick(page, "Roll back", "Rolled back");
+  await page.reload();
+  await see(page, "[role=status]", "This is the deployed code");
+  assert.equal(await page.getByLabel("Source").inputValue(), edition(1));
+});
+
+inBrowser("edits outlive the tab, are found by a link, and go only when the user agrees", async (page, go) => {
+  deploy("diary", edition(1));
+  await go("scripts/diary");
+  await page.getByLabel("Source").fill(edition(2));
+  const tab = await openTab(page, "scripts/operator%2Fdiary");
+  await page.close();
+  await see(tab, "[role=status]", "not deployed");
+  tab.once("dialog", (dialog) => dialog.dismiss());
+  await press(tab, "Discard changes");
+  assert.equal(await tab.getByLabel("Source").inputValue(), edition(2));
+  tab.once("dialog", (dialog) => dialog.accept());
+  await press(tab, "Discard changes");
+  assert.equal(await tab.getByLabel("Source").inputValue(), edition(1));
+});
+
+inBrowser("what is typed during a slow deploy is kept", async (page, go) => {
+  await go("scripts/novel");
+  const [source, release] = [page.getByLabel("Source"), await holdBack(page, "PUT")];
+  await source.fill(edition(1));
+  await press(page, "Deploy");
+  await source.fill(edition(2));
+  release();
+  await see(page, "[role=status]", /not deployed.*Deployed/);
+  await page.reload();
+  await see(page, "[role=status]", "not deployed");
+  assert.equal(await source.inputValue(), edition(2));
+});
+
+inBrowser("a deploy from elsewhere is followed, or marks the edits as outdated", async (page, go) => {
+  deploy("wiki", edition(1));
+  await go("scripts/wiki");
+  await see(page, "[role=status]", "This is the deployed code");
+  deploy("wiki", edition(2));
+  await see(page, "[role=status]", "changed from somewhere else");
+  assert.equal(await page.getByLabel("Source").inputValue(), edition(2));
+  await page.getByLabel("Source").fill(edition(3));
+  deploy("wiki", edition(4));
+  await see(page, "[role=status]", "outdated");
+  page.once("dialog", (dialog) => dialog.accept());
+  await press(page, "Deploy");
+  await see(page, "[role=status]", /deployed code.*Deployed/);
+});
+
+inBrowser("one creator's draft is not shown to the next", async (page, go) => {
+  const [mia, noor] = ["mia", "noor"].map((name) => lanternfall("token", "creator", name));
+  await go("scripts/plan");
+  await signIn(page, mia);
+  await page.getByLabel("Source").fill("-- mia's secret");
+  await signIn(page, noor);
+  await see(page, "[role=status]", "A new script");
+  assert.doesNotMatch(await page.getByLabel("Source").inputValue(), /secret/);
+  await signIn(page, mia);
+  await see(page, "[role=status]", "not deployed");
+});

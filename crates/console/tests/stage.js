@@ -1,0 +1,114 @@
+// Gives a test file its own `lanternfall demo` and a real browser. With SCREENSHOTS set to a folder, it saves each page.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+/** @import { Browser, Page } from "playwright-core" */
+
+const PROGRAM = process.env.LANTERNFALL ?? fileURLToPath(new URL("../../../target/debug/lanternfall", import.meta.url));
+
+export const folder = mkdtempSync(join(tmpdir(), "lanternfall-console-"));
+const clusterFile = join(folder, "cluster.json");
+const demo = spawn(PROGRAM, ["demo", "--port", "0", "--dir", folder], { stdio: ["ignore", "pipe", "inherit"] });
+const ended = once(demo, "exit");
+let link = "";
+/** @type {Browser} */
+let browser;
+
+/** @param {string[]} args */
+export const lanternfall = (...args) =>
+  execFileSync(PROGRAM, [...args, "--cluster", clusterFile], { encoding: "utf8" });
+
+before(async () => {
+  for await (const line of createInterface(demo.stdout)) {
+    link = /http\S+#token=\S+/.exec(line)?.[0] ?? link;
+    if (line.startsWith("Ctrl-C")) break;
+  }
+  assert.ok(link, "the demo prints the console's link");
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+});
+
+after(async () => {
+  await browser?.close();
+  demo.kill();
+  await ended;
+  rmSync(folder, { recursive: true });
+});
+
+/**
+ * A test in a signed-in page. It also fails on an uncaught error, a breach of the policy or a request to another host.
+ * @param {string} name
+ * @param {(page: Page, go: (route: string) => Promise<unknown>) => Promise<void>} body
+ */
+export function inBrowser(name, body) {
+  test(name, async () => {
+    const context = await browser.newContext({ viewport: { width: 1360, height: 812 } });
+    const page = await context.newPage();
+    const { origin } = new URL(link);
+    /** @type {string[]} */
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
+    page.on("request", (request) => request.url().startsWith(origin) || faults.push(request.url()));
+    await page.goto(link);
+    try {
+      await body(page, (route) => page.goto(`${origin}/#/${route}`));
+    } finally {
+      if (process.env.SCREENSHOTS && !page.isClosed())
+        await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+      await context.close();
+    }
+    assert.deepEqual(faults, []);
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+/**
+ * @param {Page} page
+ * @param {string} selector
+ * @param {string | RegExp} hasText
+ */
+export const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/**
+ * Another tab of the same browser, signed in as the operator.
+ * @param {Page} page
+ * @param {string} route
+ */
+export async function openTab(page, route) {
+  const tab = await page.context().newPage();
+  await tab.goto(link);
+  await tab.goto(`${new URL(link).origin}/#/${route}`);
+  return tab;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} token
+ */
+export async function signIn(page, token) {
+  await press(page, "Sign out");
+  await page.getByLabel("Token").fill(token);
+  await press(page, "Sign in");
+}
+
+/**
+ * @param {number} id
+ * @param {NodeJS.Signals} signal
+ */
+export const signalNode = (id, signal) =>
+  process.kill(JSON.parse(readFileSync(clusterFile, "utf8")).nodes[id - 1].pid, signal);

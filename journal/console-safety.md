@@ -1,0 +1,13 @@
+# A console that neither repeats nor loses a change
+
+**Problem.** In Chromium, a double click on Send bought twice, a double click on Roll back undid itself, edits vanished in four ways, and one
+creator's draft was shown to the next. Six open tabs froze the console, since each held one of the browser's six connections to the node.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What stops a double click? | Only disabling the button while it waits. On a local cluster the answer comes between the two clicks. | That, and ignoring a click that the browser counts as the second of a pair |
+| When does a key last? | One for each form until it is edited, which makes a second, wanted purchase impossible | From the first try until a definite answer, in the tab's storage, so it outlives a reload |
+| Where do drafts live? | The tab's storage with a question on leaving, which a crash ignores | The browser's storage, under the holder's role and name. Signing out keeps them, because losing work is the worse surprise. |
+| How do many tabs stay live? | Closing a hidden tab's stream, which fails for windows side by side. Polling, which has no emits. HTTP/2, which browsers offer only with TLS. A shared worker, which the page's Trusted Types policy forbids. | The tabs elect a leader with a Web Lock, and it passes one stream on over a broadcast channel. |
+
+Tabs with different tokens cannot share a stream, so six of those still use up the connections.
