@@ -58,7 +58,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Demo(args) => demo::run(args),
-        Command::Check(args) => creator::with_room_to_compile(|| creator::check::run(args)),
+        Command::Check(args) => creator::check::run(args),
         Command::Test(args) => creator::with_room_to_compile(|| creator::test::run(args)),
         Command::Types => creator::print_types(),
         Command::Everyday(command) => return everyday::run(command),

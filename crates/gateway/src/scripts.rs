@@ -6,7 +6,8 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
+use lanternfall_model::source::{Bundler, own_text};
+use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, script_object_id};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -39,9 +40,12 @@ pub async fn deploy(mut caller: Caller, Path(name): Path<String>, Query(whose): 
     let source = str::from_utf8(without_bom(&body))
         .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?
         .replace("\r\n", "\n");
-    if source.len() > limits::SOURCE_BYTES {
-        Err(Code::Limit.because(format!("the script's source is larger than {} bytes", limits::SOURCE_BYTES)))?;
+    let mut bundler = Bundler::new(&name, &source)?;
+    while let Some(module) = bundler.wanted() {
+        let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
+        bundler.add(own_source(&caller, &id).await.as_deref().map_err(Error::clone))?;
     }
+    let source = bundler.finish();
     caller.change(&id, Op::Deploy { source }, |reply| show(&name, reply)).await
 }
 
@@ -52,8 +56,14 @@ pub async fn rollback(mut caller: Caller, Path(name): Path<String>, Query(whose)
 
 pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
     let id = script_id(&mut caller, &name, whose)?;
-    match caller.read(&id, Op::Source).await? {
-        Reply::Result { result, .. } => Ok(Json(json!({ "name": name, "source": result }))),
-        _ => Err(unexpected().into()),
+    Ok(Json(json!({ "name": name, "source": own_source(&caller, &id).await? })))
+}
+
+/// Without the modules that were deployed with it.
+async fn own_source(caller: &Caller, id: &Name) -> Result<String, Error> {
+    match caller.read(id, Op::Source).await? {
+        Reply::Result { result, .. } => result.to_json().as_str().map(|bundle| own_text(bundle).into()),
+        _ => None,
     }
+    .ok_or_else(unexpected)
 }

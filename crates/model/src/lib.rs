@@ -12,6 +12,7 @@ mod name;
 pub mod packed;
 pub mod protocol;
 mod routes;
+pub mod source;
 pub mod tokens;
 pub mod whole;
 pub mod wire;

@@ -4,14 +4,15 @@ use crate::budget::{BYTECODE_BYTES, LOAD_COST};
 use crate::bytecode::{Chunk, parameters, rewrite::rewrite, scan};
 use crate::heap::Heap;
 use crate::library::{self, GUARDED_FAST_CALLS};
-use crate::luau::{Kind, Stack};
+use crate::luau::{Function, Kind, Stack};
 use crate::meter::{Mode, Usage};
-use crate::{Finding, Needs, Script, module};
+use crate::module::{self, Part};
+use crate::{Finding, Needs, Script};
 use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
-use lanternfall_model::{Code, Error, Name, check_name};
+use lanternfall_model::{Code, Error, Name, check_name, source};
 
-/// Compiles and vets a source. A hostile source can abort or stall the compiler, so servers use a [`crate::Compiler`].
+/// Compiles and vets a source, which may be a bundle with modules. A hostile source can abort or stall the compiler, so servers use a [`crate::Compiler`].
 ///
 /// A fault in the source is `invalid`, with a message that starts with `name:line:`.
 pub fn compile(name: &str, source: &str) -> Result<Script, Error> {
@@ -28,25 +29,53 @@ pub fn check_size(name: &str, source: &str) -> Result<(), Error> {
 
 pub fn compile_in(heap: &mut Heap, name: &str, source: &str) -> Result<Script, Error> {
     check_size(name, source)?;
-    let vetted = to_bytecode(source).map_err(|finding| vec![finding]).and_then(|code| vet(heap, name, source, &code));
+    let vetted = to_units(source).map_err(|finding| vec![finding]).and_then(|units| vet(heap, name, source, &units));
     heap.pace();
-    vetted.map_err(|findings| Code::Invalid.because(format!("{name}:{}: {}", findings[0].line, findings[0].message)))
+    vetted.map_err(|findings| findings[0].to_error(name))
 }
 
-/// Splits the line number off the front of one of Luau's messages.
-fn locate(message: &str) -> Finding {
-    let located = message.split_once(':').and_then(|(_name, rest)| rest.split_once(": "));
-    match located.and_then(|(line, message)| Some((line.parse().ok()?, message))) {
-        Some((line, message)) => Finding { line, message: message.to_owned() },
-        None => Finding { line: 1, message: message.to_owned() },
+/// One file of a bundle, compiled.
+pub struct Unit<'a> {
+    /// None for the script itself.
+    pub module: Option<&'a str>,
+    pub text: &'a str,
+    pub bytecode: Vec<u8>,
+}
+
+impl Unit<'_> {
+    pub fn finding(&self, line: u32, message: impl Into<String>) -> Finding {
+        Finding { module: self.module.map(Name::new), line, message: message.into() }
+    }
+
+    fn line_of(&self, word: &str) -> u32 {
+        self.text.lines().position(|line| line.contains(word)).unwrap_or(0) as u32 + 1
     }
 }
 
-pub fn to_bytecode(source: &str) -> Result<Vec<u8>, Finding> {
+/// The bundle's modules in the order in which they load, and then the script.
+pub fn to_units(bundle: &str) -> Result<Vec<Unit<'_>>, Finding> {
+    let files = source::modules(bundle).map(|(module, text)| (Some(module), text));
+    let compiled = files.chain([(None, source::own_text(bundle))]).map(|(module, text)| {
+        let unit = Unit { module, text, bytecode: Vec::new() };
+        module.map_or(Ok(()), |module| check_name("module", module)).map_err(|it| unit.finding(1, it.message))?;
+        let bytecode = to_bytecode(text).map_err(|(line, message)| unit.finding(line, message))?;
+        Ok(Unit { bytecode, ..unit })
+    });
+    compiled.collect()
+}
+
+/// Splits the line number off the front of one of Luau's messages.
+fn locate(message: &str) -> (u32, String) {
+    let located = message.split_once(':').and_then(|(_name, rest)| rest.split_once(": "));
+    let located = located.and_then(|(line, message)| Some((line.parse().ok()?, message)));
+    located.map_or((1, message.to_owned()), |(line, message)| (line, message.to_owned()))
+}
+
+fn to_bytecode(source: &str) -> Result<Vec<u8>, (u32, String)> {
     let text = source.strip_prefix('\u{feff}').unwrap_or(source);
     // Luau would take it for the end of the source.
     if let Some(at) = text.find('\0') {
-        return Err(Finding { line: text[..=at].lines().count() as u32, message: "the source has a NUL byte".into() });
+        return Err((text[..=at].lines().count() as u32, "the source has a NUL byte".into()));
     }
     let compiler = mlua::chunk::Compiler::new().set_optimization_level(1).set_debug_level(2);
     compiler.set_disabled_builtins(GUARDED_FAST_CALLS).compile(text).map_err(|error| match error {
@@ -55,22 +84,39 @@ pub fn to_bytecode(source: &str) -> Result<Vec<u8>, Finding> {
     })
 }
 
-/// Returns at least one finding if the script is refused.
-pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result<Script, Vec<Finding>> {
-    let refuse = |line, message: &str| vec![Finding { line, message: message.to_owned() }];
-    let mut chunk = Chunk::read(bytecode).ok_or_else(|| refuse(1, "the script uses an unsupported Luau feature"))?;
+/// A unit that has been rewritten, with what is known of each of its functions.
+struct Prepared<'a> {
+    part: Part<'a>,
+    changes: Vec<Vec<scan::Change<'a>>>,
+    needs: Vec<Needs>,
+    has_globals: bool,
+    longest_string: u32,
+}
+
+fn prepare<'a>(heap: &Heap, unit: &'a Unit) -> Result<Prepared<'a>, Finding> {
+    let unsupported = || unit.finding(1, "the script uses an unsupported Luau feature");
+    let mut chunk = Chunk::read(&unit.bytecode).ok_or_else(unsupported)?;
     let changes = scan::changes(&chunk);
-    let needs: Vec<_> = chunk.functions.iter().map(|function| parameters::needs(&chunk, function)).collect();
-    let has_globals = scan::global_uses(&chunk).iter().any(|global| global.is_set);
+    let needs = chunk.functions.iter().map(|function| parameters::needs(&chunk, function)).collect();
+    let has_globals = scan::global_uses(&chunk).iter().any(|global| global.is_set || global.path[0] == "require");
     if chunk.strings.contains(&&b"__mode"[..]) {
-        let line = source.lines().position(|line| line.contains("__mode")).unwrap_or(0) + 1;
-        return Err(refuse(line as u32, "weak tables (__mode) are not available"));
+        return Err(unit.finding(unit.line_of("__mode"), "weak tables (__mode) are not available"));
     }
-    check_constants(heap, &chunk.strings).map_err(|message| refuse(1, message))?;
-    rewrite(&mut chunk).map_err(|line| refuse(line, "this block is too long; split it into functions"))?;
-    let bytecode = Bytes::from(chunk.write());
+    check_constants(heap, &chunk.strings).map_err(|message| unit.finding(1, message))?;
+    rewrite(&mut chunk).map_err(|line| unit.finding(line, "this block is too long; split it into functions"))?;
+    let longest_string = chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0);
+    let part = Part { module: unit.module, bytecode: chunk.write().into() };
+    Ok(Prepared { part, changes, needs, has_globals, longest_string })
+}
+
+/// Returns at least one finding if the script is refused.
+pub fn vet(heap: &mut Heap, name: &str, source: &str, units: &[Unit]) -> Result<Script, Vec<Finding>> {
+    let own = units.last().expect("the script itself comes last");
+    let prepared =
+        units.iter().map(|unit| prepare(heap, unit)).collect::<Result<Vec<_>, _>>().map_err(|it| vec![it])?;
+    let bytecode = Bytes::from(Part::join(&prepared.iter().map(|it| &it.part).collect::<Vec<_>>()));
     if bytecode.len() > BYTECODE_BYTES {
-        return Err(refuse(1, &format!("a compiled script may be {BYTECODE_BYTES} bytes long")));
+        return Err(vec![own.finding(1, format!("a compiled script may be {BYTECODE_BYTES} bytes long"))]);
     }
     let digest = blake3::Hasher::new().update(name.as_bytes()).update(b":").update(source.as_bytes()).finalize();
     let mut script = Script {
@@ -80,29 +126,37 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, bytecode: &[u8]) -> Result
         bytecode,
         handlers: Vec::new(),
         max_age_ms: DEFAULT_MAX_AGE_MS,
-        has_globals,
+        has_globals: prepared.iter().any(|it| it.has_globals),
         needs: Needs::NOTHING,
-        longest_string: chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0),
+        longest_string: prepared.iter().map(|it| it.longest_string).max().unwrap_or(0),
     };
 
-    let loaded = module::load(heap, &script, Mode::Live).map_err(|error| vec![locate(&error.message)])?;
+    let loaded = module::load(heap, &script, Mode::Live).map_err(|error| {
+        let (place, (line, message)) = (error.message.split(':').next(), locate(&error.message));
+        vec![units.iter().find(|unit| unit.module == place).unwrap_or(own).finding(line, message)]
+    })?;
+    let unit_of = |function: &Function| units.iter().position(|unit| unit.module == function.module.as_deref());
+    let needs = |function: Function| Some(prepared[unit_of(&function)?].needs[function.number]);
     let stack = heap.vm.main();
     stack.push_ref(&loaded.handlers);
-    let mut findings: Vec<_> = describe(stack, &mut script, source, &needs).err().into_iter().collect();
+    let mut findings: Vec<_> = describe(stack, &mut script, own, needs).err().into_iter().collect();
     stack.set_top(0);
     stack.release(loaded.handlers);
 
-    let mut lasting = loaded.lasting_functions;
+    let mut lasting: Vec<_> =
+        loaded.lasting_functions.iter().filter_map(|it| Some((unit_of(it)?, it.number))).collect();
     lasting.sort_unstable();
     lasting.dedup();
-    findings.extend(lasting.into_iter().flat_map(|function| &changes[function]).map(|change| Finding {
-        line: change.line,
-        message: format!(
-            "this changes the module variable `{}`, and module variables are constants; keep what changes in \
-             self.state, or in a local of the handler",
-            change.name
-        ),
-    }));
+    for (unit, function) in lasting {
+        findings.extend(prepared[unit].changes[function].iter().map(|change| {
+            let message = format!(
+                "this changes the module variable `{}`, and module variables are constants; keep what changes in \
+                 self.state, or in a local of the handler",
+                change.name
+            );
+            units[unit].finding(change.line, message)
+        }));
+    }
     findings.sort();
     findings.dedup();
     if findings.is_empty() { Ok(script) } else { Err(findings) }
@@ -121,14 +175,17 @@ fn check_constants(heap: &Heap, strings: &[&[u8]]) -> Result<(), &'static str> {
     Ok(())
 }
 
-/// Reads the handlers' names and the staleness bound from the module's table, which is on top. `needs` has those
-/// of each function in the bytecode.
-fn describe(stack: Stack, script: &mut Script, source: &str, needs: &[Needs]) -> Result<(), Finding> {
+/// Reads the handlers' names and the staleness bound from the module's table, which is on top.
+fn describe(
+    stack: Stack,
+    script: &mut Script,
+    own: &Unit,
+    needs: impl Fn(Function) -> Option<Needs>,
+) -> Result<(), Finding> {
     for name in library::names_in(stack) {
         stack.get_field(&name);
         if stack.kind(-1) == Kind::Function {
-            let own = stack.function_number().map_or(Needs::EVERYTHING, |number| needs[number]);
-            script.needs = script.needs.with(own);
+            script.needs = script.needs.with(stack.function().and_then(&needs).unwrap_or(Needs::EVERYTHING));
             script.handlers.extend(check_name("handler", &name).ok().map(|()| Name::new(name)));
         }
         stack.pop(1);
@@ -136,9 +193,8 @@ fn describe(stack: Stack, script: &mut Script, source: &str, needs: &[Needs]) ->
     stack.get_field("max_age_ms");
     if stack.kind(-1) != Kind::Nil {
         let bound = stack.number(-1).filter(|ms| (0.0..=u32::MAX.into()).contains(ms));
-        script.max_age_ms = bound.map(|ms| ms as u32).ok_or_else(|| Finding {
-            line: source.lines().position(|line| line.contains("max_age_ms")).unwrap_or(0) as u32 + 1,
-            message: "max_age_ms must be a number of milliseconds, 0 or more".into(),
+        script.max_age_ms = bound.map(|ms| ms as u32).ok_or_else(|| {
+            own.finding(own.line_of("max_age_ms"), "max_age_ms must be a number of milliseconds, 0 or more")
         })?;
     }
     Ok(())

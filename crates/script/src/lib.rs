@@ -27,6 +27,7 @@ mod parameters;
 mod prefetch;
 mod records;
 mod run;
+mod spelling;
 mod state;
 mod store;
 mod value;

@@ -1,37 +1,80 @@
 //! Finds a script's mistakes without deploying it.
 
 use crate::bytecode::{Chunk, scan};
+use crate::compile::{self, Unit};
 use crate::heap::Heap;
 use crate::luau::{Kind, Stack};
-use crate::{compile, library};
+use crate::{library, spelling};
+use lanternfall_model::{Code, Error, Name, source};
 use serde::Serialize;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Finding {
+    /// None if it is in the script itself.
+    pub module: Option<Name>,
     pub line: u32,
     pub message: String,
 }
 
-/// Everything for which `compile` would refuse the source, and every use of a global or a library member that does
-/// not exist, in order of line. Like `compile`, it should get a large stack or a process of its own.
+impl Finding {
+    pub fn to_error(&self, script: &str) -> Error {
+        Code::Invalid.because(format!("{}:{}: {}", self.module.as_deref().unwrap_or(script), self.line, self.message))
+    }
+}
+
+/// Everything for which `compile` would refuse the source, and every use of a global, a library member or a handler
+/// that does not exist, in order of line. Like `compile`, it should get a large stack or a process of its own.
 pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     if let Err(error) = compile::check_size(name, source) {
-        return vec![Finding { line: 1, message: error.message.into() }];
+        return vec![Finding { module: None, line: 1, message: error.message.into() }];
     }
-    let bytecode = match compile::to_bytecode(source) {
-        Ok(bytecode) => bytecode,
+    let units = match compile::to_units(source) {
+        Ok(units) => units,
         Err(finding) => return vec![finding],
     };
     let mut heap = Heap::new(None);
-    let mut findings = compile::vet(&mut heap, name, source, &bytecode).err().unwrap_or_default();
-    let uses = Chunk::read(&bytecode).map(|chunk| scan::global_uses(&chunk)).unwrap_or_default();
-    let is_own = |name| uses.iter().any(|global| global.is_set && global.path[0] == name);
-    for global in uses.iter().filter(|global| !is_own(global.path[0])) {
-        findings.extend(look_up(heap.vm.main(), &global.path).map(|message| Finding { line: global.line, message }));
+    let (handlers, mut findings) = match compile::vet(&mut heap, name, source, &units) {
+        Ok(script) => (Some(script.handlers.into_iter().map(String::from).collect::<Vec<_>>()), Vec::new()),
+        Err(findings) => (None, findings),
+    };
+    for unit in &units {
+        findings.extend(unknown_globals(heap.vm.main(), unit));
+        findings.extend(handlers.iter().flat_map(|handlers| unknown_handlers(handlers, unit)));
     }
     findings.sort();
     findings.dedup();
     findings
+}
+
+fn unknown_globals(stack: Stack, unit: &Unit) -> Vec<Finding> {
+    let uses = Chunk::read(&unit.bytecode).map(|chunk| scan::global_uses(&chunk)).unwrap_or_default();
+    let requires = source::requires(&source::tokens(unit.text));
+    let is_own = |name| uses.iter().any(|global| global.is_set && global.path[0] == name);
+    let problem = |global: &scan::GlobalUse| match global.path[0] {
+        "require" if requires.iter().any(|(line, _)| *line == global.line) => None,
+        "require" => {
+            Some("write require(\"./name\"), with the module's name in quotes, so that deploy can find it".into())
+        }
+        _ => look_up(stack, &global.path),
+    };
+    let foreign = uses.iter().filter(|global| !is_own(global.path[0]));
+    foreign.filter_map(|global| Some(unit.finding(global.line, problem(global)?))).collect()
+}
+
+fn unknown_handlers(handlers: &[String], unit: &Unit) -> Vec<Finding> {
+    let named = spelling::named_handlers(&source::tokens(unit.text));
+    let unknown = named.into_iter().filter(|named| handlers.iter().all(|handler| handler != named.name));
+    let findings = unknown.filter_map(|named| {
+        let hint = nearest(named.name, handlers).map(|handler| format!("; did you mean {handler}?"));
+        let hint = hint.or((!named.may_be_absent).then(String::new))?;
+        Some(unit.finding(named.line, format!("the script has no handler `{}`{hint}", named.name)))
+    });
+    findings.collect()
+}
+
+fn nearest<'a>(name: &str, known: &'a [String]) -> Option<&'a String> {
+    let distances = known.iter().map(|it| (strsim::osa_distance(&name.to_lowercase(), &it.to_lowercase()), it));
+    distances.min().filter(|(distance, _)| *distance <= 1 + name.len() / 4).map(|(_, known)| known)
 }
 
 /// Says what is wrong with a global or a member of a library, if anything.
@@ -62,11 +105,7 @@ pub fn unknown(prefix: &str, name: &str, known: &[String]) -> String {
         }
         ("", "_G" | "shared") => "; keep what changes in self.state".to_owned(),
         ("", "self" | "event") => "; a handler is written function script.name(self, event)".to_owned(),
-        _ => {
-            let distances = known.iter().map(|known| (strsim::osa_distance(&name.to_lowercase(), known), known));
-            let nearest = distances.min().filter(|(distance, _)| *distance <= 1 + name.len() / 4);
-            nearest.map(|(_, known)| format!("; did you mean {prefix}{known}?")).unwrap_or_default()
-        }
+        _ => nearest(name, known).map(|known| format!("; did you mean {prefix}{known}?")).unwrap_or_default(),
     };
     if prefix.is_empty() {
         format!("unknown global `{name}`{hint}")

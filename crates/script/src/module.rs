@@ -5,12 +5,14 @@
 use crate::budget::{LOAD_BYTES, LOAD_COST};
 use crate::context::Context;
 use crate::heap::Heap;
-use crate::luau::{Kind, Ref, Resumed, Stack, Vm, Wake};
+use crate::luau::{Flow, Function, Kind, Ref, Resumed, Slot, Stack, Vm, Wake};
 use crate::meter::{Mode, Usage};
 use crate::run::Run;
 use crate::{Script, failure, library};
-use lanternfall_model::{Code, Error, Set};
-use std::ffi::CString;
+use lanternfall_model::source::MODULE_PREFIX;
+use lanternfall_model::{Code, Error, Set, wire};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// A node repeats a load that has passed at deploy, and its count can differ a little.
 const NODE_ALLOWANCE: u64 = 4;
@@ -18,8 +20,37 @@ const NODE_ALLOWANCE: u64 = 4;
 pub struct Loaded {
     pub handlers: Ref,
     pub usage: Usage,
-    /// The bytecode numbers of the functions that outlive the top-level code.
-    pub lasting_functions: Vec<usize>,
+    /// The functions that outlive the top-level code.
+    pub lasting_functions: Vec<Function>,
+}
+
+/// The bytecode of one file of a bundle.
+#[derive(Serialize, Deserialize)]
+pub struct Part<'a> {
+    /// None for the script itself.
+    #[serde(borrow)]
+    pub module: Option<&'a str>,
+    #[serde(borrow)]
+    pub bytecode: Cow<'a, [u8]>,
+}
+
+/// Opens the parts of a script that has modules. Plain bytecode opens with its version.
+const PARTS: u8 = u8::MAX;
+
+impl Part<'_> {
+    pub fn join(parts: &[&Part]) -> Vec<u8> {
+        match parts {
+            [script] => script.bytecode.to_vec(),
+            _ => wire::encode(&(PARTS, parts)),
+        }
+    }
+
+    fn split(bytecode: &[u8]) -> Vec<Part<'_>> {
+        match bytecode {
+            [PARTS, parts @ ..] => postcard::from_bytes(parts).expect("only `join` writes parts"),
+            _ => vec![Part { module: None, bytecode: bytecode.into() }],
+        }
+    }
 }
 
 /// A message starts with `name:line:`.
@@ -30,59 +61,113 @@ pub fn load(heap: &mut Heap, script: &Script, mode: Mode) -> Result<Loaded, Erro
     loaded
 }
 
-fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded, Error> {
-    let at = |line: Option<u32>, error: Error| {
-        error.code.because(format!("{}:{}: {}", script.name, line.unwrap_or(1), error.message))
-    };
-    let meter = vm.meter();
-    meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
+/// The slots of the thread that loads: a list of each part's own globals, the modules' values by path, and the part
+/// that is running, which becomes its value.
+const GLOBALS: Slot = 1;
+const MODULES: Slot = 2;
+const PART: Slot = 3;
+
+fn require(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
+    stack.set_top(1);
+    stack.get(stack.upvalue(1));
+    if stack.kind(-1) == Kind::Nil {
+        return Err(Code::Invalid.because(
+            "this module was not deployed with the script; write require(\"./name\") with the name in quotes, and \
+             deploy with the command line or over HTTP",
+        ));
+    }
+    Ok(Flow::Return(1))
+}
+
+/// Pushes a table for the globals that one part defines, behind which stand the library's. Those have no `require`,
+/// because Luau would bind that one as it loads the part.
+fn push_own_globals(stack: Stack) {
+    stack.push_table(0, 1);
+    stack.push_copy(MODULES);
+    stack.push_native(c"require", 1, require);
+    stack.set_field("require");
+    stack.push_table(0, 1);
     stack.push_globals();
-    if script.has_globals {
-        stack.push_table(0, 0);
-        stack.push_table(0, 1);
-        stack.push_copy(1);
-        stack.set_field("__index");
-        stack.set_metatable(2);
-        stack.trust_globals(2);
-        stack.replace(1);
+    stack.set_field("__index");
+    stack.set_metatable(-2);
+    stack.trust_globals(-1);
+    stack.push_copy(-1);
+    stack.set_element(GLOBALS, stack.length(GLOBALS) + 1);
+}
+
+fn located(name: &str, line: Option<u32>, error: Error) -> Error {
+    error.code.because(format!("{name}:{}: {}", line.unwrap_or(1), error.message))
+}
+
+fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded, Error> {
+    let (meter, parts) = (vm.meter(), Part::split(&script.bytecode));
+    meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
+    stack.reserve(8);
+    stack.push_table(0, 0);
+    stack.push_table(0, 0);
+    for part in &parts {
+        let name = part.module.unwrap_or(&script.name);
+        if script.has_globals {
+            push_own_globals(stack)
+        } else {
+            stack.push_globals()
+        }
+        if !stack.load(name, part.module.is_some(), &part.bytecode, PART) {
+            return Err(Code::ScriptError.because(failure::clipped(stack.text(-1).unwrap_or_default())));
+        }
+        stack.replace(PART);
+        run_top_level(vm, stack, name, mode)?;
+        stack.set_top(PART);
+        if part.module.is_some() {
+            if stack.kind(PART) == Kind::Nil {
+                return Err(located(name, None, Code::Invalid.because("a module must return a value")));
+            }
+            stack.push_text(format!("{MODULE_PREFIX}{name}"));
+            stack.push_copy(PART);
+            stack.set(MODULES);
+            stack.set_top(MODULES);
+        }
     }
-    if !stack.load(&CString::new(format!("={}", script.name)).unwrap_or_default(), &script.bytecode, 1) {
-        return Err(Code::ScriptError.because(failure::clipped(stack.text(-1).unwrap_or_default())));
+    if stack.kind(PART) != Kind::Table {
+        let own = script.source.split(|byte| *byte == 0).next().unwrap_or_default();
+        let last_line = own.trim_ascii_end().split(|byte| *byte == b'\n').count() as u32;
+        let error = Code::Invalid.because("a script must return its table of handlers");
+        return Err(located(&script.name, Some(last_line), error));
     }
-    let (mut run, allowance) = (Run::default(), if mode == Mode::Live { 1 } else { NODE_ALLOWANCE });
+    let usage = meter.usage();
+    let lasting_functions = freeze_reachable(stack).map_err(|error| located(&script.name, None, error))?;
+    Ok(Loaded { handlers: stack.keep(PART), usage, lasting_functions })
+}
+
+/// Runs the function on top to its end. All of a script's parts share one budget.
+fn run_top_level(vm: &Vm, stack: Stack, name: &str, mode: Mode) -> Result<(), Error> {
+    let (meter, mut run) = (vm.meter(), Run::default());
+    let allowance = if mode == Mode::Live { 1 } else { NODE_ALLOWANCE };
     loop {
         let resumed = vm.resume(stack, Wake::With(0), &mut Context { run: &mut run, host: None });
         let usage = meter.usage();
         if usage.cost > LOAD_COST * allowance || usage.bytes > LOAD_BYTES * allowance as usize {
             let (ms, mib) = (LOAD_COST / 1_000_000, LOAD_BYTES >> 20);
             let problem = format!("a script's top-level code may use {ms} ms of CPU and {mib} MiB of memory");
-            return Err(at(resumed.line(stack), Code::Limit.because(problem)));
+            return Err(located(name, resumed.line(stack), Code::Limit.because(problem)));
         }
         match (meter.stopped(), resumed) {
-            (Some(stop), _) => return Err(at(resumed.line(stack), stop.into())),
+            (Some(stop), _) => return Err(located(name, resumed.line(stack), stop.into())),
             (_, Resumed::Interrupted { .. }) => meter.begin_slice(usage, 0, mode),
-            (_, Resumed::Returned) => break,
+            (_, Resumed::Returned) => return Ok(()),
             _ => {
                 let line = stack.line();
-                let error = failure::uncaught(stack, &run, &script.name, line);
-                return Err(if failure::has_place(&error.message) { error } else { at(line, error) });
+                let error = failure::uncaught(stack, &run, name, line);
+                return Err(if failure::has_place(&error.message) { error } else { located(name, line, error) });
             }
         }
     }
-    stack.set_top(2);
-    if stack.kind(2) != Kind::Table {
-        let last_line = script.source.trim_ascii_end().split(|byte| *byte == b'\n').count() as u32;
-        return Err(at(Some(last_line), Code::Invalid.because("a script must return its table of handlers")));
-    }
-    let usage = meter.usage();
-    let lasting_functions = freeze_reachable(stack).map_err(|error| at(None, error))?;
-    Ok(Loaded { handlers: stack.keep(2), usage, lasting_functions })
 }
 
-/// Walks from the globals in slot 1 and the handlers in slot 2, through keys, values, metatables and upvalues.
-fn freeze_reachable(stack: Stack) -> Result<Vec<usize>, Error> {
-    const QUEUE: i32 = 3;
-    const CURRENT: i32 = 4;
+/// Walks from the globals, the modules and the handlers, through keys, values, metatables and upvalues.
+fn freeze_reachable(stack: Stack) -> Result<Vec<Function>, Error> {
+    const QUEUE: Slot = PART + 1;
+    const CURRENT: Slot = PART + 2;
     stack.reserve(8);
     stack.push_table(16, 0);
     stack.push_globals();
@@ -96,7 +181,7 @@ fn freeze_reachable(stack: Stack) -> Result<Vec<usize>, Error> {
             stack.pop(1);
         }
     };
-    for root in [1, 2] {
+    for root in [GLOBALS, MODULES, PART] {
         stack.push_copy(root);
         enqueue_top(&mut queued);
     }
@@ -115,12 +200,15 @@ fn freeze_reachable(stack: Stack) -> Result<Vec<usize>, Error> {
                 enqueue_top(&mut queued);
                 enqueue_top(&mut queued);
             }
-        } else if let Some(number) = stack.function_number() {
-            functions.push(number);
+        } else if let Some(function) = stack.function() {
+            functions.push(function);
             for _ in (1..).take_while(|number| stack.push_upvalue_of(CURRENT, *number)) {
                 enqueue_top(&mut queued);
             }
-        } else if stack.push_upvalue_of(CURRENT, 1) && stack.kind(-1) != Kind::Function {
+        } else if stack.push_upvalue_of(CURRENT, 1)
+            && stack.kind(-1) != Kind::Function
+            && stack.identity(-1) != stack.identity(MODULES)
+        {
             return Err(Code::Invalid.because(
                 "a module variable holds an iterator, which changes as it is used; module variables are constants, \
                  so make it inside a handler, or keep its position in self.state",

@@ -1,6 +1,7 @@
-//! `lanternfall check`: what a deploy would refuse, and likely mistakes, with no cluster.
+//! `lanternfall check`: what `deploy` would refuse, with no cluster.
 
-use super::source::{Source, files_in, is_test_file, script_name};
+use super::program::{Problem, Program};
+use super::source::{files_in, is_test_file};
 use crate::terminal::{escaped, say, say_json};
 use anyhow::ensure;
 use console::style;
@@ -23,22 +24,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     files.retain(|file| !is_test_file(file) && !file.to_string_lossy().ends_with(".d.luau"));
     ensure!(!files.is_empty(), "there are no scripts here");
     let mut problems = 0;
-    for file in &files {
-        let source = Source::read(file)?;
-        let findings = lanternfall_script::lint(&script_name(file), &source.text);
-        problems += findings.len();
+    for program in Program::among(&files, None)? {
+        let (file, found) = (program.path().to_string_lossy(), program.problems());
+        problems += found.len();
         if args.json {
-            let findings: Vec<_> =
-                findings.iter().map(|one| json!({ "line": one.line, "message": one.message })).collect();
-            say_json(&json!({ "file": file.to_string_lossy(), "problems": findings }));
+            let shown = |it: &Problem| json!({ "file": it.file.path.to_string_lossy(), "line": it.line, "message": it.message });
+            say_json(&json!({ "file": file, "problems": found.iter().map(shown).collect::<Vec<_>>() }));
             continue;
         }
-        if findings.is_empty() {
-            say(format_args!("{} {}", style("ok").green(), escaped(&file.to_string_lossy())));
+        if found.is_empty() {
+            say(format_args!("{} {}", style("ok").green(), escaped(&file)));
         }
-        for finding in findings {
+        for problem in found {
             let label = style("problem:").for_stderr().red().bold();
-            eprintln!("{label} {}\n{}", escaped(&finding.message), source.excerpt(finding.line as usize));
+            eprintln!("{label} {}\n{}", escaped(&problem.message), problem.file.excerpt(problem.line));
         }
     }
     ensure!(problems == 0, "found {problems} {}", if problems == 1 { "problem" } else { "problems" });

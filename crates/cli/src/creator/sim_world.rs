@@ -3,6 +3,7 @@
 //! In a small cluster every node keeps a copy of most shards, so cutting one object's servers off would stop them all.
 //! A region that a test slows or cuts is therefore set apart: it gets a shard of its own, on four nodes of its own.
 
+use super::program::Program;
 use super::source::Source;
 use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
@@ -16,6 +17,8 @@ use std::path::{Path, PathBuf};
 
 const SHARED_NODES: NodeId = 5;
 const CLIENT: usize = 0;
+/// Whose objects a test makes, so that its scripts have a creator's rights and quotas and not the operator's.
+const CREATOR: Name = Name::new_static("creator");
 /// Long enough for a new object's `_init`, or new code, to reach a quiet world.
 const SETTLE: Micros = 10 * MS;
 /// Emits and a trade's verdict leave with the answer. They get this long to arrive, or a `sim.cut` on the test's next
@@ -196,20 +199,22 @@ impl SimWorld {
 
     fn deploy(&mut self, name: Name, source: Option<String>) -> Result<(), Error> {
         check_name("script", &name)?;
+        let path = self.folder.join(format!("{name}.luau"));
         let source = match source {
-            Some(source) => source,
-            None => {
-                let file = Source::read(&self.folder.join(format!("{name}.luau")));
-                file.map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?.text
-            }
+            Some(text) => Source { path, text },
+            None => Source::read(&path).map_err(|cause| Code::NotFound.because(format!("{cause:#}")))?,
         };
-        self.cluster.deploy(&name, &source)?;
+        self.cluster.deploy(&name, Program::new(&name, source).checked()?)?;
         self.deployed.insert(name);
         self.cluster.run_for(SETTLE);
         Ok(())
     }
 
-    fn spawn(&mut self, id: Name, object: Create) -> Result<(), Error> {
+    fn spawn(&mut self, id: Name, mut object: Create) -> Result<(), Error> {
+        // As on a live cluster, where only the operator can make a bare name, such as an avatar's.
+        if region_of(&id) != id {
+            object.creator.get_or_insert(CREATOR);
+        }
         if let Some(script) = object.script.clone().filter(|script| !self.deployed.contains(script)) {
             self.deploy(script, None)?;
         }

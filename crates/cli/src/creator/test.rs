@@ -2,11 +2,12 @@
 
 use super::sim_world::{SimWorld, Step};
 use super::source::{Source, files_in, is_test_file};
+use super::values;
 use crate::terminal::{escaped, say, say_json};
 use anyhow::{Context, ensure};
 use console::style;
 use lanternfall_model::{Code, Name};
-use mlua::{Function, Lua, LuaSerdeExt, Table};
+use mlua::{Function, Lua, Table};
 use serde::Serialize;
 use serde_json::Value as Json;
 use std::cell::RefCell;
@@ -130,7 +131,7 @@ impl Loaded {
     fn new(source: &Source, world: Option<Rc<RefCell<SimWorld>>>) -> anyhow::Result<Loaded> {
         let lua = Lua::new();
         let step = lua.create_function(move |lua, step: mlua::Value| {
-            let outcome = match (&world, read_step(lua, step)) {
+            let outcome = match (&world, read_step(&step)) {
                 (_, Err(cause)) => Err(Code::Invalid.because(cause.to_string())),
                 (Some(world), Ok(step)) => world.borrow_mut().take(step),
                 (None, Ok(Step::Print { .. })) => Ok(Json::Null),
@@ -138,11 +139,10 @@ impl Loaded {
                     Err(Code::Invalid.because("sim works only inside a test, each of which has its own world"))
                 }
             };
-            let plain = mlua::serde::SerializeOptions::new()
-                .serialize_none_to_null(false)
-                .serialize_unit_to_null(false)
-                .set_array_metatable(false);
-            Ok((lua.to_value_with(&outcome.as_ref().ok(), plain)?, lua.to_value_with(&outcome.as_ref().err(), plain)?))
+            match outcome {
+                Ok(value) => Ok((values::from_json(lua, &value)?, mlua::Value::Nil)),
+                Err(error) => Ok((mlua::Value::Nil, values::from_json(lua, &serde_json::json!(error))?)),
+            }
         })?;
         let (tests, run): (Table, Function) =
             lua.load(include_str!("test_prelude.luau")).set_name("=sim").call(step)?;
@@ -166,6 +166,6 @@ impl Loaded {
     }
 }
 
-fn read_step(lua: &Lua, step: mlua::Value) -> anyhow::Result<Step> {
-    Ok(serde_json::from_value(lua.from_value(step)?)?)
+fn read_step(step: &mlua::Value) -> anyhow::Result<Step> {
+    Ok(serde_json::from_value(values::to_json(step, 0)?)?)
 }

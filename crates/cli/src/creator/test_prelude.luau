@@ -26,11 +26,14 @@ local function show(value: any, depth: number?): string
         return "..."
     end
     local parts, named = {}, {}
+    for index, element in ipairs(value) do
+        parts[index] = show(element, (depth or 0) + 1)
+    end
+    -- An element after a gap is shown with its index.
     for key, element in value do
-        if type(key) == "number" and key <= #value then
-            table.insert(parts, show(element, (depth or 0) + 1))
-        else
-            table.insert(named, `{key} = {show(element, (depth or 0) + 1)}`)
+        if parts[key] == nil then
+            local label = if type(key) == "string" then key else `[{key}]`
+            table.insert(named, `{label} = {show(element, (depth or 0) + 1)}`)
         end
     end
     table.sort(named)

@@ -1,9 +1,11 @@
 //! `lanternfall deploy`.
 
 use super::Common;
+use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
 use anyhow::ensure;
 use lanternfall_client::Client;
+use lanternfall_model::Error;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -49,13 +51,19 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     if args.watch {
         return watch(&args, &client, common).await;
     }
-    for file in &args.files {
-        let name = args.name_of(file);
-        if args.rollback {
+    if args.rollback {
+        for name in args.files.iter().map(|file| args.name_of(file)) {
             announce("rolled back", &name, &client.rollback(&name).await?, common);
-        } else {
-            deploy(&name, &Source::read(file)?, &client, common).await?;
         }
+        return Ok(());
+    }
+    // A mistake in any file stops them all, since scripts that are deployed together often need each other.
+    let programs = Program::among(&args.files, args.name.as_deref())?;
+    for program in &programs {
+        program.checked().inspect_err(|error| show_place(program, error, common))?;
+    }
+    for program in &programs {
+        deploy(program, &client, common).await?;
     }
     Ok(())
 }
@@ -64,32 +72,35 @@ fn announce(verb: &str, name: &str, hash: &str, common: &Common) {
     common.answer(json!({ "name": name, "hash": hash }), format!("{verb} {name} ({hash:.12})"));
 }
 
-async fn deploy(name: &str, source: &Source, client: &Client, common: &Common) -> anyhow::Result<()> {
-    let hash = client.deploy(name, &source.text).await.inspect_err(|error| {
-        if let Some((line, _)) = Source::place_in(&error.message, name).filter(|_| !common.json) {
-            eprint!("{}", source.excerpt(line));
-        }
-    })?;
-    announce("deployed", name, &hash, common);
+fn show_place(program: &Program, error: &Error, common: &Common) {
+    if let Some((file, line, _)) = program.place_of(&error.message).filter(|_| !common.json) {
+        eprint!("{}", file.excerpt(line));
+    }
+}
+
+async fn deploy(program: &Program, client: &Client, common: &Common) -> anyhow::Result<()> {
+    let deployed = async { client.deploy(&program.name, program.checked()?).await };
+    let hash = deployed.await.inspect_err(|error| show_place(program, error, common))?;
+    announce("deployed", &program.name, &hash, common);
     Ok(())
 }
 
-/// Compares contents, which sees a save however the editor makes it. A file must hold still for one period, so that
-/// half a save is not deployed.
+/// Compares contents, a script's modules' too, which sees a save however the editor makes it. The files must hold
+/// still for one period, so that half a save is not deployed.
 async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<()> {
-    let mut seen = args.files.iter().map(|file| Source::read(file).map(Some)).collect::<Result<Vec<_>, _>>()?;
+    let mut seen: Vec<_> = Program::among(&args.files, args.name.as_deref())?;
     let mut tried = vec![None; seen.len()];
     eprintln!("watching for saves; Ctrl-C stops");
     loop {
-        for (at, file) in args.files.iter().enumerate() {
-            let now = Source::read(file).ok();
-            if let Some(source) = now.as_ref().filter(|_| now == seen[at] && now != tried[at]) {
-                if let Err(failure) = deploy(&args.name_of(file), source, client, common).await {
+        for (seen, tried) in seen.iter_mut().zip(&mut tried) {
+            let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
+            if now == *seen && tried.as_ref() != Some(&now) {
+                if let Err(failure) = deploy(&now, client, common).await {
                     common.report(&failure);
                 }
-                tried[at] = now.clone();
+                *tried = Some(now.clone());
             }
-            seen[at] = now;
+            *seen = now;
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }

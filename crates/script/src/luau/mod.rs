@@ -18,7 +18,7 @@ mod vm;
 
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
-pub use stack::{Kind, Ref, Slot, Stack};
+pub use stack::{Function, Kind, Ref, Slot, Stack};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
 use crate::{meter::Meter, records::Records};

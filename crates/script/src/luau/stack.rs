@@ -4,7 +4,7 @@ use super::layout::{RawThread, is_black};
 use super::{Known, Shared, Table, Val};
 use crate::{meter::Meter, records::Records};
 use mlua::ffi;
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::mem;
 
 /// A position on the stack: from 1 at the bottom, or from -1 at the top.
@@ -46,6 +46,14 @@ impl Kind {
             _ => Kind::Other,
         }
     }
+}
+
+/// Which function of a bundle a closure runs.
+pub struct Function {
+    /// None for the script itself.
+    pub module: Option<String>,
+    /// Where it stands in that file's bytecode.
+    pub number: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -390,14 +398,17 @@ impl<'a> Stack<'a> {
         (unsafe { ffi::lua_getinfo(self.raw, level, what.as_ptr(), &mut info) } != 0).then_some(info)
     }
 
-    /// Where the Luau function on top stands in its script's bytecode.
-    pub fn function_number(self) -> Option<usize> {
-        self.info(-1, c"p")?.bytecodeid.try_into().ok()
+    /// The function on top, if it is written in Luau.
+    pub fn function(self) -> Option<Function> {
+        let info = self.info(-1, c"ps")?;
+        let number = info.bytecodeid.try_into().ok()?;
+        Some(Function { module: module_of(&info).map(|name| String::from_utf8_lossy(name).into_owned()), number })
     }
 
-    /// The line that the innermost Luau function has reached.
+    /// The line that the innermost function of the script itself has reached. Its modules' lines are not its own.
     pub fn line(self) -> Option<u32> {
-        (0..).map_while(|level| self.info(level, c"l")).find_map(|info| info.currentline.try_into().ok())
+        let frames = (0..).map_while(|level| self.info(level, c"ls"));
+        frames.filter(|info| module_of(info).is_none()).find_map(|info| info.currentline.try_into().ok())
     }
 
     /// Pushes a local variable, counted from 1, of the function `level` calls up, if it has so many.
@@ -416,7 +427,13 @@ impl<'a> Stack<'a> {
     }
 
     /// Pushes the main function of bytecode that this crate compiled, or else a message.
-    pub fn load(self, name: &CStr, bytecode: &[u8], globals: Slot) -> bool {
+    pub fn load(self, name: &str, is_module: bool, bytecode: &[u8], globals: Slot) -> bool {
+        // Luau's messages show neither sign.
+        let name = CString::new(format!("{}{name}", if is_module { '@' } else { '=' })).unwrap_or_default();
         unsafe { ffi::luau_load(self.raw, name.as_ptr(), bytecode.as_ptr().cast(), bytecode.len(), globals) == 0 }
     }
+}
+
+fn module_of(info: &ffi::lua_Debug) -> Option<&[u8]> {
+    unsafe { CStr::from_ptr(info.source) }.to_bytes().strip_prefix(b"@")
 }

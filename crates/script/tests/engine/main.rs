@@ -6,6 +6,7 @@ mod collisions;
 mod compiling;
 mod determinism;
 mod fuzz;
+mod modules;
 mod rig;
 mod shortcuts;
 mod state;

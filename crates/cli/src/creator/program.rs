@@ -1,0 +1,83 @@
+//! A script's file together with the files of its modules, which is what `check`, `deploy` and `test` work on.
+
+use super::source::{Source, script_name};
+use super::with_room_to_compile;
+use lanternfall_model::source::Bundler;
+use lanternfall_model::{Code, Error};
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, PartialEq)]
+pub struct Program {
+    pub name: String,
+    /// The script's own, and then its modules'. Each is under the name that messages call it by.
+    files: Vec<(String, Source)>,
+    bundle: Result<String, Error>,
+}
+
+pub struct Problem<'a> {
+    pub file: &'a Source,
+    pub line: usize,
+    pub message: String,
+    /// As a cluster would put it.
+    pub error: Error,
+}
+
+impl Program {
+    /// Its modules are beside `source.path`.
+    pub fn new(name: &str, source: Source) -> Program {
+        let mut files = vec![(name.to_owned(), source)];
+        let bundle = Bundler::new(name, &files[0].1.text).and_then(|mut bundler| {
+            while let Some(module) = bundler.wanted() {
+                match Source::read(&files[0].1.path.with_file_name(format!("{module}.luau"))) {
+                    Ok(file) => bundler.add(Ok(&files.push_mut((module.into(), file)).1.text))?,
+                    Err(cause) => bundler.add(Err(Code::NotFound.because(format!("{cause:#}"))))?,
+                }
+            }
+            Ok(bundler.finish())
+        });
+        Program { name: name.to_owned(), files, bundle }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.files[0].1.path
+    }
+
+    /// The file and line that a message starts with, and the rest of it.
+    pub fn place_of<'a>(&self, message: &'a str) -> Option<(&Source, usize, &'a str)> {
+        let (name, file) = self.files.iter().find(|(name, _)| message.starts_with(&format!("{name}:")))?;
+        Source::place_in(message, name).map(|(line, rest)| (file, line, rest))
+    }
+
+    pub fn problems(&self) -> Vec<Problem<'_>> {
+        let errors = match &self.bundle {
+            Err(error) => vec![error.clone()],
+            Ok(bundle) => {
+                let findings = with_room_to_compile(|| lanternfall_script::lint(&self.name, bundle));
+                findings.iter().map(|finding| finding.to_error(&self.name)).collect()
+            }
+        };
+        let located = errors.into_iter().map(|error| {
+            let (file, line, message) = self.place_of(&error.message).unwrap_or((&self.files[0].1, 1, &error.message));
+            Problem { file, line, message: message.to_owned(), error: error.clone() }
+        });
+        located.collect()
+    }
+
+    /// What to deploy, unless `check` would refuse it.
+    pub fn checked(&self) -> Result<&str, Error> {
+        match self.problems().into_iter().next() {
+            Some(problem) => Err(problem.error),
+            None => self.bundle.as_deref().map_err(Error::clone),
+        }
+    }
+
+    /// The scripts among these files. One that another requires need not be a script as well, and is then left out.
+    pub fn among(files: &[PathBuf], name: Option<&str>) -> anyhow::Result<Vec<Program>> {
+        let read = |file: &PathBuf| Ok(Program::new(name.unwrap_or(&script_name(file)), Source::read(file)?));
+        let mut programs = files.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
+        let whole = programs.iter().filter(|program| program.bundle.is_ok());
+        let modules: Vec<PathBuf> = whole.flat_map(|it| &it.files[1..]).map(|(_, file)| file.path.clone()).collect();
+        programs.retain(|program| !modules.iter().any(|path| path == program.path()) || program.checked().is_ok());
+        Ok(programs)
+    }
+}

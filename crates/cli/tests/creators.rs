@@ -1,0 +1,109 @@
+//! `check`, `test` and `deploy` agree with each other and with a live cluster.
+
+mod cluster;
+
+use cluster::{Cluster, lanternfall, wait_for};
+use serde_json::{Value, json};
+use std::fs;
+use std::path::Path;
+
+fn save(folder: &Path, files: &[(&str, &str)]) {
+    files.iter().for_each(|(name, text)| fs::write(folder.join(format!("{name}.luau")), text).unwrap());
+}
+
+/// The lines that a command prints, and whether it succeeds.
+fn run(folder: &Path, line: &str) -> (Vec<Value>, bool) {
+    let mut command = lanternfall();
+    command.args(line.split(' ')).arg("--json").current_dir(folder);
+    let output = command.env("LANTERNFALL_CLUSTER", folder.join("cluster.json")).output().unwrap();
+    let lines = String::from_utf8(output.stdout).unwrap();
+    (lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect(), output.status.success())
+}
+
+fn errors_of(tests: &str, script: &str) -> Vec<Value> {
+    let folder = tempfile::tempdir().unwrap();
+    save(folder.path(), &[("s", script), ("s.test", tests)]);
+    run(folder.path(), "test").0.into_iter().map(|mut report| report["error"].take()).collect()
+}
+
+#[test]
+fn a_tests_scripts_have_a_creators_rights_unless_it_says_otherwise() {
+    let tests = "test('rights', function()
+        sim.spawn('ada'); sim.spawn('hall:own')
+        sim.spawn('hall:shrine', { script = 's' })
+        sim.spawn('hall:official', { script = 's', creator = 'operator' })
+        expect_error('denied', sim.send, 'hall:shrine', 'go', { args = 'ada' })
+        sim.send('hall:shrine', 'go', { args = 'hall:own' })
+        sim.send('hall:official', 'go', { args = 'ada' })
+        expect({ sim.get('ada').state.xp, sim.get('hall:own').state.xp }, { 1, 1 })
+    end)";
+    let script = "return { go = function(_, event) world.write(event.args, { add = { xp = 1 } }) end }";
+    assert_eq!(errors_of(tests, script), [Value::Null]);
+}
+
+#[test]
+fn a_test_sends_sees_and_shows_gaps() {
+    let tests = "test('gaps', function()
+        sim.spawn('a', { script = 's', state = { bar = { [1] = 'axe', [4] = 'bow' } } })
+        local echo = sim.send('a', 'go', { args = { [2] = 'b' } })
+        expect(echo, { { [2] = 'b' }, 'bow' })
+        expect(sim.get('a').state.bar, { 'axe', 'bow' })
+    end)";
+    let script = "return { go = function(self, event) return { event.args, self.state.bar[4] } end }";
+    assert_eq!(errors_of(tests, script), [r#"expected { "axe", "bow" }, got { "axe", [4] = "bow" }"#]);
+}
+
+#[test]
+fn deploy_and_test_refuse_what_check_refuses() {
+    let cluster = Cluster::start(4);
+    for (mistake, named) in [
+        ("world.raed('a')", "world.read?"),
+        ("world.after(1, '_clsoe')", "_close?"),
+        ("return 76561198000000001", "2^53"),
+        ("require('./gone')", "gone.luau"),
+    ] {
+        let source = format!("return {{ _close = function()\n{mistake}\nend }}");
+        let test = "test('t', function() sim.deploy('s') end)";
+        save(cluster.dir(), &[("good", "return {}"), ("s", &source), ("s.test", test)]);
+        for line in ["check s.luau", "deploy good.luau s.luau", "test s.luau"] {
+            let (lines, succeeded) = run(cluster.dir(), line);
+            assert!(!succeeded && lines[0].to_string().contains(named), "{line}: {lines:?}");
+        }
+    }
+    assert_eq!(cluster.request(1, "GET", "/v1/scripts/good", &[], "").0, 404);
+}
+
+#[test]
+fn a_modules_code_is_fixed_at_deploy() {
+    let mut cluster = Cluster::start(5);
+    let script = "local rules = require('./rules')\nreturn { go = function() return rules.price() end }";
+    let rules = |price| format!("return {{ price = function() return {price} * require('./tax')() end }}");
+    let price =
+        |cluster: &Cluster, id| cluster.ok(2, "POST", &format!("/v1/objects/{id}/events/go"), "")["result"].take();
+
+    save(cluster.dir(), &[("shop", script), ("rules", &rules(1)), ("tax", "return function() return 10 end")]);
+    assert!(run(cluster.dir(), "check .").1);
+    let deployed = run(cluster.dir(), "deploy shop.luau tax.luau").0;
+    assert!(deployed.len() == 1 && deployed[0]["name"] == "shop", "{deployed:?}");
+    cluster.ok(1, "PUT", "/v1/objects/x:shop", json!({ "script": "shop" }));
+    assert_eq!(price(&cluster, "x:shop"), 10);
+    assert_eq!(cluster.ok(1, "GET", "/v1/scripts/shop", "")["source"], script);
+
+    let (status, refusal) = cluster.request(1, "PUT", "/v1/scripts/stand", &[], script);
+    assert!(status == 400 && refusal.to_string().contains("stand:1: cannot require ./rules"), "{refusal}");
+    cluster.ok(1, "PUT", "/v1/scripts/base", "return { price = 2 }");
+    cluster.ok(1, "PUT", "/v1/scripts/rules", "return { price = function() return require('./base').price end }");
+    cluster.ok(1, "PUT", "/v1/scripts/stand", script);
+    cluster.ok(1, "PUT", "/v1/objects/x:stand", json!({ "script": "stand" }));
+    cluster.ok(1, "PUT", "/v1/scripts/base", "return { price = 3 }");
+
+    assert!(run(cluster.dir(), "backup world.jsonl").1);
+    let restored = Cluster::start(4);
+    assert!(run(restored.dir(), &format!("restore {}", cluster.dir().join("world.jsonl").display())).1);
+    cluster.kill_all_and_restart();
+    for cluster in [&cluster, &restored] {
+        assert_eq!([price(cluster, "x:shop"), price(cluster, "x:stand")], [10, 2]);
+    }
+    cluster.ok(1, "PUT", "/v1/scripts/stand", script);
+    wait_for("the new code", || (price(&cluster, "x:stand") == 3).then_some(()));
+}

@@ -1,0 +1,138 @@
+//! A script's source, with the modules that it requires.
+//!
+//! Whoever deploys a script finds its modules and joins them to it in one text, a *bundle*. The cluster hashes, stores,
+//! backs up and compiles only that text, so a module's code is fixed at deploy and running it needs no other server.
+//! Each module follows a line that starts with NUL, which no Luau source may hold, and comes after those that it requires.
+
+mod tokens;
+
+pub use tokens::{Token, tokens};
+
+use crate::{Code, Error, Name, check_name, limits, whole};
+
+const MODULE_MARK: &str = "\0module ";
+/// What a module's name follows in a call of `require`.
+pub const MODULE_PREFIX: &str = "./";
+
+/// The script's own part of a bundle.
+pub fn own_text(bundle: &str) -> &str {
+    bundle.split_once(MODULE_MARK).map_or(bundle, |(own, _)| own)
+}
+
+/// The names and texts of a bundle's modules, in the order in which they load.
+pub fn modules(bundle: &str) -> impl Iterator<Item = (&str, &str)> {
+    bundle.split(MODULE_MARK).skip(1).map(|module| module.split_once('\n').unwrap_or((module, "")))
+}
+
+/// The modules that a text names in calls like `require("./name")`, each with its line.
+pub fn requires<'a>(tokens: &[(u32, Token<'a>)]) -> Vec<(u32, &'a str)> {
+    let required = |at: usize| match &tokens[at..] {
+        _ if at > 0 && matches!(tokens[at - 1].1, Token::Sign(b'.' | b':')) => None,
+        [
+            (line, Token::Word("require")),
+            (_, Token::Sign(b'(')),
+            (_, Token::Text(path)),
+            (_, Token::Sign(b')')),
+            ..,
+        ]
+        | [(line, Token::Word("require")), (_, Token::Text(path)), ..] => {
+            Some((*line, path.strip_prefix(MODULE_PREFIX)?))
+        }
+        _ => None,
+    };
+    (0..tokens.len()).filter_map(required).collect()
+}
+
+/// A script or module whose own modules are still being found.
+struct Open {
+    name: Name,
+    text: String,
+    /// The next is the last.
+    requires: Vec<(u32, Name)>,
+}
+
+/// Makes a bundle. Give `add` the text of each module that `wanted` names, until it names none.
+///
+/// An error's message starts with `name:line:`, for the script or a module.
+pub struct Bundler {
+    /// The script, then a module that it requires, and so on.
+    open: Vec<Open>,
+    done: Vec<Open>,
+    bytes: usize,
+}
+
+fn fault(code: Code, name: &str, line: u32, problem: impl std::fmt::Display) -> Error {
+    code.because(format!("{name}:{line}: {problem}"))
+}
+
+impl Bundler {
+    pub fn new(name: &str, text: &str) -> Result<Bundler, Error> {
+        let mut bundler = Bundler { open: Vec::new(), done: Vec::new(), bytes: 0 };
+        bundler.begin(name.into(), text).map(|()| bundler)
+    }
+
+    fn begin(&mut self, name: Name, text: &str) -> Result<(), Error> {
+        self.bytes += text.len();
+        if self.bytes > limits::SOURCE_BYTES {
+            let most = limits::SOURCE_BYTES;
+            return Err(fault(
+                Code::Limit,
+                &name,
+                1,
+                format_args!("the source, with its modules, is larger than {most} bytes"),
+            ));
+        }
+        if let Some(at) = text.find('\0') {
+            return Err(fault(Code::Invalid, &name, text[..=at].lines().count() as u32, "the source has a NUL byte"));
+        }
+        let tokens = tokens(text);
+        for (line, token) in &tokens {
+            if let Token::Number(number) = token
+                && whole::loses_digits(&number.replace('_', ""))
+            {
+                return Err(fault(Code::Invalid, &name, *line, whole::too_large(number).message));
+            }
+        }
+        let mut wanted = Vec::new();
+        for (line, module) in requires(&tokens) {
+            check_name("module", module).map_err(|error| fault(error.code, &name, line, error.message))?;
+            wanted.push((line, Name::new(module)));
+        }
+        wanted.reverse();
+        self.open.push(Open { name, text: text.into(), requires: wanted });
+        Ok(())
+    }
+
+    pub fn wanted(&mut self) -> Option<Name> {
+        loop {
+            let (is_script, innermost) = (self.open.len() == 1, self.open.last_mut()?);
+            match innermost.requires.last() {
+                Some((_, module)) if self.done.iter().any(|done| done.name == *module) => _ = innermost.requires.pop(),
+                Some((_, module)) => return Some(module.clone()),
+                None if is_script => return None,
+                None => self.done.extend(self.open.pop()),
+            }
+        }
+    }
+
+    /// Takes the text of the module that `wanted` has just named, or why it cannot be had.
+    pub fn add(&mut self, text: Result<&str, Error>) -> Result<(), Error> {
+        let asker = self.open.last_mut().expect("the script stays open");
+        let (asker, (line, module)) = (asker.name.clone(), asker.requires.pop().expect("a module is wanted"));
+        let cannot = |code, why: &str| fault(code, &asker, line, format_args!("cannot require ./{module}: {why}"));
+        if self.open.iter().any(|open| open.name == module) {
+            return Err(cannot(Code::Invalid, "modules may not require each other in a circle"));
+        }
+        // It is the script that is at fault, and not the thing that the request names.
+        let code = |error: &Error| if error.code == Code::NotFound { Code::Invalid } else { error.code };
+        let text = text.map_err(|error| cannot(code(&error), &error.message))?;
+        self.bytes += MODULE_MARK.len() + module.len() + 1;
+        self.begin(module, text)
+    }
+
+    pub fn finish(mut self) -> String {
+        let mut bundle = self.open.swap_remove(0).text;
+        self.done.iter().for_each(|module| bundle.extend([MODULE_MARK, &module.name, "\n", &module.text]));
+        bundle
+    }
+}

@@ -1,0 +1,7 @@
+test("a pupil's second lesson brings a level", function()
+    sim.spawn("yard:trainer", { script = "trainer" })
+    expect(sim.send("yard:trainer", "train", { avatar = "ada" }), 1)
+    sim.crash("yard:trainer")
+    expect(sim.send("yard:trainer", "train", { avatar = "ada" }), 2)
+    expect(sim.send("yard:trainer", "train", { avatar = "bo" }), 1)
+end)
