@@ -7,6 +7,9 @@ function clockwork._init(self)
     end
     self.state.label = self.state.name:upper()
     self.state.starts = (self.state.starts or 0) + 1
+    if self.state.reads then
+        world.read(self.state.reads, { fresh = true, timeout_ms = 100 })
+    end
     self.state.running, self.state.most, self.state.ticks = 0, 0, {}
     if self.state.every then
         world.every(self.state.every, "_tick")
@@ -21,7 +24,16 @@ function clockwork._tick(self)
         world.sleep(self.state.lasts)
     end
     self.state.running -= 1
-    assert(not self.state.ticks_fail)
+    assert(not self.state.ticks_fail, "this tick fails")
+end
+
+function clockwork.note(self, event)
+    self.state.notes = (self.state.notes or "") .. event.args
+end
+
+function clockwork.tell(_self, event)
+    world.send(event.args, "note", "a")
+    world.send(event.args, "note", "b")
 end
 
 function clockwork.label(self)

@@ -4,7 +4,8 @@ use crate::world::{World, world};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, MS, Name, Packed, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::Crash;
+use lanternfall_sim::cluster::{Crash, Fate};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const SOURCE: &str = include_str!("clockwork.luau");
@@ -58,6 +59,21 @@ fn events_get_the_error_of_a_failed_init_until_it_succeeds() {
         cluster.run_for(70 * SECOND);
         assert_eq!(cluster.event(&id, "label", json!(null)), Ok(json!({ "label": "A", "starts": 1 })));
     }
+}
+
+#[test]
+fn sends_wait_for_an_init_that_a_fault_has_failed() {
+    let (mut cluster, sender) = clockwork(json!({ "name": "a" }));
+    let (far, id) = (cluster.object_on(3, "far", &[]), cluster.id_on(1, "late"));
+    cluster.steer(|message| if matches!(message, PeerMessage::Fetch(_)) { Fate::Drop } else { Fate::Pass });
+    cluster.create(&id, Some("clockwork"), json!({ "name": "b", "reads": far }), &[]).unwrap();
+    cluster.event(&sender, "tell", json!(id)).unwrap();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.field(&id, "notes"), Json::Null);
+    assert!((1..=3).contains(&cluster.logs.len()), "{} tries", cluster.logs.len());
+    cluster.let_go();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.field(&id, "notes"), "ab");
 }
 
 #[test]

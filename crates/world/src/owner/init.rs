@@ -4,11 +4,11 @@
 //! A failure answers the events that wait and sets the timer again, and the next event brings that try forward.
 
 use super::Owner;
-use super::queue::Work;
+use super::queue::{Caller, Job, Work};
 use crate::context::Context;
 use crate::ledger::{Effect, INIT_TIMER, Timer};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, Map, Name, Packed};
+use lanternfall_model::{Code, Error, Map, Name, Packed};
 
 const FIRST_RETRY_MS: u64 = 1_000;
 const LAST_RETRY_MS: u64 = 60_000;
@@ -45,7 +45,7 @@ impl Owner {
         self.queues.push(queue, Work::Timer { object: id.clone(), name: INIT_TIMER, due_ms: 0 }, cx.link.now);
     }
 
-    /// A request is being parked. If it waits for a later try of `_init`, that try is made now.
+    /// An event is being parked. If it waits for a later try of `_init`, that try is made now.
     pub(super) fn hurry_init(&mut self, id: &Name, cx: &Context) {
         if self.timer(id, &INIT_TIMER).is_some_and(|timer| timer.due_ms > self.clock_ms) && !self.is_dormant(id) {
             self.set_timer(id, init_timer(self.clock_ms), cx);
@@ -64,8 +64,13 @@ impl Owner {
     pub(super) fn init_failed(&mut self, id: &Name, error: &Error, cx: &mut Context) {
         let (creator, retry_ms) = (self.creator_of(id), self.timers.retries.next_ms(id));
         self.set_timer(id, init_timer(self.due_in(retry_ms)), cx);
+        // No one would send a send again, and a fault must not lose it.
+        let may_pass =
+            matches!(error.code, Code::Timeout | Code::Stale | Code::Overloaded | Code::Refused | Code::Partial);
+        let mut sends = Vec::new();
         for work in std::mem::take(self.queues.park(id)) {
             match work {
+                Work::Request(Job { caller: Caller::Script { is_send: true, .. }, .. }) if may_pass => sends.push(work),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
                     // The message may repeat private fields.
                     let is_foreign = job.caller.creator().is_some_and(|asker| *asker != creator);
@@ -78,6 +83,6 @@ impl Owner {
         }
         // Requests that waited only behind those events go on. Timers and watches park themselves again.
         self.unpark(id, &creator, cx.link.now);
-        self.queues.park(id);
+        *self.queues.park(id) = sends;
     }
 }

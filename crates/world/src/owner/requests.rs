@@ -115,7 +115,9 @@ impl Owner {
         if self.queues.is_parked(&job.object)
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
         {
-            self.hurry_init(&job.object, cx);
+            if matches!(job.op, Op::Event { .. }) {
+                self.hurry_init(&job.object, cx);
+            }
             self.park_request(&job.object.clone(), job, cx);
             return (None, 0);
         }
