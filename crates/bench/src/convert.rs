@@ -31,6 +31,7 @@ fn write(writer: &mut Writer, value: &mlua::Value, depth: usize) -> Result<()> {
         mlua::Value::Boolean(value) => writer.bool(*value),
         mlua::Value::Integer(value) => writer.number(*value as f64),
         mlua::Value::Number(value) => writer.number(*value),
+        mlua::Value::Vector(it) => writer.vector([it.x(), it.y(), it.z()]),
         mlua::Value::String(text) => writer.text(&text.as_bytes()),
         mlua::Value::Table(table) => write_table(writer, table, depth + 1)?,
         other => return Err(Error::runtime(format!("a {} cannot be sent to the cluster", other.type_name()))),
@@ -65,6 +66,7 @@ pub fn unpack(lua: &Lua, value: Value<'_>) -> Result<mlua::Value> {
         Value::Nil => mlua::Value::Nil,
         Value::Bool(value) => mlua::Value::Boolean(value),
         Value::Number(value) => mlua::Value::Number(value),
+        Value::Vector([x, y, z]) => mlua::Value::Vector(mlua::Vector::new(x, y, z)),
         Value::Text(text) => mlua::Value::String(lua.create_string(text)?),
         Value::List(elements) => {
             let list = lua.create_table_with_capacity(elements.count(), 0)?;

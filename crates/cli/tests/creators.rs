@@ -20,6 +20,14 @@ fn run(folder: &Path, line: &str) -> (Vec<Value>, bool) {
     (lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect(), output.status.success())
 }
 
+/// Another cluster, filled from a backup of this one.
+fn restore(cluster: &Cluster) -> Cluster {
+    assert!(run(cluster.dir(), "backup world.jsonl").1);
+    let restored = Cluster::start(4);
+    assert!(run(restored.dir(), &format!("restore {}", cluster.dir().join("world.jsonl").display())).1);
+    restored
+}
+
 fn errors_of(tests: &str, script: &str) -> Vec<Value> {
     let folder = tempfile::tempdir().unwrap();
     save(folder.path(), &[("s", script), ("s.test", tests)]);
@@ -51,6 +59,25 @@ fn a_test_sends_sees_and_shows_gaps() {
     end)";
     let script = "return { go = function(self, event) return { event.args, self.state.bar[4] } end }";
     assert_eq!(errors_of(tests, script), [r#"expected { "axe", "bow" }, got { "axe", [4] = "bow" }"#]);
+}
+
+#[test]
+fn a_vector_survives_a_restart_and_a_backup() {
+    let mut cluster = Cluster::start(5);
+    cluster.ok(
+        1,
+        "PUT",
+        "/v1/scripts/s",
+        "return { go = function(self, e) self.state.at += e.args; return self.state.at.z end }",
+    );
+    let step = json!({ "$vector": [0.1, 0, 2] });
+    cluster.ok(1, "PUT", "/v1/objects/x:a", json!({ "script": "s", "state": { "at": step } }));
+    let restored = restore(&cluster);
+    cluster.kill_all_and_restart();
+    for cluster in [&cluster, &restored] {
+        assert_eq!(cluster.ok(1, "POST", "/v1/objects/x:a/events/go", json!({ "args": step }))["result"], 4);
+        assert_eq!(cluster.ok(2, "GET", "/v1/objects/x:a", "")["state"]["at"], json!({ "$vector": [0.2, 0, 4] }));
+    }
 }
 
 #[test]
@@ -97,9 +124,7 @@ fn a_modules_code_is_fixed_at_deploy() {
     cluster.ok(1, "PUT", "/v1/objects/x:stand", json!({ "script": "stand" }));
     cluster.ok(1, "PUT", "/v1/scripts/base", "return { price = 3 }");
 
-    assert!(run(cluster.dir(), "backup world.jsonl").1);
-    let restored = Cluster::start(4);
-    assert!(run(restored.dir(), &format!("restore {}", cluster.dir().join("world.jsonl").display())).1);
+    let restored = restore(&cluster);
     cluster.kill_all_and_restart();
     for cluster in [&cluster, &restored] {
         assert_eq!([price(cluster, "x:shop"), price(cluster, "x:stand")], [10, 2]);

@@ -1,9 +1,25 @@
-//! Packed values to and from JSON.
+//! Packed values to and from JSON, in which a vector is `{"$vector": [x, y, z]}`.
+//!
+//! A table that would look like one gets another `$` before its key, so that every value survives a backup.
 
 use crate::limits::COUNT_END;
 use crate::packed::{Packed, Value, Writer};
 use serde::{Serialize, Serializer};
 use serde_json::Value as Json;
+
+pub const VECTOR_KEY: &str = "$vector";
+
+/// Whether a table with only this key must be told from a vector.
+fn is_like_vector_key(key: &str) -> bool {
+    key.starts_with('$') && key.trim_start_matches('$') == &VECTOR_KEY[1..]
+}
+
+/// The vector that this JSON stands for, if any.
+pub fn vector_in(json: &Json) -> Option<[f32; 3]> {
+    let parts = json.as_object().filter(|fields| fields.len() == 1)?.get(VECTOR_KEY)?;
+    let [x, y, z] = &parts.as_array()?[..] else { return None };
+    Some([x.as_f64()?, y.as_f64()?, z.as_f64()?].map(|part| part as f32))
+}
 
 impl Packed {
     /// Nulls are kept, because in a patch they remove fields. A whole number beyond 2^53 makes a value that fails
@@ -30,12 +46,14 @@ fn write_json(writer: &mut Writer, json: &Json) {
             writer.list();
             elements.iter().for_each(|element| write_nested(writer, element));
         }
+        Json::Object(_) if let Some(vector) = vector_in(json) => writer.vector(vector),
         Json::Object(fields) => {
             writer.map();
             let mut fields: Vec<_> = fields.iter().collect();
             fields.sort_by_key(|(key, _)| *key);
+            let is_escaped = matches!(fields[..], [(key, _)] if key.starts_with("$$") && is_like_vector_key(key));
             for (key, value) in fields {
-                writer.chunk(key.as_bytes());
+                writer.chunk(&key.as_bytes()[usize::from(is_escaped)..]);
                 write_nested(writer, value);
             }
         }
@@ -57,8 +75,20 @@ impl Serialize for Value<'_> {
                 serializer.serialize_i64(number as i64)
             }
             Value::Number(number) => serializer.serialize_f64(number),
+            Value::Vector(parts) => {
+                // The fewest digits that give the same part back: 0.1, and not 0.10000000149.
+                let short = |part: f32| part.to_string().parse().ok().filter(|short: &f64| *short as f32 == part);
+                let parts = parts.map(|part| Value::Number(short(part).unwrap_or(f64::from(part))));
+                serializer.collect_map([(VECTOR_KEY, parts)])
+            }
             Value::Text(text) => serializer.serialize_str(&String::from_utf8_lossy(text)),
             Value::List(elements) => serializer.collect_seq(elements.map(Value::read)),
+            Value::Map(fields)
+                if let (Some((key, value)), None) = ({ fields }.next(), { fields }.nth(1))
+                    && let Some(key) = str::from_utf8(key).ok().filter(|key| is_like_vector_key(key)) =>
+            {
+                serializer.collect_map([(format!("${key}"), Value::read(value))])
+            }
             Value::Map(fields) => {
                 serializer.collect_map(fields.map(|(key, value)| (String::from_utf8_lossy(key), Value::read(value))))
             }

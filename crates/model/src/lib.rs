@@ -21,6 +21,7 @@ pub use error::{Code, Error};
 pub use hashing::{Map, Seeded, Set, repeat_hashes_from};
 pub use id::*;
 pub use items::{Items, Offer};
+pub use json::{VECTOR_KEY, vector_in};
 pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
 pub use name::Name;
 pub use packed::{Packed, Value};

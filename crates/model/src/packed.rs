@@ -3,7 +3,7 @@
 //! An idle object is only these bytes, and one field can be read or replaced without decoding the others.
 //!
 //! ```text
-//! value  = (nothing: nil) | FALSE | TRUE | INTEGER zigzag-varint | FLOAT 8-bytes | TEXT utf-8
+//! value  = (nothing: nil) | FALSE | TRUE | INTEGER zigzag-varint | FLOAT 8-bytes | VECTOR 12-bytes | TEXT utf-8
 //!        | LIST chunk(value)* | MAP (chunk(key) chunk(value))*      keys in ascending byte order
 //! chunk  = varint-length bytes
 //! ```
@@ -21,6 +21,7 @@ const FLOAT: u8 = 4;
 const TEXT: u8 = 5;
 const LIST: u8 = 6;
 const MAP: u8 = 7;
+const VECTOR: u8 = 8;
 /// The digits of a whole number that cannot be held. It reads as nil, and is never stored, since `check` refuses it.
 const TOO_LARGE: u8 = 0x7f;
 
@@ -42,6 +43,7 @@ pub enum Value<'a> {
     Nil,
     Bool(bool),
     Number(f64),
+    Vector([f32; 3]),
     Text(&'a [u8]),
     List(Elements<'a>),
     Map(Fields<'a>),
@@ -129,6 +131,10 @@ impl<'a> Value<'a> {
                 Value::Number(((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)) as f64)
             }
             FLOAT => Value::Number(f64::from_le_bytes(body.try_into().ok()?)),
+            VECTOR => match body.as_chunks() {
+                (&[x, y, z], []) => Value::Vector([x, y, z].map(f32::from_le_bytes)),
+                _ => return None,
+            },
             TEXT => Value::Text(body),
             LIST => Value::List(Elements(body)),
             MAP => Value::Map(Fields(body)),
@@ -179,6 +185,12 @@ impl Writer {
             self.0.push(FLOAT);
             self.0.extend_from_slice(&value.to_le_bytes());
         }
+    }
+
+    pub fn vector(&mut self, value: [f32; 3]) {
+        self.0.push(VECTOR);
+        // Adding zero turns -0 into 0, so that equal vectors have equal bytes.
+        self.0.extend(value.iter().flat_map(|part| (part + 0.0).to_le_bytes()));
     }
 
     pub fn too_large(&mut self, digits: &str) {
@@ -443,6 +455,7 @@ fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
         None => false,
         Some(Value::Nil | Value::Bool(_)) => true,
         Some(Value::Number(number)) => number.is_finite(),
+        Some(Value::Vector(parts)) => parts.iter().all(|part| part.is_finite()),
         Some(Value::Text(text)) => str::from_utf8(text).is_ok(),
         Some(Value::List(mut elements)) => {
             elements.try_for_each(|element| check_value(element, depth + 1, what))?;

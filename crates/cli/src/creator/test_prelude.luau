@@ -20,6 +20,8 @@ end
 local function show(value: any, depth: number?): string
     if type(value) == "string" then
         return `"{value}"`
+    elseif type(value) == "vector" then
+        return `vector.create({value})`
     elseif type(value) ~= "table" then
         return tostring(value)
     elseif (depth or 0) > 8 then

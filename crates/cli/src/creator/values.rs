@@ -2,8 +2,9 @@
 
 use anyhow::{Context, bail, ensure};
 use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
+use lanternfall_model::{VECTOR_KEY, vector_in};
 use mlua::{Lua, Table, Value};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 /// A step's own tables lie around the values in it.
 const DEPTH_MAX: usize = VALUE_DEPTH + 8;
@@ -14,6 +15,7 @@ pub fn to_json(value: &Value, depth: usize) -> anyhow::Result<Json> {
         Value::Boolean(value) => (*value).into(),
         Value::Integer(number) => (*number).into(),
         Value::Number(number) => serde_json::Number::from_f64(*number).context("a number is not finite")?.into(),
+        Value::Vector(it) => json!({ VECTOR_KEY: [it.x(), it.y(), it.z()] }),
         Value::String(text) => text.to_str()?.to_owned().into(),
         Value::Table(table) => table_to_json(table, depth + 1)?,
         other => bail!("a {} cannot be sent", other.type_name()),
@@ -49,6 +51,7 @@ pub fn from_json(lua: &Lua, json: &Json) -> mlua::Result<Value> {
             (1..).zip(elements).try_for_each(|(index, element)| list.raw_set(index, from_json(lua, element)?))?;
             Value::Table(list)
         }
+        Json::Object(_) if let Some([x, y, z]) = vector_in(json) => Value::Vector(mlua::Vector::new(x, y, z)),
         Json::Object(fields) => {
             let map = lua.create_table()?;
             fields.iter().try_for_each(|(key, value)| map.raw_set(key.as_str(), from_json(lua, value)?))?;

@@ -103,6 +103,18 @@ impl<'a> Val<'a> {
         Val::new(ffi::LUA_TNUMBER, value.to_bits())
     }
 
+    /// Its third part lies in the lower half of `tagged`.
+    pub fn of_vector(parts: [f32; 3]) -> Val<'a> {
+        let [x, y, z] = parts.map(|part| u64::from(part.to_bits()));
+        let value = Val::new(ffi::LUA_TVECTOR, y << 32 | x);
+        Val { tagged: value.tagged | z, ..value }
+    }
+
+    pub fn vector(self) -> Option<[f32; 3]> {
+        let parts = [self.bits, self.bits >> 32, self.tagged].map(|part| f32::from_bits(part as u32));
+        (self.tag() == ffi::LUA_TVECTOR).then_some(parts)
+    }
+
     /// The caller must know that the value is still alive.
     pub(super) fn rebound<'b>(self) -> Val<'b> {
         Val { bits: self.bits, tagged: self.tagged, vm: PhantomData }
@@ -384,6 +396,8 @@ pub(super) fn check(stack: Stack) {
         stack.get(1);
         agrees &= unsafe { ffi::lua_tonumber(stack.raw, -1) } == at as f64;
     }
+    unsafe { ffi::lua_pushvector(stack.raw, 1.0, 2.0, 3.0) };
+    agrees &= stack.at(-1).vector() == Some([1.0, 2.0, 3.0]);
     stack.set_top(0);
     assert!(agrees && table.fields().count() == KEYS.len(), "this version of Luau has another memory layout");
 }

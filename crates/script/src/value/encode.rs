@@ -59,9 +59,9 @@ impl Refusal {
     #[cold]
     pub fn into_error(self, what: impl Display) -> Error {
         let problem = match self.cause {
-            Cause::Type(name) => {
-                &format!("is a {name}; values are nil, booleans, numbers, strings, lists and string-keyed tables")
-            }
+            Cause::Type(name) => &format!(
+                "is a {name}; values are nil, booleans, numbers, vectors, strings, lists and string-keyed tables"
+            ),
             Cause::NotFinite => "is not a finite number",
             Cause::NotUtf8 => "is not UTF-8 text",
             Cause::Keys => "must be either a list without gaps or a table whose keys are all strings",
@@ -167,6 +167,9 @@ impl<'a> Encoder<'a, '_> {
             (Kind::Nil, _) => {}
             (Kind::Bool, _) => self.writer.bool(value.is_true()),
             (Kind::Text, _) => self.writer.text(value.utf8().ok_or(Cause::NotUtf8)?.as_bytes()),
+            _ if let Some(parts) = value.vector() => self
+                .writer
+                .vector(Some(parts).filter(|it| it.iter().all(|part| part.is_finite())).ok_or(Cause::NotFinite)?),
             _ => return Err(Cause::Type(self.stack.type_name_of(value)).into()),
         }
         Ok(())

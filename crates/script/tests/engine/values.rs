@@ -114,3 +114,20 @@ fn tonumber_does_not_round_a_long_id() {
     let body = "return { tonumber('9007199254740992'), tonumber('1e300'), tonumber('1111111111111111111', 2) }";
     assert_eq!(result_of(body), json!([9007199254740992_u64, 1e300, 524287]));
 }
+
+#[test]
+fn vectors_are_stored_and_sent() {
+    let body = "self.state.at += event.args.step; self.state.path = { self.state.at }
+        return { typeof(self.state.still), self.state.at.y, world.call('a', 'f', vector.create(0.1, -0, 1e30)) }";
+    let at = |x: f64, y: i32, z: i32| json!({ "$vector": [x, y, z] });
+    let mut rig = Rig::new(body, json!({"at": at(1.5, 2, 3), "still": at(0.1, 0, 0)}));
+    rig.event.args = packed(json!({"step": at(1.0, 1, 1)}));
+    assert_eq!(rig.run().unwrap(), json!(["vector", 3, { "$vector": [0.1, 0, 1e30] }]));
+    assert_eq!(rig.patches, [json!({"at": at(2.5, 3, 4), "path": [at(2.5, 3, 4)]})]);
+
+    assert_fails("self.state.at = vector.one / 0", Code::Invalid, "self.state.at is not a finite");
+    let mut rig = Rig::new("return { (next(event.args)), event.args, { ['$$vector'] = 1 } }", json!({}));
+    rig.event.args = packed(json!({ "$$vector": [1, 2, 3] }));
+    assert_eq!(rig.run().unwrap(), json!(["$vector", { "$$vector": [1, 2, 3] }, { "$$$vector": 1 }]));
+    assert!(packed(json!({ "$vector": [1e39, 0, 0] })).check("args").is_err());
+}

@@ -1,0 +1,8 @@
+test("sails to where it is sent", function()
+    sim.spawn("bay:ferry", { script = "ferry", state = { position = vector.zero } })
+    sim.send("bay:ferry", "sail", { args = vector.create(0, 0, 3.5) })
+    sim.advance(2500)
+    expect(sim.get("bay:ferry").state.position, vector.create(0, 0, 2))
+    sim.advance(2000)
+    expect(sim.emits("bay:ferry"), { { name = "arrived", data = vector.create(0, 0, 3.5) } })
+end)
