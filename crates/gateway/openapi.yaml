@@ -8,6 +8,29 @@ info:
 servers: [{ url: / }]
 security: [{ token: [] }]
 paths:
+  /v1/scripts:
+    get:
+      operationId: listScripts
+      summary: The caller's scripts, or for an operator everyone's.
+      parameters:
+        - { name: after, in: query, description: An earlier answer's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/creator"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Up to 1,000 scripts, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scripts, next, complete]
+                properties:
+                  scripts:
+                    type: array
+                    items: { type: object, required: [creator, name], additionalProperties: { type: string } }
+                  next: { type: [string, "null"] }
+                  complete: { type: boolean, description: False if a shard did not answer. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/scripts/{name}:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
     put:
@@ -27,6 +50,13 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [name, source], properties: { name: { type: string }, source: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteScript
+      summary: Delete a script. Its objects keep their state and items, and answer events with `not_found`.
+      parameters: [$ref: "#/components/parameters/key"]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
   /v1/scripts/{name}/rollback:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
@@ -147,6 +177,19 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/script:
+    put:
+      operationId: setScript
+      summary: Give an object another script. Its timers and watches end, and the new `_init` runs on its state.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [script], properties: { script: { type: string } } } } }
+      responses:
+        "200":
+          description: Saved.
+          content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/owner:
     get:

@@ -67,6 +67,23 @@ class Client:
         """Makes `source` the script's current code, and returns its hash."""
         return str(self._change("PUT", _path("/v1/scripts/{}", name), source.encode(), key)["hash"])
 
+    def scripts(self) -> Iterator[tuple[str, str]]:
+        """The creator and name of each script that the token may work on."""
+        after = ""
+        while after is not None:
+            page = self._read("/v1/scripts", after=after)
+            if not page["complete"]:
+                raise LanternfallError("refused", "some shards did not answer")
+            yield from ((script["creator"], script["name"]) for script in page["scripts"])
+            after = page["next"]
+
+    def delete_script(self, name: str, *, key: str | None = None) -> None:
+        self._change("DELETE", _path("/v1/scripts/{}", name), None, key)
+
+    def set_script(self, id: str, script: str, *, key: str | None = None) -> int:
+        """Gives an object another script, whose `_init` then runs, and returns its new version."""
+        return int(self._change("PUT", _path("/v1/objects/{}/script", id), {"script": script}, key)["version"])
+
     def create(
         self,
         id: str,

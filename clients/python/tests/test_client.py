@@ -43,6 +43,15 @@ class HealthyCluster(unittest.TestCase):
         with self.assertRaisesRegex(LanternfallError, "^not_found: "):
             self.client.get("shed:lamp")
 
+    def test_scripts_are_listed_swapped_and_deleted(self) -> None:
+        self.client.deploy("parrot", "return { say = function() return 'hi' end }")
+        self.client.create("cage:bird")
+        self.client.set_script("cage:bird", "parrot")
+        self.assertEqual(self.client.send("cage:bird", "say").result, "hi")
+        self.assertIn(("operator", "parrot"), self.client.scripts())
+        self.client.delete_script("parrot")
+        self.assertNotIn(("operator", "parrot"), self.client.scripts())
+
     def test_an_id_cannot_change_the_route(self) -> None:
         self.client.create("plain")
         with self.assertRaisesRegex(LanternfallError, "^invalid: "):

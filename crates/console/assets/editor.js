@@ -123,6 +123,14 @@ export function editor(signal, name, creator, onChange) {
     return `Rolled back to ${hash.slice(0, 12)}.`;
   }
 
+  async function remove() {
+    if (!confirm(`Delete ${name} for good? Its objects keep their state and items, and stop answering events.`))
+      return null;
+    await change("DELETE", path + query, undefined, stored.key);
+    await refresh(true);
+    return "Deleted.";
+  }
+
   function discard() {
     if (!draft || !confirm("Discard your changes? They cannot be brought back.")) return;
     keep(null);
@@ -138,6 +146,7 @@ export function editor(signal, name, creator, onChange) {
   const buttons = h(
     "fieldset",
     { class: "row", hidden: true },
+    h("button", { class: "quiet", click: () => attempt("Deleting…", remove) }, "Delete"),
     h("button", { class: "quiet", click: discard }, "Discard changes"),
     h("button", { class: "quiet", click: () => attempt("Rolling back…", rollBack) }, "Roll back"),
     h("button", { click: () => attempt("Deploying…", deploy) }, "Deploy"),

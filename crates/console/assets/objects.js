@@ -84,6 +84,16 @@ function createForm(id) {
   return form(create, script, state, h("button", {}, "Spawn it"));
 }
 
+/** @param {string} id */
+function scriptForm(id) {
+  const script = input("New script", "another script", { required: true });
+  async function swap() {
+    await change("PUT", url`/v1/objects/${id}/script`, bodyOf({ script }, {}), `script of ${id}`);
+    return note("Changed. Its timers and watches have ended, and the new _init runs on its state.");
+  }
+  return form(swap, script, h("button", { class: "quiet" }, "Change script"));
+}
+
 /** @param {WorldObject} object */
 function describe({ script, creator, version, state, items }) {
   const facts = {
@@ -179,8 +189,16 @@ function inspect(signal, id) {
     if (!exists) return fill(page, absenceCard(id));
     const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
     pollOwner(life, id, owner);
-    const log = holder().role !== "game" && logCard(life, { object: id });
-    fill(page, card(id, owner, body), card("Send an event", null, eventForm(id), emits), transfersCard(life, id), log);
+    const { role, name } = holder();
+    const mayChange = role === "operator" || (role === "creator" && name === object?.creator);
+    const log = role !== "game" && logCard(life, { object: id });
+    fill(
+      page,
+      card(id, owner, body, mayChange && scriptForm(id)),
+      card("Send an event", null, eventForm(id), emits),
+      transfersCard(life, id),
+      log,
+    );
   }
 
   watch([id], signal, {

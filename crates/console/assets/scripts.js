@@ -32,13 +32,32 @@ function usageList(signal) {
   return h("div", {}, h("h3", {}, "Busiest scripts"), list);
 }
 
-/** @param {HTMLElement} list */
-function listScripts(list) {
-  const row = (/** @type {string} */ script) => {
-    const [creator, name] = script.split("/");
-    return h("li", { class: "row" }, scriptLink(name, creator), h("span", { class: "tag warn" }, "unsaved"));
-  };
-  fill(list, ...drafted().map(row));
+/**
+ * The deployed scripts, and those that exist only as drafts.
+ * @param {HTMLElement} list
+ */
+async function listScripts(list) {
+  try {
+    /** @type {{ scripts: { creator: string, name: string }[], next: string | null, complete: boolean }} */
+    const { scripts, next, complete } = await get("/v1/scripts");
+    const drafts = drafted();
+    const rows = [...new Set([...scripts.map(({ creator, name }) => `${creator}/${name}`), ...drafts])]
+      .sort()
+      .map((script) => {
+        const [creator, name] = script.split("/");
+        const whose = holder().role === "operator" && h("span", { class: "note" }, creator);
+        const mark = drafts.includes(script) && h("span", { class: "tag warn" }, "unsaved");
+        return h("li", { class: "row" }, scriptLink(name, creator), whose, mark);
+      });
+    const remark = !complete
+      ? "Some servers did not answer, so some may be missing."
+      : next
+        ? "Open others by name."
+        : rows.length === 0 && "None yet.";
+    fill(list, ...rows, remark && h("li", { class: "note" }, remark));
+  } catch (error) {
+    fill(list, problem(error));
+  }
 }
 
 /**
@@ -48,14 +67,20 @@ function listScripts(list) {
 export function scriptsPage(signal, subject) {
   if (holder().role === "game") return card("Scripts", null, note("Scripts need a creator's or an operator's token."));
   const [name, creator = holder().role === "operator" ? "operator" : holder().name] = subject.split("/").toReversed();
-  const list = h("ul", { class: "list" });
-  listScripts(list);
+  const list = h("ul", { class: "list scripts" });
+  void listScripts(list);
   const field = input("Script name", "script name", { value: subject, required: true });
   function open() {
     location.hash = `#/scripts/${encodeURIComponent(field.value.trim())}`;
     return null;
   }
-  const finder = card("Open or create", null, form(open, field, h("button", {}, "Open")), list, usageList(signal));
+  const finder = card(
+    "Open or create",
+    null,
+    form(open, field, h("button", {}, "Open")),
+    h("div", {}, h("h3", {}, "Scripts"), list),
+    usageList(signal),
+  );
   const content = name
     ? [editor(signal, name, creator, () => listScripts(list)), logCard(signal, { script: name, creator })]
     : [card("Editor", null, note("Choose a script, or type a new name.")), logCard(signal, {})];

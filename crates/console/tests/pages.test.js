@@ -90,6 +90,23 @@ inBrowser("an operator opens a creator's script from its object", async (page, g
   assert.match(await page.getByLabel("Source").inputValue(), /by mia/);
 });
 
+inBrowser("a script with no object is listed, given to an object, and deleted", async (page, go) => {
+  const [file, token] = [join(folder, "spare.luau"), lanternfall("token", "creator", "olu").trim()];
+  writeFileSync(file, "return {}");
+  lanternfall("deploy", file, "--token", token);
+  lanternfall("spawn", "attic:box", "--token", token);
+  await go("objects/attic:box");
+  await signIn(page, token);
+  await page.getByLabel("New script").fill("spare");
+  await press(page, "Change script");
+  await see(page, "dd a", "spare");
+  await go("scripts");
+  await page.locator(".scripts a").click();
+  page.once("dialog", (dialog) => dialog.accept());
+  await press(page, "Delete");
+  await see(page, ".scripts", "None yet");
+});
+
 inBrowser("a wrong token is refused on any page, and a good one is named", async (page, go) => {
   await go("objects");
   await signIn(page, "wrong");

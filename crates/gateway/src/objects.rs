@@ -113,6 +113,17 @@ pub async fn write(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
     caller.change(id, op, |reply| Some(json!({ "version": version_of(reply)? }))).await
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewScript {
+    script: Name,
+}
+
+pub async fn set_script(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
+    let (id, NewScript { script }) = (id.checked()?, caller.json(body).await?);
+    caller.change(id, Op::SetScript(script), |reply| Some(json!({ "version": version_of(reply)? }))).await
+}
+
 pub async fn delete(caller: Caller, Path(id): Path<Id>) -> Answer {
     caller.change(id.checked()?, Op::Delete, |_| Some(json!({}))).await
 }

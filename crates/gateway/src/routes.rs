@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use lanternfall_model::Code;
 use std::{sync::Arc, time::Instant};
 
@@ -16,11 +16,13 @@ const REJECTION_BYTES: usize = 64 << 10;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
     let api = Router::new()
-        .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy))
+        .route("/v1/scripts", get(scripts::list))
+        .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy).delete(scripts::delete))
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
         .route("/v1/objects", post(bulk::load))
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
         .route("/v1/objects/{id}/events/{name}", post(objects::event))
+        .route("/v1/objects/{id}/script", put(objects::set_script))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))

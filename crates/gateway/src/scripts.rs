@@ -1,15 +1,21 @@
-//! Deploying, reading and rolling back scripts.
+//! Deploying, reading, listing, rolling back and deleting scripts.
 
 use crate::caller::{Caller, unexpected, without_bom};
 use crate::failure::Answer;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use lanternfall_model::protocol::{Op, Reply};
+use futures_util::future::join_all;
+use lanternfall_model::backup::shard_addresses;
+use lanternfall_model::protocol::{Op, Reply, ScriptQuery};
 use lanternfall_model::source::{Bundler, own_text};
-use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, script_object_id};
+use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
+use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
+
+/// A listing asks every shard, so it counts as this many watches while it runs.
+const LISTING_WEIGHT: usize = 500;
 
 #[derive(Deserialize)]
 pub struct Whose {
@@ -66,4 +72,53 @@ async fn own_source(caller: &Caller, id: &Name) -> Result<String, Error> {
         _ => None,
     }
     .ok_or_else(unexpected)
+}
+
+pub async fn delete(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
+    let id = script_id(&mut caller, &name, whose)?;
+    caller.change(&id, Op::Delete, |_| Some(json!({}))).await
+}
+
+#[derive(Deserialize)]
+pub struct Listing {
+    creator: Option<Name>,
+    #[serde(default)]
+    after: Name,
+}
+
+/// Scripts are spread over all shards. Those of a shard that does not answer are left out, and the answer says so.
+pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listing>) -> Answer<Json<Value>> {
+    caller.require(Role::Creator, "work on scripts")?;
+    let creator = creator.or_else(|| caller.holder.as_creator().cloned());
+    creator.iter().try_for_each(|creator| check_name("creator", creator))?;
+    if after.len() > 2 * limits::NAME_BYTES + 1 {
+        Err(Code::Invalid.because("after must be the `next` of an earlier answer"))?;
+    }
+    let op = Op::Scripts(Box::new(ScriptQuery { creator, after: format_name!("{SCRIPT_PREFIX}{after}") }));
+    let _place = caller.gateway.streams.enter(&caller.holder, LISTING_WEIGHT)?;
+    let shards = shard_addresses(&*caller.gateway.map().await?);
+    let (mut ids, mut ranges) = (Vec::new(), Vec::new());
+    for outcome in join_all(shards.iter().map(|shard| caller.read(shard, op.clone()))).await {
+        match outcome {
+            Ok(Reply::Scripts { ids: more, slots }) => {
+                ids.extend(more);
+                ranges.push(slots);
+            }
+            Err(error) if matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {}
+            other => Err(other.err().unwrap_or_else(unexpected))?,
+        }
+    }
+    ids.sort_unstable();
+    ids.dedup();
+    ids.truncate(limits::LIST_PAGE);
+    ranges.sort_unstable();
+    // A shard that splits meanwhile leaves a gap too.
+    let reach = |end: u64, (first, last): &(Slot, Slot)| {
+        if u64::from(*first) <= end { end.max(u64::from(*last) + 1) } else { end }
+    };
+    let is_complete = ranges.iter().fold(0, reach) == 1 << Slot::BITS;
+    let paths = Vec::from_iter(ids.iter().filter_map(|id| id.strip_prefix(SCRIPT_PREFIX)));
+    let scripts = paths.iter().filter_map(|path| path.split_once('/'));
+    let scripts = Vec::from_iter(scripts.map(|(creator, name)| json!({ "creator": creator, "name": name })));
+    Ok(Json(json!({ "scripts": scripts, "next": paths.get(limits::LIST_PAGE - 1), "complete": is_complete })))
 }

@@ -25,9 +25,11 @@ pub fn slot_of(id: &str) -> Slot {
     (xxhash_rust::xxh3::xxh3_64(region_of(id).as_bytes()) >> 32) as Slot
 }
 
+pub const SCRIPT_PREFIX: &str = "$script/";
+
 /// The object that holds a creator's script.
 pub fn script_object_id(creator: &str, script: &str) -> Name {
-    format_name!("$script/{creator}/{script}")
+    format_name!("{SCRIPT_PREFIX}{creator}/{script}")
 }
 
 /// What follows the name that `text` starts with.

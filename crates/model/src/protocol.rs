@@ -151,6 +151,7 @@ pub enum Op {
     /// A write that also mints and burns.
     Supply(Box<Supply>),
     Create(Box<Create>),
+    /// A script's object can be deleted too, and that is answered with `Reply::Deployed`.
     Delete,
     /// A fresh read, answered with `Reply::Object`. Without `items` it waits for no undecided transfer.
     Get {
@@ -178,12 +179,17 @@ pub enum Op {
     /// The object is `MAP_OBJECT`. Answered with `Reply::Administered`.
     Admin(Box<Admin>),
     Backup(Box<backup::Backup>),
+    /// A page of the scripts that the request's shard keeps: one creator's or all, with ids past `after`.
+    Scripts(Box<ScriptQuery>),
+    /// Gives the object another script, whose `_init` then runs. Answered with `Reply::Version`. Later requests may pass
+    /// it while the shard fetches the script.
+    SetScript(Name),
 }
 
 impl Op {
     /// Whether it can never change anything.
     pub fn is_read(&self) -> bool {
-        matches!(self, Op::Get { .. } | Op::Source | Op::List { .. } | Op::Transfers { .. })
+        matches!(self, Op::Get { .. } | Op::Source | Op::Scripts(_) | Op::List { .. } | Op::Transfers { .. })
     }
 }
 
@@ -216,6 +222,12 @@ pub struct Transfer {
     pub to: Name,
     pub give: Items,
     pub take: Items,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScriptQuery {
+    pub creator: Option<Name>,
+    pub after: Name,
 }
 
 /// An operator's change to the cluster. Each is safe to repeat.
@@ -258,6 +270,11 @@ pub enum Reply {
     Captured(Box<backup::Captured>),
     Page(Box<backup::Page>),
     Tokens(crate::tokens::TokenReply),
+    /// With the slots that the shard has, so that a caller can tell whether it has asked them all.
+    Scripts {
+        ids: Vec<Name>,
+        slots: (Slot, Slot),
+    },
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

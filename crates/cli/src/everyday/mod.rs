@@ -10,6 +10,7 @@ pub mod http;
 pub mod load;
 mod logs;
 pub mod objects;
+mod scripts;
 mod status;
 mod tokens;
 
@@ -30,6 +31,10 @@ const OUTCOME_UNKNOWN: u8 = 3;
 pub enum Command {
     /// Upload scripts; their objects keep their state and run the new code
     Deploy(With<deploy::Args>),
+    /// Print the deployed scripts, or delete one
+    Scripts(With<scripts::Args>),
+    /// Give an object another script; it keeps its state and items, and the new `_init` runs
+    SetScript(With<objects::SetScript>),
     /// Make an object
     Spawn(With<objects::Spawn>),
     /// Send an event to an object, and print its handler's result
@@ -160,6 +165,8 @@ pub fn runtime() -> tokio::runtime::Runtime {
 pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Deploy(with) => with.run(deploy::run),
+        Command::Scripts(with) => with.run(scripts::run),
+        Command::SetScript(with) => with.run(objects::set_script),
         Command::Spawn(with) => with.run(objects::spawn),
         Command::Send(with) => with.run(objects::send),
         Command::Get(with) => with.run(objects::get),

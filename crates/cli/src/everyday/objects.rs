@@ -186,6 +186,19 @@ pub async fn transfer(args: Transfer, common: &Common) -> anyhow::Result<()> {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  lanternfall set-script hall:door sliding-door")]
+pub struct SetScript {
+    #[command(flatten)]
+    target: Target,
+    /// The name of a deployed script
+    script: Name,
+}
+
+pub async fn set_script(args: SetScript, common: &Common) -> anyhow::Result<()> {
+    args.target.change(Op::SetScript(args.script), common).await
+}
+
+#[derive(clap::Args)]
 #[command(after_help = "Example:\n  lanternfall delete hall:door")]
 pub struct Delete {
     #[command(flatten)]

@@ -11,6 +11,7 @@ mod library;
 mod objects;
 mod openapi;
 mod roles;
+mod scripts;
 mod tokens;
 mod turns;
 mod uploads;

@@ -100,6 +100,14 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("oc", &format!("DELETE /v1/objects/r:{fresh}-doomed"), json!({}), on(&format!("r:{fresh}-doomed"), Op::Delete));
 
     row("oc", "GET /v1/scripts/latch?creator=cleo", json!({}), None);
+    let query = ScriptQuery { creator: Some("cleo".into()), after: "".into() };
+    row("oc", "GET /v1/scripts?creator=cleo", json!({}), on("r", Op::Scripts(Box::new(query))));
+    row(
+        "oc",
+        "PUT /v1/objects/r:door/script",
+        json!({ "script": "latch" }),
+        on("r:door", Op::SetScript("latch".into())),
+    );
     row("oc", "GET /v1/logs?creator=cleo", json!({}), None);
     row("oc", "GET /v1/logs/watch?creator=cleo", json!({}), None);
     row("oc", "GET /v1/usage?creator=cleo", json!({}), None);
@@ -178,6 +186,8 @@ async fn over_the_binary_protocol_each_role_can_do_just_what_the_table_says() {
         if initial != 'o' {
             assert_eq!(refusal(Call::new("r", Op::Backup(Box::new(Backup::Count)))).await, Some(Code::Denied));
             let expected = (initial != 'c').then_some(Code::Denied);
+            let missing = refusal(Call::new(script_object_id("cleo", "none"), Op::Delete)).await;
+            assert_eq!(missing, expected.or(Some(Code::NotFound)), "{name}");
             for op in [Op::Deploy { source: format!("{DOOR} -- again") }, Op::Source, Op::Rollback] {
                 assert_eq!(refusal(Call::new(script_object_id("cleo", "latch"), op)).await, expected, "{name}");
             }

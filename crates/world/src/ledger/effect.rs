@@ -132,6 +132,11 @@ pub enum Effect {
     KeepBeats {
         lost_ms: i64,
     },
+    /// The new kind has the same creator.
+    Rescript {
+        id: Name,
+        kind: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -164,6 +169,7 @@ impl Effect {
             | Effect::State { id, .. }
             | Effect::Items { id, .. }
             | Effect::Delete { id }
+            | Effect::Rescript { id, .. }
             | Effect::Hold { id, .. }
             | Effect::Release { id, .. }
             | Effect::Commit { id, .. } => Some(id),
@@ -251,6 +257,7 @@ impl Ledger {
                 let new = object.state.bytes().len();
                 self.resize(kind, old, new)?;
             }
+            Effect::Rescript { id, kind } => self.change(&id)?.kind = kind,
             Effect::Items { id, items } => self.change(&id)?.items = items,
             Effect::Delete { id } => {
                 let object = self.objects.remove(&id)?;
@@ -413,7 +420,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
     16 + match outcome {
         Ok(Reply::Result { result, .. }) => result.bytes().len(),
         Ok(Reply::Object(view)) => 256 + view.state.bytes().len() + view.items.0.bytes().len(),
-        Ok(Reply::Ids(ids)) => ids.iter().map(|id| id.len() + 1).sum(),
+        Ok(Reply::Ids(ids) | Reply::Scripts { ids, .. }) => ids.iter().map(|id| id.len() + 1).sum(),
         Ok(Reply::Transfers(rows)) => {
             rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum()
         }

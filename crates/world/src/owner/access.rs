@@ -3,7 +3,7 @@
 use super::queue::Caller;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, limits};
-use lanternfall_model::{region_of, script_object_id};
+use lanternfall_model::{SCRIPT_PREFIX, region_of, script_object_id};
 
 fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
     if is_allowed { Ok(()) } else { Err(Code::Denied.because(rule)) }
@@ -46,12 +46,11 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     if let Op::Admin(_) = op {
         return allow(is_operator && id == MAP_OBJECT, "only an operator can change the cluster");
     }
-    if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source) {
+    if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source)
+        || (matches!(op, Op::Delete) && id.starts_with(SCRIPT_PREFIX))
+    {
         let name = holder.creator().and_then(|creator| script_name(id, creator));
-        check_name(
-            "script",
-            name.ok_or_else(|| Code::Denied.because("only its creator can deploy or read a script"))?,
-        )?;
+        check_name("script", name.ok_or_else(|| Code::Denied.because("only its creator can work on a script"))?)?;
     } else {
         check_id(id)?;
     }
@@ -73,6 +72,11 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             offer.want.check("offer.want")
         }
         Op::Write(write) => check_write(write),
+        Op::SetScript(script) => check_name("script", script),
+        Op::Scripts(query) => allow(
+            query.creator.as_ref().map_or(is_operator, |creator| holder.controls(creator)),
+            "a creator can list only their own scripts",
+        ),
         Op::Backup(request) => {
             allow(is_operator, "only an operator can back up or restore")?;
             super::restore::check_request(request)

@@ -1,10 +1,12 @@
-//! A region's ids in order, a page at a time.
+//! A region's ids, or a shard's scripts, in order, a page at a time.
 //!
 //! A shard keeps no index of ids, since every object would pay for it. So a listing scans the shard. One that is past
 //! its first page sorts many pages in that scan, and keeps them up to date for the requests that will follow.
 
+use super::scripts::is_live;
 use crate::ledger::{Effect, Ledger};
-use lanternfall_model::{Name, limits, region_of};
+use lanternfall_model::protocol::ScriptQuery;
+use lanternfall_model::{Name, SCRIPT_PREFIX, limits, region_of, script_object_id};
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -12,7 +14,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 const WINDOW_IDS: usize = 16 * limits::LIST_PAGE;
 
 #[derive(Default)]
-pub struct Listing(Option<Window>);
+pub struct Listing {
+    window: Option<Window>,
+    /// Every script's id, once anyone has asked.
+    scripts: Option<BTreeSet<Name>>,
+}
 
 /// All of a region's ids past `after`, up to `last` or the region's end.
 struct Window {
@@ -54,28 +60,42 @@ impl Window {
 impl Listing {
     pub fn page(&mut self, ledger: &Ledger, region: &str, after: &Name, limit: usize) -> Vec<Name> {
         let limit = limit.min(limits::LIST_PAGE);
-        let page = match self.0.as_ref().and_then(|window| window.page(region, after, limit)) {
+        let page = match self.window.as_ref().and_then(|window| window.page(region, after, limit)) {
             Some(page) => page,
             None if after.is_empty() => return scan(ledger, region, after, limit),
             None => {
                 let ids = scan(ledger, region, after, WINDOW_IDS);
                 let (page, last) = (ids.iter().take(limit).cloned().collect(), ids.get(WINDOW_IDS - 1).cloned());
-                self.0 =
+                self.window =
                     Some(Window { region: region.into(), after: after.clone(), last, ids: BTreeSet::from_iter(ids) });
                 page
             }
         };
         if page.len() < limit {
-            self.0 = None;
+            self.window = None;
         }
         page
     }
 
+    pub fn scripts(&mut self, ledger: &Ledger, ScriptQuery { creator, after }: &ScriptQuery) -> Vec<Name> {
+        let scan =
+            || ledger.objects.iter().map(|(id, _)| id).filter(|id| id.starts_with(SCRIPT_PREFIX)).cloned().collect();
+        let prefix = creator.as_ref().map_or(SCRIPT_PREFIX.into(), |creator| script_object_id(creator, ""));
+        let ids = self.scripts.get_or_insert_with(scan).range::<Name, _>((Excluded(after.max(&prefix)), Unbounded));
+        let is_listed = |id: &&Name| ledger.objects.get(*id).is_some_and(|object| is_live(&object.state));
+        ids.take_while(|id| id.starts_with(&*prefix)).filter(is_listed).take(limits::LIST_PAGE).cloned().collect()
+    }
+
     #[inline]
     pub fn note(&mut self, effect: &Effect) {
-        let Some(window) = &mut self.0 else { return };
+        if let (Some(scripts), Effect::Create { id, .. }) = (&mut self.scripts, effect)
+            && id.starts_with(SCRIPT_PREFIX)
+        {
+            scripts.insert(id.clone());
+        }
+        let Some(window) = &mut self.window else { return };
         match effect {
-            Effect::Create { .. } if window.ids.len() >= 2 * WINDOW_IDS => self.0 = None,
+            Effect::Create { .. } if window.ids.len() >= 2 * WINDOW_IDS => self.window = None,
             Effect::Create { id, .. } if window.covers(id) => _ = window.ids.insert(id.clone()),
             Effect::Delete { id } => _ = window.ids.remove(id),
             _ => {}

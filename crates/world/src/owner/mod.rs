@@ -29,6 +29,7 @@ mod quotas;
 mod readers;
 mod reads;
 mod requests;
+mod rescript;
 mod restore;
 mod restore_letters;
 mod rounds;

@@ -3,11 +3,12 @@
 use super::handlers::Handler;
 use super::keys::Claim;
 use super::queue::{Caller, Job, Work};
+use super::scripts::no_such_script;
 use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Start};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
-use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, Value, limits, region_of, whole};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
 use lanternfall_script::Invocation;
 
 /// About what it costs to scan a shard's ids or its transfers, in the engine's units.
@@ -124,7 +125,8 @@ impl Owner {
         let needs = object.map_or(self.ahead.revision, |object| object.revision);
         let allowed = match (&job.op, object) {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
-            (Op::Backup(_), _) => Ok(()),
+            (Op::Backup(_) | Op::Scripts(_), _) => Ok(()),
+            (Op::Delete, _) if job.object.starts_with(SCRIPT_PREFIX) => self.script_state(&job.object).map(drop),
             (Op::Create(_) | Op::Admin(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => {
                 Ok(())
             }
@@ -177,6 +179,15 @@ impl Owner {
         let outcome = match &job.op {
             Op::Write(write) => self.write(id, write, None, cx),
             Op::Supply(supply) => self.supply(id, supply, cx),
+            Op::Delete if id.starts_with(SCRIPT_PREFIX) => return self.delete_script(job, cx),
+            Op::SetScript(script) => {
+                let script = script.clone();
+                return self.change_script(job, script, cx);
+            }
+            Op::Scripts(query) => {
+                let slots = (self.ahead.first_slot, self.ahead.last_slot);
+                Ok(Reply::Scripts { ids: self.listing.scripts(&self.ahead, query), slots })
+            }
             Op::Delete => self.check_removable(id).map(|()| {
                 self.delete(id, cx);
                 Reply::Version(self.ahead.revision)
@@ -200,7 +211,10 @@ impl Owner {
                     let (id, script) = (id.clone(), create.script.clone().expect("only a script needs binding"));
                     return self.wait_for_script(&id, &creator, &script, Work::Request(job), cx);
                 };
-                Ok(Reply::Version(self.create(id, kind, create, cx)))
+                match &create.script {
+                    Some(script) if self.scripts.is_deleted(kind) => Err(no_such_script(script)),
+                    _ => Ok(Reply::Version(self.create(id, kind, create, cx))),
+                }
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
             Op::Deploy { .. } => return self.begin_compile(job, cx),
@@ -229,6 +243,10 @@ impl Owner {
             self.need_script(&job.object.clone(), kind, Work::Request(job), cx);
             return None;
         };
+        if self.scripts.is_deleted(kind) {
+            self.refuse(job, no_such_script(&script.name), self.ahead.revision, cx);
+            return None;
+        }
         let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, .. } = job else {
             unreachable!()
         };

@@ -2,6 +2,9 @@
 //!
 //! A deployed script is the object `$script/creator/name`. A shard that needs it fetches it once and logs it, and then
 //! keeps a subscription for later deploys. So a script's home can be down without stopping its objects.
+//!
+//! Deleting a script deploys [`DELETED_SOURCE`] in its place. That spreads, frees the old code and goes into a backup as any
+//! deploy does, and leaves no shard running what it had.
 
 use super::queue::{Caller, Job, Work};
 use super::{Owner, access};
@@ -24,6 +27,9 @@ const LOOKUP_TIME: Micros = 2 * SECOND;
 const DEPLOYS: usize = 256;
 pub const CURRENT: &str = "_current";
 pub const PREVIOUS: &str = "_previous";
+/// Marks a deleted script's object, so that a listing need not decode it.
+const DELETED: &str = "_deleted";
+const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
 /// What the owner keeps beside each of the ledger's kinds.
 pub struct KindInUse {
@@ -58,6 +64,11 @@ impl Scripts {
         self.positions.contains_key(&(creator.clone(), script.clone()))
     }
 
+    #[inline]
+    pub fn is_deleted(&self, kind: u32) -> bool {
+        self.kinds[kind as usize].script.as_deref().is_some_and(is_deleted)
+    }
+
     pub fn is_spreading(&self, now: Micros) -> bool {
         self.redeployed == Some(now)
     }
@@ -80,11 +91,24 @@ pub fn stored(state: &Packed, field: &str) -> Option<Script> {
     }
 }
 
+#[inline]
+fn is_deleted(script: &Script) -> bool {
+    script.source[..] == *DELETED_SOURCE.as_bytes()
+}
+
+pub fn is_live(state: &Packed) -> bool {
+    state.field(DELETED.as_bytes()).is_empty()
+}
+
+fn with_previous(current: Packed, old: &Packed) -> Packed {
+    Packed::map([(CURRENT, current), (PREVIOUS, Packed::from_bytes(old.field(CURRENT.as_bytes())))])
+}
+
 fn deployed(script: &Script) -> Reply {
     Reply::Deployed { hash: format_name!("{:032x}", script.hash) }
 }
 
-fn no_such_script(name: &str) -> Error {
+pub fn no_such_script(name: &str) -> Error {
     Code::NotFound.because(format!("there is no script {name}"))
 }
 
@@ -324,6 +348,10 @@ impl Owner {
         }
     }
 
+    pub(super) fn delete_script(&mut self, job: Job, cx: &mut Context) {
+        self.begin_compile(Job { op: Op::Deploy { source: DELETED_SOURCE.into() }, ..job }, cx);
+    }
+
     fn compile_next(&mut self, creator: Name, cx: &mut Context) {
         let Some(job) = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::front_mut) else {
             return drop(self.scripts.deploys.remove(&creator));
@@ -361,34 +389,42 @@ impl Owner {
         let old = self.ahead.objects.get(id).map(|object| object.state.clone());
         let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
         self.check_growth(creator, encoded.bytes().len().saturating_sub(replaced))?;
+        let mark = is_deleted(script).then(|| (DELETED, Packed::number(1.0)));
+        let without_previous = |current| Packed::map([(CURRENT, current)].into_iter().chain(mark));
         match old {
             Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
-            Some(old) => self.replace_script(id, encoded, &old, cx),
+            Some(old) if is_live(&old) && !is_deleted(script) => {
+                self.replace_script(id, with_previous(encoded, &old), cx)
+            }
+            Some(_) => self.replace_script(id, without_previous(encoded), cx),
             None => {
-                let kind = self.kind(creator, &None, cx);
-                let state = Packed::map([(CURRENT, encoded)]);
+                let (kind, state) = (self.kind(creator, &None, cx), without_previous(encoded));
                 self.create(id, kind, &Create { state, ..Create::default() }, cx);
             }
         }
         Ok(deployed(script))
     }
 
-    fn replace_script(&mut self, id: &Name, current: Packed, old: &Packed, cx: &Context) {
-        let state = Packed::map([(CURRENT, current), (PREVIOUS, Packed::from_bytes(old.field(CURRENT.as_bytes())))]);
+    fn replace_script(&mut self, id: &Name, state: Packed, cx: &Context) {
         self.record(Effect::State { id: id.clone(), change: Delta::Whole(state) }, cx);
         self.scripts.redeployed = Some(cx.link.now);
     }
 
-    fn script_state(&self, id: &Name) -> Result<Packed, Error> {
+    pub(super) fn script_state(&self, id: &Name) -> Result<Packed, Error> {
         let name = id.rsplit('/').next().unwrap_or_default();
-        self.ahead.objects.get(id).map(|object| object.state.clone()).ok_or_else(|| no_such_script(name))
+        self.ahead
+            .objects
+            .get(id)
+            .map(|object| object.state.clone())
+            .filter(is_live)
+            .ok_or_else(|| no_such_script(name))
     }
 
     pub(super) fn roll_back(&mut self, id: &Name, cx: &Context) -> Outcome {
         let old = self.script_state(id)?;
         let script =
             stored(&old, PREVIOUS).ok_or_else(|| Code::Conflict.because("this script has no earlier version"))?;
-        self.replace_script(id, Packed::from_bytes(old.field(PREVIOUS.as_bytes())), &old, cx);
+        self.replace_script(id, with_previous(Packed::from_bytes(old.field(PREVIOUS.as_bytes())), &old), cx);
         Ok(deployed(&script))
     }
 

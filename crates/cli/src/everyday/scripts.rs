@@ -1,0 +1,58 @@
+//! `lanternfall scripts`.
+
+use super::Common;
+use crate::terminal::{say_json, say_table};
+use lanternfall_model::{Code, check_name};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  lanternfall scripts\n  lanternfall scripts --delete door")]
+pub struct Args {
+    /// Delete this script for good. Its objects keep their state and items, and answer events with `not_found`
+    #[arg(long, value_name = "NAME")]
+    delete: Option<String>,
+    /// Work on this creator's scripts (operators only)
+    #[arg(long)]
+    creator: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Script {
+    creator: String,
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    scripts: Vec<Script>,
+    next: Option<String>,
+    complete: bool,
+}
+
+pub async fn run(Args { delete, creator }: Args, common: &Common) -> anyhow::Result<()> {
+    creator.iter().try_for_each(|creator| check_name("creator", creator))?;
+    let http = common.http()?;
+    if let Some(name) = delete {
+        check_name("script", &name)?;
+        let whose = creator.map(|creator| format!("?creator={creator}")).unwrap_or_default();
+        let answer: Json = http.delete(&format!("/v1/scripts/{name}{whose}"))?;
+        common.answer(answer, format_args!("deleted {name}"));
+        return Ok(());
+    }
+    let (mut scripts, mut after, mut is_complete) = (Vec::new(), Some(String::new()), true);
+    while let Some(from) = after {
+        let query = Vec::from_iter(creator.iter().map(|it| ("creator", it.clone())).chain([("after", from)]));
+        let page: Page = http.get("/v1/scripts", &query)?;
+        scripts.extend(page.scripts);
+        (after, is_complete) = (page.next, is_complete && page.complete);
+    }
+    match common.json {
+        true => scripts.iter().for_each(say_json),
+        false => say_table(["SCRIPT", "CREATOR"], scripts.into_iter().map(|script| [script.name, script.creator])),
+    }
+    if !is_complete {
+        Err(Code::Refused.because("some shards did not answer, so scripts may be missing"))?;
+    }
+    Ok(())
+}
