@@ -59,6 +59,10 @@ impl Host for Idle {
         }))
     }
 
+    fn pause(&mut self) -> Option<usize> {
+        Some(0)
+    }
+
     fn has_had_effect(&self) -> bool {
         false
     }
@@ -92,8 +96,7 @@ fn finish(engine: &mut Engine, mut turn: Turn, host: &mut Idle) -> u64 {
         cost += turn.cost;
         turn = match turn.end {
             TurnEnd::Finished { .. } => return cost,
-            TurnEnd::Suspended { mut handler, .. } => {
-                std::hint::black_box(engine.take_notes(&mut handler));
+            TurnEnd::Suspended { handler, .. } | TurnEnd::Paused { handler, .. } => {
                 engine.resume(handler, 0, Ok(Answered::Value(Packed::NIL)), host)
             }
             TurnEnd::Preempted { handler } => engine.proceed(handler, host),

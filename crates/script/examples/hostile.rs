@@ -61,7 +61,7 @@ fn hoard(growth: &str) {
             start = cpu_time();
             match turn.end {
                 TurnEnd::Preempted { handler } => turn = rig.engine.proceed(handler, &mut rig.host),
-                TurnEnd::Suspended { handler, .. } => match rig.host.waiting.pop() {
+                TurnEnd::Suspended { handler, .. } | TurnEnd::Paused { handler, .. } => match rig.host.waiting.pop() {
                     Some((ticket, call @ Call::Sleep { ms: 1 })) => {
                         turn = rig.engine.resume(handler, ticket, answer(&call), &mut rig.host);
                     }
@@ -87,7 +87,7 @@ fn main() {
             last = cpu_time();
             turn = match turn.end {
                 TurnEnd::Preempted { handler } => rig.engine.proceed(handler, &mut rig.host),
-                TurnEnd::Suspended { handler, .. } => {
+                TurnEnd::Suspended { handler, .. } | TurnEnd::Paused { handler, .. } => {
                     let (ticket, call) = rig.host.waiting.remove(0);
                     rig.engine.resume(handler, ticket, answer(&call), &mut rig.host)
                 }

@@ -58,7 +58,7 @@ pub struct View {
 /// Names one call of one handler. Tickets count up from 0, and replay gives the same ones.
 pub type Ticket = u32;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     /// Answered with `Answered::View`.
     State(Name),
@@ -164,10 +164,13 @@ pub enum Answered {
 pub type Answer = Result<Answered, Error>;
 
 pub trait Host {
-    /// The object's state and version at the start of the turn.
+    /// The object's state and version at the start of the turn, or at the end of its last pause.
     fn object(&self) -> (&Packed, u64);
     /// Returns `None` to suspend the calling branch until `Engine::resume` answers `ticket`.
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer>;
+    /// Asked when every branch waits. `None` ends the turn. Otherwise the turn only pauses, and this is how many
+    /// more bytes the host must keep for it meanwhile.
+    fn pause(&mut self) -> Option<usize>;
     /// Whether an earlier turn of this handler did anything that another could see.
     fn has_had_effect(&self) -> bool;
     /// Says that the handler will probably read these objects soon.
@@ -199,6 +202,12 @@ pub enum TurnEnd {
     Suspended {
         handler: crate::Handler,
         patch: Packed,
+    },
+    /// The same, but the turn is not over and its changes are still private. The object's state may change
+    /// meanwhile, so resume it only if it is not `Handler::is_outdated`.
+    Paused {
+        handler: crate::Handler,
+        has_changes: bool,
     },
     /// The turn has used its slice and is not over. The object's state must stay as it is until it ends.
     Preempted {

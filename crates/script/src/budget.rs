@@ -22,7 +22,7 @@ pub const LOAD_COST: u64 = 3_000_000;
 pub const LOAD_BYTES: usize = 2 << 20;
 pub const BYTECODE_BYTES: usize = 512 << 10;
 
-/// Turns that end in a wait, in one handler.
+/// One handler's waits. Reads do not count, since the same read may wait on one run and not on another.
 pub const SUSPENSIONS: u32 = 1_024;
 /// The inputs that a suspended handler has had, which its replay needs.
 pub const NOTES_BYTES: usize = 1 << 20;

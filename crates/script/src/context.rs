@@ -44,11 +44,6 @@ pub fn check_size(answer: &Answer) -> Result<usize, Stop> {
     })
 }
 
-#[inline(always)]
-fn results(stack: Stack, answer: &Answer) -> Result<Flow, Error> {
-    Ok(Flow::Return(world::push_answer(stack, answer.as_ref().map_err(Error::clone)?)?))
-}
-
 impl Context<'_> {
     /// Asks the host and notes its answer, or replays that note.
     #[inline]
@@ -81,16 +76,38 @@ impl Context<'_> {
         meter.allocated_outside(CALL_NOTE_BYTES + answer_bytes);
         // A `pcall` may catch a failure to push the answer, so it is noted first.
         let Held::Call(_, answer) = self.run.notes.hold(Held::Call(fingerprint, answer)) else { unreachable!() };
-        match answer {
-            Some(answer) => results(stack, answer).inspect(|_| meter.allow_next_step()),
-            None => Ok(self.run.wait_for(ticket)),
+        let results = match answer {
+            Some(Ok(answer)) if world::shows(answer, &self.run.object) => {
+                let answer = answer.clone();
+                self.push_own_answer(stack, answer)?
+            }
+            Some(Ok(answer)) => world::push_answer(stack, answer)?,
+            Some(Err(error)) => return Err(error.clone()),
+            None => return Ok(self.run.wait_for(ticket)),
+        };
+        meter.allow_next_step();
+        Ok(Flow::Return(results))
+    }
+
+    /// Pushes an answer in which any view of the handler's own object has its unsaved changes too.
+    #[cold]
+    pub fn push_own_answer(&mut self, stack: Stack, mut answer: Answered) -> Result<Slot, Error> {
+        if !self.run.notes.has_first_rules && world::shows(&answer, &self.run.object) {
+            let state = self.peek_at_state(stack)?;
+            let views = match &mut answer {
+                Answered::View(view) => std::slice::from_mut(view),
+                Answered::Views(views) => views,
+                _ => unreachable!("only these show an object"),
+            };
+            views.iter_mut().filter(|view| view.id == self.run.object).for_each(|view| view.state = state.clone());
         }
+        Ok(world::push_answer(stack, &answer)?)
     }
 
     #[cold]
     fn replay_call(&mut self, stack: Stack, ticket: Ticket, fingerprint: [u8; 4]) -> Result<Flow, Error> {
         match self.run.notes.replay::<([u8; 4], Option<Answer>)>(Tag::Call) {
-            Ok((noted, Some(answer))) if noted == fingerprint => results(stack, &answer),
+            Ok((noted, Some(answer))) if noted == fingerprint => self.push_own_answer(stack, answer?).map(Flow::Return),
             Ok((noted, None)) if noted == fingerprint => Ok(self.run.wait_for(ticket)),
             _ => Err(stack.meter().stop(Stop::Diverged).into()),
         }
@@ -99,7 +116,10 @@ impl Context<'_> {
     /// Encodes a value that leaves the handler. It may hold `self.state`.
     #[inline]
     pub fn encode(&mut self, stack: Stack, slot: Slot, what: impl Display) -> Result<Packed, Error> {
-        value::encode(stack, stack.at(slot), 0, None).or_else(|refusal| self.encode_again(stack, slot, *refusal, &what))
+        let encoded = value::encode(stack, stack.at(slot), 0, None);
+        let encoded = encoded.or_else(|refusal| self.encode_again(stack, slot, *refusal, &what))?;
+        self.run.trace_encoding(stack, stack.at(slot));
+        Ok(encoded)
     }
 
     #[cold]

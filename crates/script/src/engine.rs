@@ -6,8 +6,9 @@ use crate::heap::THREAD_BYTES;
 use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
+use crate::trace::Trace;
 use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
-use lanternfall_model::Error;
+use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const SPARE_HANDLERS: usize = 1_024;
@@ -25,6 +26,9 @@ pub struct Engine {
 
 /// A handler between turns. It must go back to its engine, by `resume`, `proceed` or `discard`.
 pub struct Handler(Box<Parts>);
+
+/// A handler after a slice of its replay, and what that cost.
+type Replayed = (Result<Handler, Error>, u64);
 
 #[derive(Default)]
 struct Parts {
@@ -50,6 +54,26 @@ fn failed(error: Error) -> Turn {
 impl Handler {
     pub fn is_replaying(&self) -> bool {
         self.0.run.notes.replaying()
+    }
+
+    /// Whether version 0.1 began it. Its host must then end a turn at every wait, and nowhere else.
+    pub fn has_first_rules(&self) -> bool {
+        self.0.run.notes.has_first_rules
+    }
+
+    /// Whether it waits inside `world.all`.
+    pub fn is_forked(&self) -> bool {
+        self.0.run.is_forked()
+    }
+
+    /// Whether it must be rebuilt by `Engine::replay_traced` before it goes on with this state.
+    pub fn needs_trace(&self, state: &Packed) -> bool {
+        self.0.run.needs_trace(state)
+    }
+
+    /// Whether a paused turn has read something that is different in this state and version of its object.
+    pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
+        self.0.run.state.is_outdated(state, version)
     }
 }
 
@@ -84,17 +108,28 @@ impl Engine {
         self.run_slice(handler, None, Some(host))
     }
 
-    /// Takes the notes of the whole turns that the handler has run since the last call. A preempted turn is not in
-    /// them.
-    pub fn take_notes(&mut self, handler: &mut Handler) -> Vec<u8> {
-        handler.0.run.notes.take()
+    /// Appends the notes of the whole turns that the handler has run since the last call. A preempted or paused turn
+    /// is not in them.
+    pub fn take_notes(&mut self, handler: &mut Handler, notes: &mut Vec<u8>) {
+        handler.0.run.notes.take(notes);
     }
 
     /// Begins to rebuild a suspended handler from all its notes, joined in order, and says what that cost. While it
     /// `is_replaying`, give it to `replay_more`. It then waits on the same tickets as before.
-    pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> (Result<Handler, Error>, u64) {
+    pub fn replay(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> Replayed {
+        self.begin_replay(script, event, notes, false)
+    }
+
+    /// The same for a handler that `needs_trace`.
+    pub fn replay_traced(&mut self, script: &Script, event: &Invocation, notes: &[u8]) -> Replayed {
+        self.begin_replay(script, event, notes, true)
+    }
+
+    fn begin_replay(&mut self, script: &Script, event: &Invocation, notes: &[u8], is_traced: bool) -> Replayed {
         let begun = self.new_handler(script, event).and_then(|mut handler| {
-            handler.0.run.notes.begin_replay(notes)?;
+            let run = &mut handler.0.run;
+            run.notes.begin_replay(notes)?;
+            run.trace = (is_traced || run.notes.end_traced()).then(|| Box::new(Trace::new()));
             Ok(handler)
         });
         match begun {
@@ -103,16 +138,17 @@ impl Engine {
         }
     }
 
-    pub fn replay_more(&mut self, handler: Handler) -> (Result<Handler, Error>, u64) {
+    pub fn replay_more(&mut self, handler: Handler) -> Replayed {
         self.replay_slice(handler, None)
     }
 
-    fn replay_slice(&mut self, handler: Handler, event: Option<&Invocation>) -> (Result<Handler, Error>, u64) {
+    fn replay_slice(&mut self, handler: Handler, event: Option<&Invocation>) -> Replayed {
         let Turn { end, cost } = self.run_slice(handler, event, None);
         let handler = match end {
             TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => Ok(handler),
             TurnEnd::Failed { error, .. } => Err(error),
             TurnEnd::Finished { .. } | TurnEnd::Restart => Err(Stop::Diverged.into()),
+            TurnEnd::Paused { .. } => unreachable!("a replay has no host to pause for"),
         };
         (handler, cost)
     }
@@ -167,19 +203,20 @@ impl Engine {
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
         heap.vm.records().swap_lent(&mut run.records);
         run.usage = meter.usage();
-        if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. })) {
+        if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. } | SliceEnd::Paused { .. })) {
             run.usage.turn_cost = 0;
         }
         heap.vm.main().set_top(0);
         heap.pace();
 
-        if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Preempted) = end {
+        if let Ok(SliceEnd::Suspended { .. } | SliceEnd::Paused { .. } | SliceEnd::Preempted) = end {
             let creator = host.as_deref().map(Host::creator);
             let held = Usage { bytes: run.held_bytes(), ..run.usage };
             end = self.store.hold(*module_id, holding, held, creator).and(end);
         }
         let end = match end {
             Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },
+            Ok(SliceEnd::Paused { has_changes }) => TurnEnd::Paused { handler, has_changes },
             Ok(SliceEnd::Preempted) => TurnEnd::Preempted { handler },
             Ok(SliceEnd::Finished { result, patch }) => {
                 self.retire(handler, true);

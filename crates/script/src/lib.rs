@@ -24,12 +24,14 @@ mod module;
 mod notes;
 mod order;
 mod parameters;
+mod paths;
 mod prefetch;
 mod records;
 mod run;
 mod spelling;
 mod state;
 mod store;
+mod trace;
 mod value;
 mod world;
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! notes = FORMAT turn (Resume turn)*
-//! turn  = (Field | Whole | Version | Clash | Time | Seed | Call)* End
+//! turn  = (Field | Whole | Version | Clash | Lost | Time | Seed | Call | Pause Resume)* End Traced
 //! ```
 //!
 //! Each note is a tag and one postcard value. `Call` and `End` hold fingerprints of what the handler asked and wrote,
@@ -17,7 +17,9 @@ use lanternfall_model::{Packed, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use std::mem;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// Version 0.1 wrote these. Every wait ended a turn then, and nothing else did.
+const FIRST_FORMAT: u8 = 2;
 const HELD_NOTES: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,9 @@ pub enum Tag {
     Call,
     End,
     Resume,
+    Pause,
+    Lost,
+    Traced,
 }
 
 pub enum Held {
@@ -50,6 +55,8 @@ pub struct Notes {
     /// The notes being replayed, and how far.
     tape: Vec<u8>,
     position: usize,
+    /// A handler ends under the rules that it began with.
+    pub has_first_rules: bool,
 }
 
 fn append(notes: &mut Vec<u8>, tag: Tag, value: &impl Serialize) {
@@ -61,15 +68,16 @@ impl Notes {
     pub fn begin(&mut self) {
         self.fresh.clear();
         self.fresh.push(FORMAT);
-        (self.whole_bytes, self.earlier_bytes) = (0, 0);
+        (self.whole_bytes, self.earlier_bytes, self.has_first_rules) = (0, 0, false);
     }
 
     pub fn begin_replay(&mut self, tape: &[u8]) -> Result<(), Stop> {
-        if tape.len() < 2 || tape[0] != FORMAT {
+        if tape.len() < 2 || !matches!(tape[0], FORMAT | FIRST_FORMAT) {
             return Err(Stop::Diverged);
         }
         self.fresh.clear();
         (self.whole_bytes, self.earlier_bytes) = (0, tape.len());
+        self.has_first_rules = tape[0] == FIRST_FORMAT;
         (self.tape, self.position) = (tape.to_vec(), 1);
         Ok(())
     }
@@ -127,6 +135,15 @@ impl Notes {
         Ok(value)
     }
 
+    pub fn is_next(&self, tag: Tag) -> bool {
+        self.tape.get(self.position) == Some(&(tag as u8))
+    }
+
+    /// Whether the handler was being traced when the notes that are being replayed ended.
+    pub fn end_traced(&self) -> bool {
+        !self.has_first_rules && self.tape.ends_with(&[Tag::Traced as u8, true.into()])
+    }
+
     pub fn end_turn(&mut self) {
         self.whole_bytes = self.fresh.len();
     }
@@ -135,11 +152,10 @@ impl Notes {
         self.earlier_bytes + self.fresh.len()
     }
 
-    pub fn take(&mut self) -> Vec<u8> {
+    pub fn take(&mut self, notes: &mut Vec<u8>) {
         let whole_bytes = mem::take(&mut self.whole_bytes);
         self.earlier_bytes += whole_bytes;
-        let taken = self.fresh[..whole_bytes].to_vec();
+        notes.extend_from_slice(&self.fresh[..whole_bytes]);
         self.fresh.drain(..whole_bytes);
-        taken
     }
 }

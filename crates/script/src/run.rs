@@ -1,7 +1,7 @@
 //! One handler from start to end: its branches, and its turns.
 //!
 //! A handler starts as one branch, and `world.all` adds more. Each is a coroutine. Branches run one at a time, in
-//! list order, until all of them wait; that ends the turn.
+//! list order, until all of them wait. That ends the turn, unless the host says that it only pauses.
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
@@ -10,7 +10,8 @@ use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
-use crate::{Answer, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
+use crate::trace::Trace;
+use crate::{Answer, Answered, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
 use lanternfall_model::{Code, Error, Name, Packed};
 
 const TURN_COST: usize = 150;
@@ -39,10 +40,14 @@ pub struct Run {
     pub handlers: Ref,
     pub max_age_ms: u32,
     pub turn: u32,
+    is_paused: bool,
+    /// Waits for anything but a read.
+    waits: u32,
     pub next_ticket: Ticket,
     pub usage: Usage,
     pub random: Option<u64>,
     pub state: State,
+    pub trace: Option<Box<Trace>>,
     pub notes: Notes,
     pub prefetch: Prefetch,
     pub records: records::Lent,
@@ -64,12 +69,26 @@ pub struct Run {
 pub enum SliceEnd {
     Finished { result: Packed, patch: Packed },
     Suspended { patch: Packed },
+    Paused { has_changes: bool },
     Preempted,
 }
 
 impl Run {
     pub fn branch_id(&self) -> u32 {
         self.current as u32
+    }
+
+    pub fn is_forked(&self) -> bool {
+        self.waiting.iter().any(|(_, branch)| *branch > 0)
+    }
+
+    /// Whether the next turn could lose an update inside a table, which only a trace would show.
+    pub fn needs_trace(&self, state: &Packed) -> bool {
+        let open_turn = self.is_paused.then_some(self.turn);
+        let has_rivals = self.is_forked() && !self.is_paused;
+        self.trace.is_none()
+            && !self.notes.has_first_rules
+            && self.state.has_contested_table(state, open_turn, has_rivals)
     }
 
     /// At most.
@@ -126,33 +145,14 @@ impl Run {
         }
         self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
         self.state.clear(heap.vm.main());
+        self.trace.take().into_iter().for_each(|trace| trace.release(heap.vm.main()));
         self.notes.drop_held();
         self.ready.clear();
         self.waiting.clear();
         self.prefetch.clear();
         (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
         (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
-        self.failed_in_world = false;
-    }
-
-    /// Starts the next turn with an answer.
-    fn deliver(&mut self, heap: &Heap, ticket: Ticket, answer: &Answer) -> Result<(), Error> {
-        let Some(at) = self.waiting.iter().position(|(waited, _)| *waited == ticket) else {
-            return Err(Stop::Diverged.into());
-        };
-        let (_, branch) = self.waiting.swap_remove(at);
-        self.turn += 1;
-        let stack = self.stack(heap, branch);
-        stack.reserve(4);
-        let wake = match answer {
-            Ok(answer) => Wake::With(world::push_answer(stack, answer)?),
-            Err(error) => {
-                failure::push_error(stack, error);
-                Wake::Raising
-            }
-        };
-        self.ready.push((branch, wake));
-        Ok(())
+        (self.failed_in_world, self.is_paused, self.waits) = (false, false, 0);
     }
 
     #[inline(never)]
@@ -226,10 +226,16 @@ impl Context<'_> {
     pub fn run_slice(&mut self, heap: &mut Heap) -> Result<SliceEnd, Error> {
         loop {
             if self.run.ready.is_empty() {
-                self.begin_turn(heap)?;
+                self.end_wait(heap)?;
             }
             if let Some(end) = self.run_branches(heap)? {
                 return Ok(end);
+            }
+            if let Some(has_changes) = self.pause(heap.vm.main()) {
+                if self.run.notes.replaying() {
+                    continue;
+                }
+                return Ok(SliceEnd::Paused { has_changes });
             }
             let patch = self.end_turn(heap)?;
             if !self.run.notes.replaying() {
@@ -242,7 +248,7 @@ impl Context<'_> {
     }
 
     #[inline(never)]
-    fn begin_turn(&mut self, heap: &Heap) -> Result<(), Error> {
+    fn end_wait(&mut self, heap: &Heap) -> Result<(), Error> {
         let run = &mut *self.run;
         let resumption = if run.notes.replaying() {
             run.notes.replay(Tag::Resume)?
@@ -252,7 +258,45 @@ impl Context<'_> {
             heap.vm.meter().allocated_outside(run.notes.put(Tag::Resume, &resumption));
             resumption
         };
-        run.deliver(heap, resumption.0, &resumption.1)
+        self.deliver(heap, resumption.0, &resumption.1)
+    }
+
+    /// Starts the next turn with an answer, or goes on with a paused one.
+    fn deliver(&mut self, heap: &Heap, ticket: Ticket, answer: &Answer) -> Result<(), Error> {
+        let run = &mut *self.run;
+        let Some(at) = run.waiting.iter().position(|(waited, _)| *waited == ticket) else {
+            return Err(Stop::Diverged.into());
+        };
+        let (_, branch) = run.waiting.swap_remove(at);
+        run.current = branch;
+        run.turn += u32::from(!std::mem::take(&mut run.is_paused));
+        run.waits += u32::from(matches!(answer, Ok(Answered::Value(_)) | Err(_)));
+        let stack = run.stack(heap, branch);
+        stack.reserve(4);
+        let wake = match answer {
+            Ok(answer) if world::shows(answer, &run.object) => Wake::With(self.push_own_answer(stack, answer.clone())?),
+            Ok(answer) => Wake::With(world::push_answer(stack, answer)?),
+            Err(error) => {
+                failure::push_error(stack, error);
+                Wake::Raising
+            }
+        };
+        self.run.ready.push((branch, wake));
+        Ok(())
+    }
+
+    /// Pauses the turn, unless it must end, and says whether it has changed the state.
+    #[inline(never)]
+    fn pause(&mut self, stack: Stack) -> Option<bool> {
+        let run = &mut *self.run;
+        if run.notes.replaying() {
+            run.is_paused = run.notes.replay::<()>(Tag::Pause).is_ok();
+            return run.is_paused.then_some(false);
+        }
+        let kept_bytes = self.host.as_deref_mut()?.pause()?;
+        stack.meter().allocated_outside(kept_bytes + run.notes.put(Tag::Pause, &()));
+        run.is_paused = true;
+        Some(run.state.pause(stack, run.turn))
     }
 
     /// Returns `None` once every branch waits.
@@ -308,13 +352,17 @@ impl Context<'_> {
         if self.input(stack, Tag::End, |_| Ok(fingerprint))? != fingerprint {
             return Err(Stop::Diverged.into());
         }
+        if !self.run.notes.has_first_rules {
+            let is_traced = self.run.trace.is_some();
+            self.input(stack, Tag::Traced, |_| Ok(is_traced))?;
+        }
         let notes = &mut self.run.notes;
         if notes.replaying() {
             notes.end_replay_if_done();
             return Ok(patch);
         }
-        let excess = if self.run.turn >= budget::SUSPENSIONS {
-            format!("a handler may wait {} times", budget::SUSPENSIONS)
+        let excess = if self.run.waits >= budget::SUSPENSIONS {
+            format!("a handler may wait {} times, apart from reads", budget::SUSPENSIONS)
         } else if notes.total_bytes() > budget::NOTES_BYTES {
             format!("a handler that waits may have read {} KiB", budget::NOTES_BYTES >> 10)
         } else {

@@ -10,6 +10,7 @@ use crate::fingerprint::Fingerprint;
 use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
 use crate::notes::{Held, Tag};
+use crate::trace::lost_update;
 use crate::value::{self, Met, look_alike};
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
@@ -32,6 +33,8 @@ struct Sighting {
 struct Field {
     key: Name,
     ends: [u64; 2],
+    /// What this turn found in the object, if what it does may depend on that.
+    found: Option<Packed>,
     /// The turn for which the next four hold.
     turn: Option<u32>,
     /// Where the object's state has the value, if it has been looked up.
@@ -83,6 +86,11 @@ fn part(state: &Packed, range: Range<u32>) -> &[u8] {
 }
 
 impl Lookup {
+    fn forget(&mut self) {
+        self.scans = 0;
+        self.index.clear();
+    }
+
     fn find(&mut self, stack: Stack, state: &Packed, key: &str) -> Range<u32> {
         let bytes = state.bytes();
         let range = |part: &[u8]| {
@@ -112,6 +120,8 @@ pub struct State {
     lookup: Lookup,
     /// The state at the start of this turn, if the handler has asked for all of it.
     whole: Option<Packed>,
+    /// The object's version, if this turn has asked for it.
+    version: Option<u64>,
     /// The last turn that listed the keys, and its state. Listing reads every absent field as nil.
     listing: Option<(u32, Packed)>,
     pub has_frozen_tables: bool,
@@ -155,9 +165,43 @@ impl State {
     }
 
     fn forget_turn(&mut self) {
-        self.lookup.scans = 0;
-        self.lookup.index.clear();
-        self.whole = None;
+        self.lookup.forget();
+        (self.whole, self.version) = (None, None);
+    }
+
+    /// Forgets where fields lie, since the turn will go on from a newer state. Says whether it has changed any.
+    pub fn pause(&mut self, stack: Stack, turn: u32) -> bool {
+        stack.meter().charge(self.fields.len() * 4);
+        self.lookup.forget();
+        self.fields.iter_mut().for_each(|field| field.stored = None);
+        self.fields.iter().filter(|field| field.turn == Some(turn)).any(|field| {
+            let is_same = |value: Packed| look_alike(value.bytes(), field.value.bytes());
+            field.assigned || (field.table.is_some() && !field.current(stack, &mut Met::default()).is_ok_and(is_same))
+        })
+    }
+
+    /// Whether this turn has read anything that is different now.
+    pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
+        self.version.is_some_and(|read| read != version)
+            || self.whole.as_ref().is_some_and(|whole| whole != state)
+            || self.differs_in(state, |field| field.found.as_ref())
+    }
+
+    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch.
+    pub fn has_contested_table(&self, state: &Packed, open_turn: Option<u32>, has_rivals: bool) -> bool {
+        let is_old_table =
+            |field: &Field| field.turn != open_turn && matches!(field.value.value(), Value::List(_) | Value::Map(_));
+        (has_rivals && self.fields.iter().any(is_old_table))
+            || self.differs_in(state, |field| is_old_table(field).then_some(&field.value))
+    }
+
+    /// Whether any of these values of fields is another in `state`.
+    fn differs_in(&self, state: &Packed, value_of: impl Fn(&Field) -> Option<&Packed>) -> bool {
+        let mut stored = state.fields().peekable();
+        self.fields.iter().filter_map(|field| Some((field.key.as_bytes(), value_of(field)?))).any(|(key, value)| {
+            while stored.next_if(|(name, _)| *name < key).is_some() {}
+            !look_alike(stored.next_if(|(name, _)| *name == key).map_or(&[], |(_, now)| now), value.bytes())
+        })
     }
 }
 
@@ -170,6 +214,7 @@ impl Context<'_> {
         let at = state.entry(stack, key);
         let field = &mut state.fields[at];
         if field.turn != Some(turn) {
+            let old = (self.run.trace.is_some() && field.turn.is_some()).then(|| field.value.clone());
             let (notes, meter) = (&mut self.run.notes, stack.meter());
             field.stored = None;
             field.value = match &state.whole {
@@ -181,11 +226,16 @@ impl Context<'_> {
                     meter.allocated_outside(2 + bytes.len());
                     let value = Packed::from_bytes(bytes);
                     notes.hold(Held::Field(value.clone()));
+                    field.found = Some(value.clone());
                     value
                 }
             };
             (field.turn, field.assigned) = (Some(turn), false);
+            if let Some((old, new)) = old.map(|old| (old, field.value.clone())) {
+                self.run.trace_change(stack, key, old.bytes(), new.bytes());
+            }
         }
+        let field = &mut self.run.state.fields[at];
         if !field.latest.as_ref().is_some_and(|seen| seen.turn == turn && seen.branch == branch) {
             stack.meter().allocated_outside(field.earlier.len().min(1) * size_of::<Sighting>());
             stack.meter().charge(field.earlier.len());
@@ -211,6 +261,7 @@ impl Context<'_> {
                 }
             }
         }
+        self.run.trace_fetch(stack, key, stack.at(-1));
         Ok(())
     }
 
@@ -229,7 +280,9 @@ impl Context<'_> {
         if let Some(seen) = self.run.state.fields[at].sighting_of(branch).filter(|seen| seen.turn < turn) {
             let seen = seen.value.clone();
             self.refuse_lost_update(stack, key, &seen)?;
+            self.run.state.fields[at].found = Some(seen);
         }
+        self.trace_assignment(stack, key, stack.at(slot))?;
         let field = &mut self.run.state.fields[at];
         if field.latest.is_some() {
             field.sight(Sighting { branch, turn, value: value.clone() });
@@ -256,10 +309,7 @@ impl Context<'_> {
         });
         self.run.state.lookup = lookup;
         if clashes? {
-            return Err(Code::Conflict.because(format!(
-                "self.state.{} changed while this handler waited; read it again after the wait, or use world.lock",
-                value::excerpt(key.as_bytes())
-            )));
+            return Err(lost_update(&format!("self.state.{}", value::excerpt(key.as_bytes()))));
         }
         Ok(())
     }
@@ -271,11 +321,31 @@ impl Context<'_> {
         Ok(keys)
     }
 
+    /// The state without this turn's changes.
+    fn whole(&mut self, stack: Stack) -> Result<Packed, Error> {
+        if let Some(whole) = &self.run.state.whole {
+            return Ok(whole.clone());
+        }
+        let whole = self.input(stack, Tag::Whole, |host| Ok(host.object().0.clone()))?;
+        Ok(self.run.state.whole.insert(whole).clone())
+    }
+
+    /// The state with this turn's changes. It counts as no field's new read, since the script may look at none.
+    pub fn peek_at_state(&mut self, stack: Stack) -> Result<Packed, Error> {
+        let (whole, turn) = (self.whole(stack)?, Some(self.run.turn));
+        let (mut patch, mut bytes) = (Vec::new(), 0);
+        for field in self.run.state.fields.iter().filter(|field| field.turn == turn) {
+            let value = field.current(stack, &mut Met::default())?;
+            bytes += value.bytes().len();
+            check_state_size(bytes)?;
+            patch.push((field.key.as_str(), value));
+        }
+        stack.meter().work(ACCESS_COST * self.run.state.fields.len() + whole.bytes().len() / 4)?;
+        Ok(whole.patched(&Packed::map(patch)))
+    }
+
     fn peek_at_keys(&mut self, stack: Stack) -> Result<Vec<Name>, Error> {
-        let whole = match self.run.state.whole.clone() {
-            Some(whole) => whole,
-            None => self.input(stack, Tag::Whole, |host| Ok(host.object().0.clone()))?,
-        };
+        let whole = self.whole(stack)?;
         let (turn, state) = (Some(self.run.turn), &mut self.run.state);
         let touched = |key: &str| {
             state
@@ -289,7 +359,6 @@ impl Context<'_> {
         keys.extend(set.map(|field| field.key.clone()));
         keys.sort();
         stack.meter().work(ACCESS_COST * (1 + keys.len() + state.fields.len()))?;
-        state.whole = Some(whole);
         Ok(keys)
     }
 
@@ -302,6 +371,7 @@ impl Context<'_> {
             check_state_size(bytes)?;
             fields.push((key.as_str(), value));
         }
+        self.run.trace_whole_state(stack);
         Ok(Packed::map(fields))
     }
 
@@ -368,6 +438,7 @@ impl Context<'_> {
                 fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
             any_assigned |= field.assigned;
+            field.found = None;
             if let Some(table) = field.table.take() {
                 if will_resume {
                     stack.push_ref(&table);
@@ -420,7 +491,9 @@ fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     if stack.is(2, Known::Id) {
         stack.push_text(context.run.object.as_str());
     } else if stack.is(2, Known::Version) {
-        stack.push_number(context.input(stack, Tag::Version, |host| Ok(host.object().1))? as f64);
+        let version = context.input(stack, Tag::Version, |host| Ok(host.object().1))?;
+        context.run.state.version = Some(version);
+        stack.push_number(version as f64);
     } else {
         // So that `self:helper()` finds the script's own functions.
         stack.push_ref(&context.run.handlers);

@@ -9,7 +9,7 @@ use crate::notes::Tag;
 use crate::{Answered, Call, Query, View, budget, lint, prefetch, records, value};
 use lanternfall_model::limits::{COUNT_END, READ_ALL_IDS, TIMER_PERIOD_MS_MIN};
 use lanternfall_model::protocol::Write;
-use lanternfall_model::{Code, Error, Items, Packed, Value};
+use lanternfall_model::{Code, Error, Items, Name, Packed, Value};
 
 type Called = Result<Flow, Error>;
 
@@ -55,6 +55,16 @@ fn push_views(stack: Stack, views: &[View]) -> Result<(), Stop> {
     }
     stack.push(list.value());
     Ok(())
+}
+
+/// Whether the answer has a view of this object.
+#[inline(always)]
+pub fn shows(answer: &Answered, id: &Name) -> bool {
+    match answer {
+        Answered::View(view) => view.id == *id,
+        Answered::Views(views) => views.iter().any(|view| view.id == *id),
+        _ => false,
+    }
 }
 
 /// Returns the number of results.

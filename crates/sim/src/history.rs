@@ -36,6 +36,8 @@ pub struct Attempt {
     pub base: Option<u64>,
     /// Differs between two runs of a handler.
     pub signature: Option<u64>,
+    /// What a shop's handler returned.
+    pub result: Name,
 }
 
 /// One view of one object.
@@ -82,6 +84,8 @@ pub struct Ending {
     pub poked: BTreeMap<Name, u64>,
     /// Every object that exists at the very end.
     pub objects: BTreeMap<Name, ObjectView>,
+    /// Shops, books and buyers, which only `serial` judges.
+    pub market: BTreeMap<Name, ObjectView>,
 }
 
 pub struct History<'a> {
@@ -149,6 +153,13 @@ pub fn diary_of(object: &ObjectView) -> Vec<Entry> {
     diary.split_terminator(';').map(entry).collect()
 }
 
+impl Plan {
+    /// The rows of the objects on which steps leave traces.
+    pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
+        backup.rows().filter(|row| !self.market.has(&row.id))
+    }
+}
+
 impl Attempt {
     /// Whether the error leaves open that the step applies.
     pub fn is_in_doubt(&self) -> bool {
@@ -157,7 +168,7 @@ impl Attempt {
 
     /// Whether the error comes from load, a fault or a wait, and not from what the step asked.
     pub fn is_unserved(&self) -> bool {
-        matches!(self.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded))
+        matches!(self.code(), Some(Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded | Code::Partial))
     }
 
     pub fn code(&self) -> Option<Code> {
@@ -226,7 +237,7 @@ impl<'a> History<'a> {
         sent.iter().for_each(|(request, tag)| history.read_request(*request, *tag));
         cluster.clients().for_each(|client| history.read_follows(client));
         for backup in &ending.backups {
-            let sights: Vec<_> = backup.rows().map(|row| history.backup_sight(backup, row, false)).collect();
+            let sights: Vec<_> = plan.traced_rows(backup).map(|row| history.backup_sight(backup, row, false)).collect();
             history.sights.extend(sights);
         }
         for object in ending.objects.values() {
@@ -261,6 +272,24 @@ impl<'a> History<'a> {
         Some(answer.ended + answer.by.tick())
     }
 
+    /// When a step was first asked for, at the earliest. Until its handler's first effect, the run that reported it may
+    /// have taken over the read or trade of an earlier run of the same turn.
+    pub fn first_asked_at(&self, tag: Tag, began: Micros) -> Micros {
+        let plan = self.plan;
+        let Some(handler) = plan.steps[tag].parent.and_then(|parent| plan.handler_of(parent)) else { return began };
+        let causes = self.attempts[plan.steps[handler].parent.unwrap_or(handler)].iter();
+        // Another branch of a `world.all` may be in the same turn, whatever it has done.
+        let outermost = plan.ancestors(tag).take_while(|it| *it != handler).last().unwrap_or(tag);
+        let own = (handler..outermost).filter(|it| plan.handler_of(*it) == Some(handler));
+        let earlier = own.flat_map(|it| &self.attempts[it]).filter(|it| it.ended <= began);
+        let turn_starts = earlier.filter_map(|it| match plan.action(it.tag) {
+            Action::Write { .. } | Action::Call { .. } | Action::Trade { .. } if it.error.is_none() => Some(began),
+            Action::Sleep { .. } | Action::Lock { .. } => Some(it.began),
+            _ => None,
+        });
+        turn_starts.chain(causes.map(|cause| cause.began).min()).max().map_or(began, |at| at.min(began))
+    }
+
     /// Whether the attempt failed only after all the time that it allowed.
     pub fn ran_out_of_time(&self, attempt: &Attempt) -> bool {
         let step = &self.plan.steps[attempt.tag];
@@ -273,7 +302,8 @@ impl<'a> History<'a> {
         };
         let allowed = u64::from(step.timeout_ms.unwrap_or(usual_ms)) * MS;
         let is_late = matches!(attempt.code(), Some(Code::Timeout | Code::Refused));
-        is_late && attempt.ended - attempt.began + 2 * SCRIPT_TICK >= allowed * 98 / 100
+        is_late
+            && attempt.ended - self.first_asked_at(attempt.tag, attempt.began) + 2 * SCRIPT_TICK >= allowed * 98 / 100
     }
 
     /// A step in words, for a violation's message.
@@ -298,10 +328,14 @@ impl<'a> History<'a> {
         let (request, plan) = (&self.cluster.requests[request], self.plan);
         let (began, ended, object) = (request.sent_at, request.answered_at, request.object.clone());
         let (by, order) = (Party::Client(request.client), self.next_order());
+        let (versions, result) = Default::default();
         let mut attempt =
-            Attempt { tag, by, began, ended, order, error: None, versions: Vec::new(), base: None, signature: None };
+            Attempt { tag, by, began, ended, order, error: None, versions, base: None, signature: None, result };
         match (request.outcome.as_ref().expect("every request has been answered"), plan.action(tag)) {
             (Err(error), _) => attempt.error = Some(error.clone()),
+            (Ok(Reply::Result { result, .. }), Action::Visit(_)) => {
+                attempt.result = parse::<Option<Name>>(result).unwrap_or_default()
+            }
             (Ok(Reply::Result { result, version }), _) => {
                 let mut notes: Vec<Note> = parse(result);
                 attempt.signature = notes.pop().and_then(|own| own.signature);
@@ -375,7 +409,8 @@ impl<'a> History<'a> {
         if tag != 0 {
             let versions = self.plan.marked_object(tag).cloned().zip(note.version).into_iter().collect();
             let (error, base, signature) = (note.error.clone(), note.base, note.signature);
-            self.attempts[tag].push(Attempt { tag, by, began, ended, order, error, versions, base, signature });
+            let result = Name::default();
+            self.attempts[tag].push(Attempt { tag, by, began, ended, order, error, versions, base, signature, result });
             self.notes_read[tag].push(note);
         }
     }

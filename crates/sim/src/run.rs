@@ -7,7 +7,7 @@ use crate::faults::Faults;
 use crate::history::{Ending, History};
 use crate::report::{Report, Tally, Violation};
 use crate::scenario::{Scenario, Trouble};
-use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag};
+use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag, market};
 use crate::{errands, load};
 use fastrand::Rng;
 use lanternfall_client::Peek;
@@ -143,9 +143,12 @@ impl Run<'_> {
         }
         by("progress", progress::await_ready(self.cluster))?;
         served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
+        if self.scenario.has_market {
+            served("the shops' deploy", self.cluster.deploy(market::SCRIPT, &self.plan.market.source()))?;
+        }
         let creations =
             self.plan.actors.iter().map(|actor| (&actor.id, Plan::creation(&actor.creator, &actor.items, 0)));
-        for outcome in self.ask_all(creations.collect()) {
+        for outcome in self.ask_all(creations.chain(self.plan.market.creations()).collect()) {
             served("a creation", outcome)?;
         }
         for holder in &self.plan.holders[1..] {
@@ -274,13 +277,14 @@ impl Run<'_> {
             }
         }
         self.await_quiet();
-        let ids =
-            self.lasting_objects().chain(self.plan.children().map(|(_, child)| child)).cloned().collect::<Vec<_>>();
+        let others = self.plan.children().map(|(_, child)| child).chain(self.plan.market.ids());
+        let ids: Vec<_> = self.lasting_objects().chain(others).cloned().collect();
         for outcome in self.ask_all(ids.iter().map(|id| (id, Op::Get { items: true })).collect()) {
             if !outcome.as_ref().is_err_and(|error| error.code == Code::NotFound)
                 && let Reply::Object(view) = served("a last read", outcome)?
             {
-                ending.objects.insert(view.id.clone(), *view);
+                let objects = if self.plan.market.has(&view.id) { &mut ending.market } else { &mut ending.objects };
+                objects.insert(view.id.clone(), *view);
             }
         }
         Ok(ending)
@@ -305,6 +309,9 @@ impl Run<'_> {
         for actor in &self.plan.actors {
             served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
         }
-        by("progress", progress::await_idle(self.cluster, self.plan.creators.len()))
+        by(
+            "progress",
+            progress::await_idle(self.cluster, self.plan.creators.len() + usize::from(self.scenario.has_market)),
+        )
     }
 }

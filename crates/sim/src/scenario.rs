@@ -47,6 +47,8 @@ pub struct Scenario {
     /// Whether objects have several creators, and clients every role.
     pub has_roles: bool,
     pub has_flood: bool,
+    /// Whether rivals also visit shops with generated handlers.
+    pub has_market: bool,
     /// Whether the storm begins as a hot shard starts to move.
     pub has_heat: bool,
     pub backups: usize,
@@ -126,6 +128,7 @@ impl Scenario {
             has_beat: backups == 0 && trouble != Trouble::LongStorm && rng.u8(..5) == 0,
             capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },
             has_stopwatch: rng.u8(..3) == 0,
+            has_market: rng.bool(),
         }
     }
 

@@ -14,11 +14,13 @@ mod collisions;
 mod keys;
 mod layout;
 mod stack;
+mod steps;
 mod vm;
 
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
 pub use stack::{Function, Kind, Ref, Slot, Stack};
+pub use steps::Step;
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
 use crate::{meter::Meter, records::Records};

@@ -393,7 +393,7 @@ impl<'a> Stack<'a> {
         unsafe { ffi::lua_iscfunction(self.raw, function) != 0 }
     }
 
-    fn info(self, level: c_int, what: &CStr) -> Option<ffi::lua_Debug> {
+    pub(super) fn info(self, level: c_int, what: &CStr) -> Option<ffi::lua_Debug> {
         let mut info = unsafe { mem::zeroed() };
         (unsafe { ffi::lua_getinfo(self.raw, level, what.as_ptr(), &mut info) } != 0).then_some(info)
     }

@@ -149,6 +149,17 @@ unsafe extern "C-unwind" fn on_caught_error(raw: *mut lua_State) {
     }
 }
 
+unsafe extern "C-unwind" fn on_step(raw: *mut lua_State, _: *mut ffi::lua_Debug) {
+    let stack = unsafe { stack_of(raw) };
+    if let Some(step) = unsafe { stack.next_step() }
+        && let Some(context) = unsafe { stack.shared.context.get().cast::<Context>().as_mut() }
+        && let Err(error) = context.trace_step(stack, step)
+    {
+        failure::push_error(stack, &error);
+        unsafe { ffi::lua_error(raw) }
+    }
+}
+
 unsafe extern "C-unwind" fn on_allocate(
     raw: *mut lua_State,
     _block: *mut c_void,
@@ -215,6 +226,7 @@ impl Vm {
             (*callbacks).userdata = shared.cast();
             (*callbacks).interrupt = Some(on_safepoint);
             (*callbacks).onallocate = Some(on_allocate);
+            (*callbacks).debugstep = Some(on_step);
             (*callbacks).debugprotectederror = Some(on_caught_error);
             for open in [
                 ffi::luaopen_base,
@@ -276,6 +288,10 @@ impl Vm {
     /// Runs the thread behind `stack` until it ends or yields.
     pub fn resume(&self, stack: Stack, mut wake: Wake, context: &mut Context) -> Resumed {
         let shared = self.shared();
+        let is_traced = context.run.trace.is_some();
+        if is_traced {
+            stack.set_stepping(true);
+        }
         shared.context.set(ptr::from_mut(context).cast());
         let resumed = loop {
             let status = match wake {
@@ -290,6 +306,9 @@ impl Vm {
             }
         };
         shared.context.set(ptr::null_mut());
+        if is_traced {
+            stack.set_stepping(false);
+        }
         resumed
     }
 

@@ -58,7 +58,7 @@ fn statements(random: &mut fastrand::Rng, depth: u32) -> String {
     (0..random.usize(2..8))
         .map(|_| {
             let key = random.choice(["a", "b", "c"]).unwrap();
-            match random.u32(0..if depth < 2 { 16 } else { 13 }) {
+            match random.u32(0..if depth < 2 { 18 } else { 15 }) {
                 0 => format!("note(self.state.{key})"),
                 1 => format!("self.state.{key} = (self.state.{key} or 0) + #log"),
                 2 => format!("note(select(2, pcall(function() self.state.{key} = (self.state.{key} or 0) + world.call('o', 'f', #log) end)))"),
@@ -72,8 +72,10 @@ fn statements(random: &mut fastrand::Rng, depth: u32) -> String {
                 10 => "world.send('o', 'f', log[#log])".into(),
                 11 => "for i = 1, 3000 do local _ = { i } end".into(),
                 12 => "for _, view in world.read_all({ 'x', 'y' }) do note(view.id) end".into(),
-                13 => format!("for _ = 1, 2 do {} end", statements(random, depth + 1)),
-                14 => format!("note(pcall(function() {} error('x') end))", statements(random, depth + 1)),
+                13 => format!("note(select(2, pcall(function() local n = self.state.t.{key}; world.sleep(1); self.state.t.{key} = #log end)))"),
+                14 => "note(world.read(self.id).state.a)".into(),
+                15 => format!("for _ = 1, 2 do {} end", statements(random, depth + 1)),
+                16 => format!("note(pcall(function() {} error('x') end))", statements(random, depth + 1)),
                 _ => {
                     let [one, two] = [(); 2].map(|()| statements(random, depth + 1));
                     format!("note(pcall(world.all, {{ function() {one} end, function() {two} end }}))")
@@ -94,23 +96,28 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
         {} return table.concat(log, ' ')",
         statements(&mut random, 0)
     );
-    let mut rig = Rig::new(&body, json!({"a": 1, "list": []}));
+    let mut rig = Rig::new(&body, json!({"a": 1, "list": [], "t": {}}));
     rig.host.had_effect = true;
-    let (mut step, mut notes, mut replays) = (rig.start(), Vec::new(), 0);
+    let (mut step, mut replays) = (rig.start(), 0);
     while let Step::Waits(mut handler) = step {
         if chaos.bool() {
-            notes.extend(rig.engine.take_notes(&mut handler));
+            rig.engine.take_notes(&mut handler, &mut rig.notes);
             if crashes && chaos.bool() {
                 rig.engine.discard(handler);
                 if chaos.bool() {
                     rig.engine = Engine::new(None);
                 }
-                handler = rig.replay(&rig.script.clone(), &notes).unwrap();
-                assert!(rig.engine.take_notes(&mut handler).is_empty());
+                handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
+                let mut again = Vec::new();
+                rig.engine.take_notes(&mut handler, &mut again);
+                assert!(again.is_empty());
                 replays += 1;
             }
         }
         rig.set(json!({ random.choice(["a", "b", "other"]).unwrap(): random.u32(..100) }));
+        if random.u8(..4) == 0 {
+            rig.set(json!({ "t": { random.choice(["a", "b"]).unwrap(): random.u32(..100) } }));
+        }
         rig.host.cold = random.bool();
         step = rig.resume(handler, random.usize(..rig.host.waiting.len()));
     }
@@ -139,7 +146,8 @@ fn notes_at_second_wait(body: &str) -> (Rig, Vec<u8>) {
     let mut rig = Rig::new(body, json!({"n": 1}));
     let handler = rig.start().waits();
     let mut handler: Handler = rig.resume(handler, 0).waits();
-    let notes = rig.engine.take_notes(&mut handler);
+    let mut notes = Vec::new();
+    rig.engine.take_notes(&mut handler, &mut notes);
     rig.engine.discard(handler);
     (rig, notes)
 }

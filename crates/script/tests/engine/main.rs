@@ -7,6 +7,7 @@ mod compiling;
 mod determinism;
 mod fuzz;
 mod modules;
+mod paths;
 mod rig;
 mod shortcuts;
 mod state;

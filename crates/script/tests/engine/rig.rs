@@ -15,6 +15,8 @@ pub struct Mock {
     pub had_effect: bool,
     /// Whether reads wait.
     pub cold: bool,
+    /// Whether a wait only pauses the turn.
+    pub pauses: bool,
     pub creator: &'static str,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
@@ -59,6 +61,10 @@ impl Host for Mock {
             return None;
         }
         Some(answer(&call))
+    }
+
+    fn pause(&mut self) -> Option<usize> {
+        self.pauses.then_some(0)
     }
 
     fn has_had_effect(&self) -> bool {
@@ -122,6 +128,8 @@ pub struct Rig {
     pub host: Mock,
     pub patches: Vec<Json>,
     pub slice_costs: Vec<u64>,
+    /// Of the last handler that started, as far as they have been taken.
+    pub notes: Vec<u8>,
 }
 
 /// A script whose handler `go` has this body, which starts on line 2.
@@ -139,6 +147,7 @@ impl Rig {
             host: Mock { state: packed(state), version: 1, ..Mock::default() },
             patches: Vec::new(),
             slice_costs: Vec::new(),
+            notes: Vec::new(),
         }
     }
 
@@ -155,6 +164,7 @@ impl Rig {
                 TurnEnd::Preempted { handler } => turn = self.engine.proceed(handler, &mut self.host),
                 TurnEnd::Finished { result, patch } => break (Step::Done(result.to_json()), patch),
                 TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
+                TurnEnd::Paused { handler, .. } => return Step::Waits(handler),
                 TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place),
                 TurnEnd::Restart => return Step::Restart,
             }
@@ -169,12 +179,17 @@ impl Rig {
     }
 
     pub fn start(&mut self) -> Step {
+        self.notes.clear();
         let turn = self.engine.start(&self.script, &self.event, &mut self.host);
         self.settle(turn)
     }
 
     pub fn replay(&mut self, script: &Script, notes: &[u8]) -> Result<Handler, Error> {
-        let mut slice = self.engine.replay(script, &self.event, notes);
+        let slice = self.engine.replay(script, &self.event, notes);
+        self.finish_replay(slice)
+    }
+
+    fn finish_replay(&mut self, mut slice: (Result<Handler, Error>, u64)) -> Result<Handler, Error> {
         loop {
             self.slice_costs.push(slice.1);
             match slice.0? {
@@ -185,7 +200,13 @@ impl Rig {
     }
 
     /// Answers the waiting call at this position.
-    pub fn resume(&mut self, handler: Handler, position: usize) -> Step {
+    pub fn resume(&mut self, mut handler: Handler, position: usize) -> Step {
+        if handler.needs_trace(&self.host.state) {
+            self.engine.take_notes(&mut handler, &mut self.notes);
+            self.engine.discard(handler);
+            let slice = self.engine.replay_traced(&self.script, &self.event, &self.notes);
+            handler = self.finish_replay(slice).unwrap();
+        }
         let (ticket, call) = self.host.waiting.remove(position);
         let turn = self.engine.resume(handler, ticket, answer(&call), &mut self.host);
         self.settle(turn)

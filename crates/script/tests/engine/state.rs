@@ -91,6 +91,7 @@ fn an_update_is_never_lost() {
         ("local t = self.state.t; world.sleep(1); self.state.t = { x = t.x + 1 }", json!({"t": {"x": 5}})),
         ("if not self.state.owner then world.sleep(1); self.state.owner = 'me' end", json!({"owner": "you"})),
         ("local copy = table.clone(self.state); world.sleep(1); self.state = copy", json!({"n": 5})),
+        ("local n = self.state.n; world.sleep(1); world.read(self.id); self.state.n = n + 1", json!({"n": 5})),
         ("local copy = table.clone(self.state); world.sleep(1); self.state = copy", json!({"added": 5})),
     ] {
         assert!(matches!(with_change(body, change.clone(), false).0, Step::Restart), "{body}");

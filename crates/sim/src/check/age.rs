@@ -1,5 +1,6 @@
 //! Promise 3: a view holds every change that was acknowledged or seen anywhere more than its `age_ms` before the
-//! reader got it, and that age is within the bound. A fresh read holds every change from before the call.
+//! reader got it, and that age is within the bound. A fresh read holds every change from before the call,
+//! which in a turn that has run again is the first run's call.
 //!
 //! A trade seen on either side counts as seen, so this also finds transfers seen in half.
 
@@ -9,11 +10,11 @@ use crate::workload::Bound;
 use lanternfall_model::{MS, Map, Micros, Name};
 
 /// The view must hold all that was known before this moment.
-fn complete_as_of(sight: &Sight, bound: Bound) -> Micros {
+fn complete_as_of(history: &History, sight: &Sight, bound: Bound) -> Micros {
     // A client's view was made at some moment after it asked, and aged on the way back.
     let aged_from = if matches!(sight.by, Party::Client(_)) { sight.began } else { sight.got_at };
     let by_age = aged_from.saturating_sub(u64::from(sight.age_ms) * MS);
-    if bound == Bound::Fresh { by_age.max(sight.began) } else { by_age }
+    if bound == Bound::Fresh { by_age.max(history.first_asked_at(sight.tag, sight.began)) } else { by_age }
 }
 
 pub fn check(history: &History) -> Verdict {
@@ -35,7 +36,7 @@ pub fn check(history: &History) -> Verdict {
     for sight in &history.sights {
         let Some(bound) = sight.bound else { continue };
         require!(bound.ms().is_none_or(|bound| sight.age_ms <= bound), "{sight} is older than its bound");
-        let as_of = complete_as_of(sight, bound);
+        let as_of = complete_as_of(history, sight, bound);
         if let Some((at, version)) =
             versions[&sight.object].iter().find(|(at, version)| *at < as_of && *version > sight.version)
         {

@@ -16,7 +16,7 @@ pub fn check(history: &History) -> Verdict {
     history.ending.backups.iter().filter(|_| !history.ending.is_restored).try_for_each(|backup| {
         check_contents(history, backup)
             .and_then(|()| check_items(history, backup))
-            .and_then(|()| backup.rows().try_for_each(|row| check_plans(history, backup, row)))
+            .and_then(|()| history.plan.traced_rows(backup).try_for_each(|row| check_plans(history, backup, row)))
             .map_err(|fault| format!("in the backup from {} to {} ms, {fault}", backup.began / MS, backup.ended / MS))
     })
 }
@@ -42,7 +42,7 @@ fn check_contents(history: &History, backup: &Taken) -> Verdict {
 fn check_items(history: &History, backup: &Taken) -> Verdict {
     let plan = history.plan;
     let is_older = |tag| history.acknowledged_at(tag).is_some_and(|at| at < backup.began);
-    let sights: Vec<_> = backup.rows().map(|row| history.backup_sight(backup, row, true)).collect();
+    let sights: Vec<_> = plan.traced_rows(backup).map(|row| history.backup_sight(backup, row, true)).collect();
     let shown: Set<_> = sights.iter().flat_map(|sight| &sight.shows).collect();
     for sight in &sights {
         require!(sight.oddity.is_none(), "{} shows {:?}", sight.object, sight.oddity);

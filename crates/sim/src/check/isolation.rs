@@ -6,7 +6,7 @@
 use super::Verdict;
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
-use crate::workload::{Action, Bound, Part, Step};
+use crate::workload::{Action, Bound, Part, Plan, Step, Tag};
 use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -32,7 +32,9 @@ pub fn check(history: &History) -> Verdict {
             continue;
         }
         require!(
-            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered,
+            !never_queues(&step.action)
+                || follows_own_send(history.plan, step)
+                || attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,
@@ -62,8 +64,8 @@ fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unh
         && history.all_attempts().any(shows_failover)
 }
 
-/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts. A
-/// keyed request is answered with its earlier copies, so it shares their places.
+/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts, and
+/// handlers that wait with changes in hand. A keyed request is answered with its earlier copies, so it shares their places.
 fn first_in_line_at(history: &History, victim: &Victim, attempt: &Attempt) -> Micros {
     let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
     let copies = copies.filter(|copy| matches!(copy.by, Party::Client(_)));
@@ -74,9 +76,10 @@ fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option
     let host = &history.plan.steps[attempt.tag].host;
     let is_ahead = |earlier: &&Attempt| {
         let step = &history.plan.steps[earlier.tag];
-        matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
-            && (&earlier.by, &step.host) == (&attempt.by, host)
+        (&earlier.by, &step.host) == (&attempt.by, host)
             && earlier.began <= attempt.began
+            && (matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
+                || may_wait_with_changes(history.plan, earlier.tag))
     };
     // One that its client gave up on still waits, until the failover at the latest.
     let ends_at = |earlier: &Attempt| {
@@ -85,6 +88,27 @@ fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option
         if may_wait_on { earlier.ended.max(victim.since + SECOND) } else { earlier.ended }
     };
     history.all_attempts().filter(is_ahead).map(ends_at).max()
+}
+
+/// A script's write keeps its place behind its object's sends, and no one reports when their handlers waited.
+fn follows_own_send(plan: &Plan, write: &Step) -> bool {
+    let (Action::Write { id, .. }, Some(_)) = (&write.action, write.parent) else { return false };
+    plan.steps.iter().filter(|step| step.host == write.host).any(|step| {
+        matches!(step.action, Action::Send { handler } if plan.steps[handler].host == *id && may_wait_with_changes(plan, handler))
+    })
+}
+
+/// Whether the handler changes something, and then reads or trades.
+fn may_wait_with_changes(plan: &Plan, handler: Tag) -> bool {
+    let own = plan.inside(handler).skip(1).filter(|tag| plan.handler_of(*tag) == Some(handler));
+    let is_change = |tag: &Tag| plan.marked_object(*tag) == Some(&plan.steps[handler].host);
+    let is_wait = |tag: &Tag| {
+        matches!(plan.action(*tag), Action::Read { .. } | Action::Trade { .. } | Action::Write { guarded: true, .. })
+    };
+    let own: Vec<_> = own.collect();
+    let is_forked = own.iter().any(|tag| matches!(plan.action(*tag), Action::All { .. }));
+    let first_change = own.iter().position(is_change).map(|at| if is_forked { 0 } else { at });
+    first_change.is_some_and(|at| own[at..].iter().any(is_wait))
 }
 
 /// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as
@@ -145,7 +169,7 @@ fn needs_victim(history: &History, victim: &Victim, action: &Action, host: &Name
         Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && trades_with_failed(id)),
         Action::Trade { with, .. } => failed(with) || trades_with_failed(with) || trades_with_failed(host),
         // These can queue behind any handler of their object. Their own steps are judged one by one.
-        Action::Call { .. } | Action::Lock { .. } | Action::Handler(_) => true,
+        Action::Call { .. } | Action::Lock { .. } | Action::Handler(_) | Action::Visit(_) => true,
         _ => false,
     }
 }

@@ -6,9 +6,11 @@ use lanternfall_model::Code;
 
 pub fn check(history: &History) -> Verdict {
     let is_outcome = |attempt: &&Attempt| {
-        !attempt.is_in_doubt() && !matches!(attempt.code(), Some(Code::Refused | Code::Overloaded))
+        !attempt.is_in_doubt() && !matches!(attempt.code(), Some(Code::Refused | Code::Overloaded | Code::Stale))
     };
-    let outcome = |attempt: &Attempt| (attempt.error.clone(), attempt.versions.clone(), attempt.signature);
+    let outcome = |attempt: &Attempt| {
+        (attempt.error.clone(), attempt.versions.clone(), attempt.signature, attempt.result.clone())
+    };
     for tag in history.plan.tags().filter(|tag| history.plan.steps[*tag].keyed) {
         let outcomes: Vec<_> = history.attempts[tag].iter().filter(is_outcome).map(outcome).collect();
         require!(

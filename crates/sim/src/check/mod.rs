@@ -33,6 +33,7 @@ mod readers;
 mod refusals;
 pub mod saved;
 mod sends;
+mod serial;
 mod service;
 mod survival;
 mod timers;
@@ -46,7 +47,7 @@ pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
 /// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on.
-pub const CHECKERS: [(&str, Checker); 23] = [
+pub const CHECKERS: [(&str, Checker); 24] = [
     ("survival", survival::check),
     ("once", once::check),
     ("refusals", refusals::check),
@@ -57,6 +58,7 @@ pub const CHECKERS: [(&str, Checker); 23] = [
     ("readers", readers::check),
     ("age", age::check),
     ("turns", turns::check),
+    ("serial", serial::check),
     ("locks", locks::check),
     ("handlers", handlers::check),
     ("sends", sends::check),

@@ -102,9 +102,9 @@ fn nudge_sessions(cluster: &mut Cluster) {
 }
 
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.
-pub fn await_idle(cluster: &mut Cluster, creators: usize) -> Verdict {
-    // Every node keeps a replica of the map and of each creator's script.
-    let (nodes, pinned) = (cluster.nodes().len() as u64, 1 + creators as u64);
+pub fn await_idle(cluster: &mut Cluster, scripts: usize) -> Verdict {
+    // Every node keeps a replica of the map and of each script.
+    let (nodes, pinned) = (cluster.nodes().len() as u64, 1 + scripts as u64);
     let holds = |gauges: &Gauges| {
         gauges.watches > 0 || gauges.replicas > pinned || gauges.subscriptions_served > pinned * nodes
     };

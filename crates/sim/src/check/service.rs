@@ -5,7 +5,7 @@ use super::Verdict;
 use super::isolation::{lost_to_rivals, never_queues};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
-use crate::workload::{Action, Bound};
+use crate::workload::{Action, Bound, market};
 use lanternfall_model::{Code, MS, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -20,6 +20,10 @@ pub fn check(history: &History) -> Verdict {
 fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let (plan, unhindered) = (history.plan, history.scenario.unhindered());
     let step = &plan.steps[attempt.tag];
+    if let (Action::Visit(_), Some(error)) = (&step.action, &attempt.error) {
+        let is_hasty = error.message.contains(&format!("bound of {} ms", market::TIGHT_BOUND_MS));
+        return market::is_raised_by_script(error) || (is_hasty && market::TIGHT_BOUND_MS * MS < unhindered);
+    }
     let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
         if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);
     if attempt.code() == Some(Code::Stale) {

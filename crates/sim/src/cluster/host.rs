@@ -85,6 +85,10 @@ fn compile(name: Name, source: String) -> Result<Script, Error> {
     type Compiled = Map<(Name, String), Result<Script, Error>>;
     thread_local!(static COMPILED: RefCell<Compiled> = RefCell::default());
     COMPILED.with_borrow_mut(|compiled| {
+        // Seeds bring scripts of their own.
+        if compiled.len() > 100 {
+            compiled.clear();
+        }
         compiled
             .entry((name, source))
             .or_insert_with_key(|(name, source)| lanternfall_script::compile(name, source))

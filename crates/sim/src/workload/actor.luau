@@ -260,10 +260,16 @@ function actor.stop_beat(self: Self): { number }
 end
 
 function actor._seen(self: Self, event: WatchEvent)
-    world.emit("seen", { tag = 0, began = world.now(), ended = world.now(), views = { describe(event.view) } })
+    local note = { tag = 0, began = world.now(), ended = world.now(), views = { describe(event.view) } }
     if self.state.total % 2 == 1 then
-        self.state.last_seen = event.view.version
+        -- The handler of a later view may overtake this one, which must then run again.
+        local seen = self.state.seen or 0
+        if event.view.version % 3 == 0 then
+            world.sleep(event.view.version % 7 * 50 + 1)
+        end
+        self.state.seen = seen + 1
     end
+    world.emit("seen", note)
 end
 
 function actor._watch_lost()

@@ -120,6 +120,9 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     if scenario.trouble.is_stormy() && generator.chance(0.3) {
         generator.plan.add_duel(scenario, generator.rng);
     }
+    if scenario.has_market {
+        generator.plan.add_market(scenario, generator.rng);
+    }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
     generator.plan
 }

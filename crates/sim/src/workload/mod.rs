@@ -7,6 +7,7 @@
 mod duel;
 mod flood;
 mod generate;
+pub mod market;
 mod render;
 mod roles;
 
@@ -124,6 +125,7 @@ pub enum Action {
     Announce {
         id: Name,
     },
+    Visit(market::Visit),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -187,6 +189,7 @@ pub struct Plan {
     /// Whose token each client has.
     pub holders: Vec<Principal>,
     pub flood: Option<Flood>,
+    pub market: market::Market,
     pub lanes: Map<Name, Lane>,
     pub steps: Vec<Step>,
     /// In order of time.

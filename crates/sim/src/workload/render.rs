@@ -63,6 +63,7 @@ impl Plan {
             }
             Action::Delete => Op::Delete,
             Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
+            Action::Visit(visit) => self.market.event(visit, tag),
             other => unreachable!("a client cannot {other:?}"),
         };
         let call = Call::new(step.host.clone(), op).timeout_ms(step.timeout_ms.unwrap_or(CLIENT_TIMEOUT_MS));

@@ -27,7 +27,8 @@ fn history_14_a_new_event_neither_takes_a_suspended_handlers_lock_nor_hides_its_
 #[test]
 fn a_handler_suspended_in_each_kind_of_call_finishes_once_after_its_owner_crashes() {
     let kinds = ["read", "count", "items", "read_all", "write", "call", "trade", "all", "lock", "sleep"];
-    for (kind, request_arrives) in kinds.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+    let cases = kinds.into_iter().flat_map(|kind| [(kind, false), (kind, true)]);
+    for ((kind, request_arrives), has_effect) in cases.flat_map(|case| [(case, false), (case, true)]) {
         let mut cluster = world();
         let (waiter, other) = (cluster.object_on(1, "waiter", &[("coins", 5)]), cluster.object_on(5, "other", &[]));
         cluster.begin_event(&waiter, "hold_lock", json!({ "name": "holder", "ms": 1500 }));
@@ -52,13 +53,12 @@ fn a_handler_suspended_in_each_kind_of_call_finishes_once_after_its_owner_crashe
                 )
             }
         });
-        let event = cluster.begin_event(&waiter, "wait_in", json!({ "kind": kind, "other": other }));
+        let event =
+            cluster.begin_event(&waiter, "wait_in", json!({ "kind": kind, "other": other, "has_effect": has_effect }));
         cluster.run_for(50 * MS);
-        assert_eq!(
-            (cluster.field(&waiter, "before"), cluster.field(&waiter, "after")),
-            (json!(1), json!(null)),
-            "{kind}"
-        );
+        let is_saved = has_effect || matches!(kind, "write" | "call" | "all" | "lock" | "sleep");
+        let state = cluster.state_for_another(&waiter);
+        assert_eq!((&state["before"], &state["after"]), (&json!(is_saved.then_some(1)), &json!(null)), "{kind}");
 
         cluster.crash(1, Crash::PowerLoss);
         cluster.let_go();

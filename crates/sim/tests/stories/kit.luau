@@ -115,6 +115,9 @@ local waits = {
 
 function kit.wait_in(self: any, event: any)
     self.state.before = (self.state.before or 0) + 1
+    if event.args.has_effect then
+        world.sleep(1)
+    end
     waits[event.args.kind](event.args.other)
     self.state.after = (self.state.after or 0) + 1
     return "finished"

@@ -16,4 +16,5 @@ mod strangers;
 mod takeover;
 mod timers;
 mod trades;
+mod turns;
 mod world;

@@ -1,7 +1,8 @@
 //! What the stories share: a cluster that runs `kit.luau`, and short ways to act on it.
 
-use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, SECOND};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
+use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
 use lanternfall_sim::cluster::{Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -28,6 +29,9 @@ pub trait World {
     fn begin_event(&mut self, id: &str, name: &str, args: Json) -> RequestId;
     fn set_n(&mut self, id: &str, n: u64);
     fn field(&mut self, id: &str, field: &str) -> Json;
+    /// Has a new client ask, which waits behind no one's request.
+    fn call_as_another(&mut self, id: &str, op: Op) -> Outcome;
+    fn state_for_another(&mut self, id: &str) -> Json;
     fn count(&mut self, id: &str, item: &str) -> u64;
     /// Has `reader` read the field `n` of `id`.
     fn read_n(&mut self, reader: &str, id: &str, opts: Json) -> Result<Json, Error>;
@@ -59,6 +63,19 @@ impl World for Cluster {
 
     fn field(&mut self, id: &str, field: &str) -> Json {
         self.get(id).unwrap().state.to_json()[field].clone()
+    }
+
+    fn call_as_another(&mut self, id: &str, op: Op) -> Outcome {
+        let client = self.add_client(Principal::operator(), false);
+        let request = self.submit(client, Call::new(id, op).timeout_ms(20_000));
+        self.wait(request)
+    }
+
+    fn state_for_another(&mut self, id: &str) -> Json {
+        let Ok(Reply::Object(view)) = self.call_as_another(id, Op::Get { items: false }) else {
+            panic!("{id} is gone")
+        };
+        view.state.to_json()
     }
 
     fn count(&mut self, id: &str, item: &str) -> u64 {

@@ -1,45 +1,59 @@
 //! A handler's life: its turns, what each one records, and its end.
 //!
-//! A handler stays in memory alone until it has an effect, because until then its request can simply run again. From
-//! then on it is *durable*: each turn logs the engine's notes with the turn's changes. A new owner restores what a
-//! durable handler holds and waits for at once, and replays the notes only when it next needs the coroutine.
+//! Until its first effect a handler can be undone and run again (`drafts`). From then on it must finish, so it is in
+//! the log (`durable`), and each of its reads and waits ends a turn.
 
 use super::Owner;
+use super::drafts::Draft;
+use super::durable::Logged;
+use super::firings::Firings;
+use super::recall::Recall;
 use super::requests::no_such_object;
-use super::turn::{Actions, TurnHost};
-use super::waits::LockKey;
+use super::right_of_way::Ways;
+use super::turn::{Actions, Waiting};
+use super::waits::{LockKey, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
-use crate::ledger::{Awaited, Delta, Effect, Progress, SavedHandler, Start, TurnRecord, Wait};
+use crate::ledger::{Awaited, Delta, Effect, Progress, SavedHandler, Start, Wait};
 use crate::{LogLine, Output};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
-use lanternfall_script::{self as script, Engine, Script, Ticket, Turn, TurnEnd};
+use lanternfall_script::{self as script, Answer, Answered, Engine, Script, Ticket, Turn, TurnEnd};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-const RESTARTS: u32 = 1_000;
+/// Whether a handler lives on after a piece of its work, and what that cost.
+pub type Lived = (bool, u64);
 
 pub struct Handler {
     /// 0 until it first needs one.
     pub id: u64,
     pub start: Start,
     pub script: Arc<Script>,
+    /// Its client's, if that client's requests to an object are in order.
+    pub session: Option<u64>,
     pub progress: Progress,
-    frame: Frame,
+    pub frame: Frame,
+    /// Of the turns that have ended.
+    pub notes: Vec<u8>,
     /// Nothing would start it again after a failover, so it is durable from its first suspension.
-    is_detached: bool,
-    is_logged: bool,
-    /// Whether the log's notes are of this run, and not of one before a restart.
-    has_logged_start: bool,
+    pub is_detached: bool,
+    pub logged: Logged,
     /// The newest revision that it has read in this shard. An answer that logs nothing waits for that.
     pub needs: u64,
-    restarts: u32,
+    pub draft: Option<Box<Draft>>,
+    pub recall: Recall,
+    /// How often it, or one of its turns, has run again.
+    pub runs: u32,
 }
 
-enum Frame {
-    Running,
+pub enum Frame {
     Suspended(script::Handler),
-    ToReplay(Arc<SavedHandler>),
+    /// It is running, or must be rebuilt from its notes.
+    Dropped,
+    /// It must be rebuilt with a trace of what it does inside tables.
+    Untraced,
+    /// An earlier owner left it.
+    Saved(Arc<SavedHandler>),
 }
 
 /// A turn that has used its slice. Its handler waits in `Handlers::by_id`.
@@ -51,36 +65,40 @@ pub struct Preempted {
 #[derive(Default)]
 pub struct Handlers {
     pub by_id: Map<u64, Box<Handler>>,
-    last_id: u64,
+    pub last_id: u64,
     /// Every wait, by its deadline on the shard's clock.
     pub deadlines: BTreeSet<(u64, u64, Ticket)>,
     /// For each held lock, who waits for it.
     pub locks: Map<LockKey, VecDeque<(u64, Ticket)>>,
+    pub ways: Ways,
+    pub firings: Firings,
 }
 
 impl Handler {
-    fn needs_replay(&self) -> bool {
-        match &self.frame {
-            Frame::ToReplay(_) => true,
-            Frame::Suspended(frame) => frame.is_replaying(),
-            Frame::Running => false,
-        }
-    }
-
     #[inline]
     pub fn new(start: Start, script: Arc<Script>, is_detached: bool) -> Handler {
         Handler {
             id: 0,
             start,
             script,
+            session: None,
             progress: Progress::default(),
-            frame: Frame::Running,
+            frame: Frame::Dropped,
+            notes: Vec::new(),
             is_detached,
-            is_logged: false,
-            has_logged_start: false,
+            logged: Logged::default(),
             needs: 0,
-            restarts: 0,
+            draft: None,
+            recall: Recall::default(),
+            runs: 0,
         }
+    }
+
+    fn take_frame(&mut self) -> script::Handler {
+        let Frame::Suspended(frame) = std::mem::replace(&mut self.frame, Frame::Dropped) else {
+            unreachable!("a creator runs one turn at a time")
+        };
+        frame
     }
 }
 
@@ -104,29 +122,6 @@ impl Handlers {
 }
 
 impl Owner {
-    pub(super) fn restore_handlers(&mut self, cx: &mut Context) {
-        let mut saved: Vec<_> = self.saved.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
-        saved.sort_by_key(|(id, _)| *id);
-        saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
-        // Only now, when every lock has its holder.
-        saved.iter().for_each(|(id, _)| self.restore_waits_unless_dormant(*id, cx));
-    }
-
-    /// Gives a logged handler its locks and its request back.
-    pub(super) fn adopt_handler(&mut self, id: u64, saved: &Arc<SavedHandler>) {
-        let script = self.ahead.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
-        let mut handler = Handler::new(Start::clone(&saved.start), script, true);
-        (handler.id, handler.is_logged, handler.has_logged_start) = (id, true, true);
-        (handler.progress, handler.frame) = (saved.progress.clone(), Frame::ToReplay(saved.clone()));
-        saved.start.origin.iter().for_each(|origin| self.restore_origin(origin));
-        for name in &handler.progress.locks {
-            self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
-        }
-        self.timer_began(&saved.start);
-        self.handlers.last_id = id;
-        self.keep(Box::new(handler));
-    }
-
     pub(super) fn abandon_handlers(&mut self, cx: &mut Context) {
         for (_, handler) in self.handlers.by_id.drain() {
             if let Frame::Suspended(frame) = handler.frame {
@@ -148,17 +143,23 @@ impl Owner {
         self.ahead.objects.get(&handler.start.event.object).filter(|object| object.life == handler.start.life)
     }
 
-    fn keep(&mut self, handler: Box<Handler>) {
+    pub(super) fn keep(&mut self, handler: Box<Handler>) {
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended += 1;
         self.handlers.by_id.insert(handler.id, handler);
     }
 
-    fn take(&mut self, id: u64) -> Box<Handler> {
-        let handler = self.handlers.by_id.remove(&id).expect("the caller found it");
+    /// Takes a handler out of the table for a piece of its work, and returns the cost.
+    #[inline]
+    pub(super) fn work_on(&mut self, id: u64, work: impl FnOnce(&mut Owner, &mut Handler) -> Lived) -> u64 {
+        let Some(mut handler) = self.handlers.by_id.remove(&id) else { return 0 };
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended -= 1;
-        handler
+        let (is_alive, cost) = work(self, &mut handler);
+        if is_alive {
+            self.keep(handler);
+        }
+        cost
     }
 
     /// Runs a handler's first turn, and returns the cost.
@@ -175,71 +176,86 @@ impl Owner {
     }
 
     #[inline]
-    fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> (bool, u64) {
-        let Some(mut actions) = self.open_turn(handler, cx) else { return (false, 0) };
-        let Handler { id, start, script, progress, needs, .. } = handler;
-        let turn =
-            engine.start(script, &start.event, &mut TurnHost::new(self, cx, *id, start, progress, needs, &mut actions));
+    pub(super) fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let mut actions = Actions::new(Waiting::Pauses, 0);
+        if !self.load_object(handler, &mut actions, cx) {
+            return (false, 0);
+        }
+        let (mut host, script, event) = self.host(handler, &mut actions, cx);
+        let turn = engine.start(script, event, &mut host);
         self.close_turn(handler, turn, actions, engine, cx)
     }
 
     /// Gives a suspended handler the answer to one call, if that has come, and returns the cost.
     pub(super) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
-        if self.handlers.by_id.get(&id).is_some_and(|handler| handler.needs_replay()) {
-            return self.replay(id, ticket, engine, cx);
-        }
-        let Some((answer, has_recorded)) = self.take_answer(id, ticket, cx) else { return 0 };
-        let mut handler = self.take(id);
-        let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Running) else {
-            unreachable!("a creator runs one turn at a time")
-        };
-        let Some(mut actions) = self.open_turn(&mut handler, cx) else {
+        self.work_on(id, |owner, handler| match ticket {
+            START_AGAIN => owner.restart(handler, engine, cx),
+            RUN_AGAIN => owner.take_way(handler, engine, cx),
+            _ if handler.wait(ticket).is_none() => (true, 0),
+            _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
+                owner.answer_call(handler, ticket, engine, cx)
+            }
+            _ => owner.replay(handler, ticket, engine, cx),
+        })
+    }
+
+    #[inline]
+    fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let (frame, before) = (handler.take_frame(), self.ahead.revision);
+        let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
+        if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
             engine.discard(frame);
-            return 0;
+            self.set_aside(handler, &actions);
+            return self.try_again(handler, ticket, engine, cx);
+        }
+        if self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state)) {
+            engine.discard(frame);
+            handler.frame = Frame::Untraced;
+            return self.replay(handler, ticket, engine, cx);
+        }
+        let is_private = !handler.progress.had_effect && !frame.has_first_rules();
+        let Some(answer) = self.take_answer(handler, ticket, is_private, cx) else {
+            handler.frame = Frame::Suspended(frame);
+            handler.draft.iter_mut().for_each(|draft| draft.paused = paused.take());
+            return (true, 0);
         };
+        let mut actions = paused.unwrap_or_else(|| Self::next_turn(handler, &frame, ticket, &answer));
+        if handler.recall.trade.is_some() {
+            actions.waiting = Waiting::AlwaysEnds;
+        }
+        actions.has_recorded = self.ahead.revision != before;
+        if !self.load_object(handler, &mut actions, cx) {
+            engine.discard(frame);
+            return (false, 0);
+        }
         let (waits, locks) = (handler.progress.waits.len(), handler.progress.locks.len());
-        let unlogged_answer = has_recorded.then(|| answer.clone());
-        let Handler { start, progress, needs, .. } = &mut *handler;
-        let mut turn = engine.resume(
-            frame,
-            ticket,
-            answer,
-            &mut TurnHost::new(self, cx, id, start, progress, needs, &mut actions),
-        );
+        let unlogged_answer = actions.has_recorded.then(|| answer.clone());
+        let turn = engine.resume(frame, ticket, answer, &mut self.host(handler, &mut actions, cx).0);
         // A verdict or a receipt is in this log entry, and the turn that takes it will not be. So log it as pending.
-        if let (Some(answer), TurnEnd::Preempted { handler: frame }) = (unlogged_answer, &mut turn.end) {
+        if let (Some(answer), TurnEnd::Preempted { .. }) = (unlogged_answer, &turn.end) {
             let mut progress = handler.progress.clone();
             progress.locks.truncate(locks);
             progress.waits.truncate(waits);
             progress.waits.push(Wait { ticket, due_ms: 0, on: Awaited::Turn(answer), letter: None, version: None });
-            self.log_turn(&mut handler, engine.take_notes(frame), progress, cx);
+            self.log_turns(handler, progress, cx);
         }
-        let (is_alive, cost) = self.close_turn(&mut handler, turn, actions, engine, cx);
-        if is_alive {
-            self.keep(handler);
-        }
-        cost
+        self.close_turn(handler, turn, actions, engine, cx)
     }
 
-    /// Replays one slice. The answer is taken only after the last, or a view would grow old meanwhile.
-    #[cold]
-    fn replay(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
-        let mut handler = self.take(id);
-        let (frame, cost) = match std::mem::replace(&mut handler.frame, Frame::Running) {
-            Frame::ToReplay(saved) => engine.replay(&handler.script, &handler.start.event, &saved.notes.concat()),
-            Frame::Suspended(frame) => engine.replay_more(frame),
-            Frame::Running => unreachable!("it needs no replay"),
+    /// Opens the turn that begins with this answer.
+    #[inline]
+    fn next_turn(handler: &mut Handler, frame: &script::Handler, ticket: Ticket, answer: &Answer) -> Actions {
+        let Progress { had_effect, waits, locks, .. } = &handler.progress;
+        let waiting = if frame.has_first_rules() {
+            Waiting::Ends
+        } else if *had_effect || !waits.is_empty() || handler.recall.trade.is_some() {
+            Waiting::AlwaysEnds
+        } else {
+            Waiting::Pauses
         };
-        cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].cpu_ns += cost;
-        match frame {
-            Ok(frame) => {
-                handler.frame = Frame::Suspended(frame);
-                self.queues.push_resume_first(self.queue_of_handler(&handler), id, ticket);
-                self.keep(handler);
-            }
-            Err(error) => self.fail(&mut handler, error, None, cx),
-        }
-        cost
+        let is_repeatable = waiting == Waiting::Pauses && matches!(answer, Ok(Answered::Value(_)));
+        handler.recall.opening = is_repeatable.then_some(ticket);
+        Actions::new(waiting, locks.len())
     }
 
     pub(super) fn proceed(
@@ -248,15 +264,12 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) -> u64 {
-        let mut handler = self.take(handler);
-        let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Running) else { unreachable!() };
-        let Handler { id, start, progress, needs, .. } = &mut *handler;
-        let turn = engine.proceed(frame, &mut TurnHost::new(self, cx, *id, start, progress, needs, &mut actions));
-        let (is_alive, cost) = self.close_turn(&mut handler, turn, actions, engine, cx);
-        let object = handler.start.event.object.clone();
-        if is_alive {
-            self.keep(handler);
-        }
+        let object = self.handlers.by_id[&handler].start.event.object.clone();
+        let cost = self.work_on(handler, |owner, handler| {
+            let frame = handler.take_frame();
+            let turn = engine.proceed(frame, &mut owner.host(handler, &mut actions, cx).0);
+            owner.close_turn(handler, turn, actions, engine, cx)
+        });
         self.wake_settled_on(&object, cx);
         cost
     }
@@ -266,19 +279,28 @@ impl Owner {
         turn.is_some_and(|turn| self.handlers.by_id[&turn.handler].start.event.object == *id)
     }
 
-    /// Fails the handler if its object is gone.
+    /// Gives a turn its object as it is now, or fails the handler if that is gone.
     #[inline]
-    fn open_turn(&mut self, handler: &mut Handler, cx: &mut Context) -> Option<Actions> {
+    fn load_object(&mut self, handler: &mut Handler, actions: &mut Actions, cx: &mut Context) -> bool {
         let Some(object) = self.object_of(handler) else {
             handler.needs = self.ahead.revision;
             self.fail(handler, no_such_object(&handler.start.event.object.clone()), None, cx);
-            return None;
+            return false;
         };
         handler.needs = handler.needs.max(object.revision);
-        Some(Actions::new(object.state.clone(), object.version))
+        (actions.state, actions.version, actions.was_preempted) = (object.state.clone(), object.version, false);
+        true
     }
 
-    /// Says whether the handler lives on, and what the turn cost.
+    pub(super) fn may_suspend(&self, handler: &Handler) -> Result<(), Error> {
+        let most = limits::SUSPENDED_HANDLERS;
+        if self.queues.all[self.queue_of_handler(handler)].suspended >= most {
+            return Err(Code::Limit.because(format!("a creator may have {most} suspended handlers in a shard")));
+        }
+        Ok(())
+    }
+
+    /// Acts on the end of a turn, or of one of its slices.
     #[inline]
     fn close_turn(
         &mut self,
@@ -287,44 +309,74 @@ impl Owner {
         mut actions: Actions,
         engine: &mut Engine,
         cx: &mut Context,
-    ) -> (bool, u64) {
+    ) -> Lived {
         let usage = self.scripts.kinds[handler.start.kind as usize].usage;
-        let (queue, cost) = (self.queue_of_handler(handler), turn.cost + std::mem::take(&mut actions.cost));
+        let cost = turn.cost + std::mem::take(&mut actions.cost);
         cx.usage.scripts[usage].cpu_ns += cost;
-        match turn.end {
+        let patch = match &turn.end {
+            TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. } => Some(patch),
+            TurnEnd::Failed { .. } => Some(&Packed::EMPTY_MAP),
+            TurnEnd::Paused { .. } | TurnEnd::Preempted { .. } | TurnEnd::Restart => None,
+        };
+        let was_rehearsal = patch.is_some_and(|patch| Self::was_rehearsal(handler, &actions, patch));
+        let (is_alive, more) = if was_rehearsal || patch.is_some_and(|it| self.must_yield(handler, &actions, it)) {
+            if let TurnEnd::Suspended { handler: frame, .. } = turn.end {
+                engine.discard(frame);
+            }
+            self.set_aside(handler, &actions);
+            if was_rehearsal { self.run_again(handler, engine, cx) } else { self.yield_way(handler, cx) }
+        } else if let TurnEnd::Restart = turn.end {
+            self.restart(handler, engine, cx)
+        } else {
+            let waits = matches!(turn.end, TurnEnd::Suspended { .. } | TurnEnd::Paused { .. });
+            cx.usage.scripts[usage].suspensions += u64::from(waits);
+            (self.keep_turn(handler, turn.end, actions, engine, cx), 0)
+        };
+        (is_alive, cost + more)
+    }
+
+    /// Takes what a turn has done so far, and says whether the handler lives on.
+    #[inline]
+    fn keep_turn(
+        &mut self,
+        handler: &mut Handler,
+        end: TurnEnd,
+        mut actions: Actions,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> bool {
+        let end = match end {
+            TurnEnd::Suspended { handler: frame, .. } | TurnEnd::Paused { handler: frame, .. }
+                if let Err(error) = self.may_suspend(handler) =>
+            {
+                engine.discard(frame);
+                TurnEnd::Failed { error, place: None, is_from_world: false }
+            }
+            end => end,
+        };
+        if !matches!(end, TurnEnd::Paused { .. } | TurnEnd::Preempted { .. }) {
+            for line in std::mem::take(&mut actions.prints) {
+                self.log_line(handler.start.kind, &handler.start.event.object, false, line, cx);
+            }
+        }
+        match end {
             TurnEnd::Finished { result, patch } => match self.commit_turn(handler, patch, actions, cx) {
                 Ok(version) => self.end(handler, Ok(Reply::Result { result, version }), cx),
                 Err(error) => self.fail(handler, error, None, cx),
             },
-            TurnEnd::Suspended { handler: mut frame, patch } => {
-                cx.usage.scripts[usage].suspensions += 1;
-                let committed = if self.queues.all[queue].suspended < limits::SUSPENDED_HANDLERS {
-                    self.commit_turn(handler, patch, actions, cx)
-                } else {
-                    let limit = limits::SUSPENDED_HANDLERS;
-                    Err(Code::Limit.because(format!("a creator may have {limit} suspended handlers in a shard")))
-                };
-                if let Err(error) = committed {
-                    engine.discard(frame);
-                    self.fail(handler, error, None, cx);
-                    return (false, cost);
-                }
-                if handler.is_detached || handler.progress.had_effect {
-                    self.log_turn(handler, engine.take_notes(&mut frame), handler.progress.clone(), cx);
-                }
-                handler.frame = Frame::Suspended(frame);
-                return (true, cost);
+            TurnEnd::Suspended { handler: frame, patch } => {
+                return self.suspend(handler, frame, patch, actions, engine, cx);
             }
-            TurnEnd::Preempted { handler: mut frame } => {
-                // What started a detached handler is already in this log entry.
-                if handler.is_detached && !handler.has_logged_start {
-                    self.log_turn(handler, engine.take_notes(&mut frame), Progress::default(), cx);
-                    handler.has_logged_start = false;
-                }
-                actions.was_preempted = true;
-                handler.frame = Frame::Suspended(frame);
+            TurnEnd::Paused { handler: frame, has_changes } => {
+                self.pause(handler, frame, has_changes, actions, cx);
+                return true;
+            }
+            TurnEnd::Preempted { handler: frame } => {
+                self.log_start(handler, cx);
+                (handler.frame, actions.was_preempted) = (Frame::Suspended(frame), true);
+                let queue = self.queue_of_handler(handler);
                 self.queues.all[queue].preempted = Some(Box::new(Preempted { handler: handler.id, actions }));
-                return (true, cost);
+                return true;
             }
             TurnEnd::Failed { error, place, is_from_world } => {
                 let error = self.log_failure(handler, error, place, cx);
@@ -339,41 +391,41 @@ impl Owner {
                 };
                 self.end(handler, Err(error), cx);
             }
-            TurnEnd::Restart if handler.restarts >= RESTARTS => {
-                let error = Code::Conflict.because("other handlers kept changing a field that this one had read");
-                self.fail(handler, error, None, cx);
-            }
-            TurnEnd::Restart => {
-                self.release_all(handler, cx);
-                (handler.restarts, handler.has_logged_start) = (handler.restarts + 1, false);
-                let (is_alive, more) = self.restart(handler, engine, cx);
-                return (is_alive, cost + more);
-            }
+            TurnEnd::Restart => unreachable!("the caller has seen to it"),
         }
-        (false, cost)
+        false
     }
 
-    /// Runs the first turn again under a new id, so that nothing meant for the old run reaches it.
-    fn restart(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> (bool, u64) {
-        if std::mem::take(&mut handler.is_logged) {
-            self.record(Effect::Finish { handler: handler.id }, cx);
+    /// Records a turn that has ended in a wait, and says whether the handler lives on.
+    fn suspend(
+        &mut self,
+        handler: &mut Handler,
+        mut frame: script::Handler,
+        patch: Packed,
+        actions: Actions,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> bool {
+        let has_acted = actions.has_recorded || !actions.calls.is_empty() || handler.recall.trade.is_some();
+        let has_changed = has_acted || patch.has_fields();
+        if let Err(error) = self.commit_turn(handler, patch, actions, cx) {
+            engine.discard(frame);
+            self.fail(handler, error, None, cx);
+            return false;
         }
-        handler.id = self.handlers.next_id();
-        self.first_turn(handler, engine, cx)
+        self.close_draft(handler, cx);
+        engine.take_notes(&mut frame, &mut handler.notes);
+        handler.frame = Frame::Suspended(frame);
+        // A new owner can as well go on from an earlier turn, if all that the handler has done since is read.
+        let Progress { waits, had_effect, .. } = &handler.progress;
+        let only_reads = !has_changed && waits.iter().all(|wait| matches!(wait.on, Awaited::Read { .. }));
+        if (handler.is_detached || *had_effect) && !(only_reads && handler.logged.is_there) {
+            self.log_turns(handler, handler.progress.clone(), cx);
+        }
+        true
     }
 
-    /// A durable handler that an earlier owner logged before its first turn had ended.
-    pub(super) fn start_again(&mut self, id: u64, engine: &mut Engine, cx: &mut Context) -> u64 {
-        let mut handler = self.take(id);
-        (handler.frame, handler.has_logged_start) = (Frame::Running, false);
-        let (is_alive, cost) = self.restart(&mut handler, engine, cx);
-        if is_alive {
-            self.keep(handler);
-        }
-        cost
-    }
-
-    /// Records a turn's changes and does its actions, or does none of it. Returns the object's version.
+    /// Records a turn's trade and changes and does its actions, or does none of it. Returns the object's version.
     #[inline]
     fn commit_turn(
         &mut self,
@@ -388,34 +440,28 @@ impl Owner {
         }
         let (before, mut version) = (self.ahead.revision, actions.version);
         if actions.was_preempted {
-            self.check_actions_again(id, &actions)?;
+            self.check_actions_again(id, &actions, handler.recall.trade)?;
         }
-        if patch.has_fields() {
-            let state = actions.state.patched(&patch);
-            self.check_state(id, handler.start.kind, actions.state.bytes().len(), &state)?;
+        let state = patch.has_fields().then(|| actions.state.patched(&patch));
+        if let Some(state) = &state {
+            self.check_state(id, handler.start.kind, actions.state.bytes().len(), state)?;
+        }
+        if handler.recall.trade.take().is_some_and(|number| self.commit_trade(number, cx)) {
+            version = self.ahead.revision;
+        }
+        if let Some(state) = state {
             self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
             version = self.ahead.revision;
         }
         if !actions.calls.is_empty() {
+            self.drop_spare_trades(&mut handler.recall, cx);
             self.do_actions(handler, actions, cx);
         }
         handler.progress.had_effect |= self.ahead.revision != before;
         Ok(version)
     }
 
-    fn log_turn(&mut self, handler: &mut Handler, notes: Vec<u8>, progress: Progress, cx: &Context) {
-        let start = (!handler.has_logged_start).then(|| Arc::new(handler.start.clone()));
-        if let Some(origin) = start.as_ref().and_then(|start| start.origin.as_ref()) {
-            self.log_session(origin, cx);
-        }
-        (handler.is_logged, handler.has_logged_start) = (true, true);
-        self.record(
-            Effect::Suspend(Box::new(TurnRecord { handler: handler.id, start, notes: notes.into(), progress })),
-            cx,
-        );
-    }
-
-    fn fail(&mut self, handler: &mut Handler, error: Error, place: Option<String>, cx: &mut Context) {
+    pub(super) fn fail(&mut self, handler: &mut Handler, error: Error, place: Option<String>, cx: &mut Context) {
         let error = self.log_failure(handler, error, place, cx);
         self.end(handler, Err(error), cx);
     }
@@ -431,18 +477,17 @@ impl Owner {
     }
 
     #[inline]
-    fn end(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, cx: &mut Context) {
-        let had_effect = handler.progress.had_effect;
+    pub(super) fn end(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, cx: &mut Context) {
+        let (had_effect, was_logged) = (handler.progress.had_effect, handler.logged.is_there);
+        self.close_draft(handler, cx);
         if !handler.progress.waits.is_empty() || !handler.progress.locks.is_empty() {
             self.release_all(handler, cx);
         }
-        if handler.is_logged {
-            self.record(Effect::Finish { handler: handler.id }, cx);
-        }
+        self.forget_turns(handler, cx);
         self.timer_ended(&handler.start, outcome.as_ref().err(), cx);
         if let Some(origin) = handler.start.origin.take() {
             let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });
-            self.answer(origin, outcome, (!had_effect && !handler.is_logged).then_some(handler.needs), cx);
+            self.answer(origin, outcome, (!had_effect && !was_logged).then_some(handler.needs), cx);
         }
     }
 

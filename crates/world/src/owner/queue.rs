@@ -431,10 +431,7 @@ impl Owner {
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
             } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
-                match ticket {
-                    super::waits::START_AGAIN => self.start_again(handler, engine, cx),
-                    _ => self.resume(handler, ticket, engine, cx),
-                }
+                self.resume(handler, ticket, engine, cx)
             } else if queue.is_guest_next() {
                 let job = self.queues.pop_guest(position);
                 self.run(Work::Request(job), engine, cx)

@@ -18,9 +18,18 @@ pub struct ReadAttempt {
     /// For held items in this shard: the transfers to wait for, and when those were all there were.
     holds_up_to: u64,
     holds_as_of: Micros,
+    /// When an earlier run of the reader's turn found these items under no transfer.
+    settled: Micros,
     /// The fetches that it still waits for.
     pub missing: u32,
     rounds: u8,
+}
+
+impl ReadAttempt {
+    /// For the same read in a later run of its turn.
+    pub fn again(self) -> ReadAttempt {
+        ReadAttempt { rounds: 1, ..self }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +83,7 @@ impl Owner {
             asked: cx.link.now,
             holds_up_to: self.ahead.revision,
             holds_as_of: cx.link.now,
+            settled: 0,
             missing: 0,
             rounds: 0,
         }
@@ -94,7 +104,7 @@ impl Owner {
         if !self.has_object_slot(id) {
             // Whatever an earlier owner's scripts saw was saved before this reign began.
             let need = Need { since: need.since.max(self.since), ..need };
-            let looked = cx.replicas.look(id, need, &mut cx.link);
+            let looked = cx.replicas.look_past_holds(id, need, attempt.settled, &mut cx.link);
             if need.is_new {
                 *(if looked.is_ok() {
                     &mut cx.link.counters.replica_hits
@@ -218,6 +228,9 @@ impl Owner {
         // Fetched in turns, objects that the reader keeps changing would each fall behind while the other came.
         if let (Query::States(ids), true) = (query, awaits_change) {
             ids.iter().for_each(|id| cx.replicas.refresh_if_raised(id, asked, cx.link.now));
+        }
+        if let Ok(Some(Answered::Count { age_ms, .. } | Answered::Items { age_ms, .. })) = answer {
+            attempt.settled = cx.link.now.saturating_sub(u64::from(age_ms) * MS).max(since);
         }
         self.queues.charge(bytes);
         // A fresh read has no bound to miss, so only its deadline ends it. Nor is a run of changes a missed bound.

@@ -247,7 +247,7 @@ impl Owner {
             self.refuse(job, no_such_script(&script.name), self.ahead.revision, cx);
             return None;
         }
-        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, .. } = job else {
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered } = job else {
             unreachable!()
         };
         let (from, depth, is_send) = match caller {
@@ -257,6 +257,7 @@ impl Owner {
             }
         };
         let event = Invocation { object, name, args, avatar, offer, from, view: None };
+        let session = is_ordered.then_some(origin.session);
         // A send is received the moment its handler starts, and no one will send it again.
         let origin = if is_send {
             self.answer_logged(origin, Ok(Reply::Version(0)), cx);
@@ -265,7 +266,7 @@ impl Owner {
             Some(origin)
         };
         let start = Start { event, life, kind, script: script.hash, origin, depth, is_init: false };
-        Some(Handler::new(start, script, is_send))
+        Some(Handler { session, ..Handler::new(start, script, is_send) })
     }
 
     fn write(&mut self, id: &Name, write: &Write, items: Option<Items>, cx: &Context) -> Outcome {

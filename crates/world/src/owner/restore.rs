@@ -7,7 +7,7 @@ use super::Owner;
 use super::queue::{Job, Work};
 use super::requests::no_such_object;
 use super::restore_letters::{UNLINKED, check_letter};
-use super::waits::START_AGAIN;
+use super::waits::{NO_TICKET, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Effect, INIT_TIMER, KeyClaim, Origin, Progress, SavedHandler, Start, Timer};
 use crate::ledger::{FORMAT, TurnRecord, Watch};
@@ -51,7 +51,7 @@ impl HandlerFrame {
         require(bytes.first() == Some(&FORMAT), "a handler was saved by another version")?;
         let mut frame: HandlerFrame = wire::decode(&bytes[1..])?;
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
-        let mut tickets = Set::from_iter([START_AGAIN]);
+        let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);
         for wait in &mut frame.progress.waits {
             require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
             wait.letter = wait.letter.map(|number| number | UNLINKED);

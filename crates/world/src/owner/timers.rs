@@ -34,7 +34,7 @@ struct Running {
 
 /// Where a handler counts as running, if a timer started it.
 #[inline]
-fn timer_of(Start { event, life, origin, is_init, .. }: &Start) -> Option<(Name, u32, Name)> {
+pub fn timer_of(Start { event, life, origin, is_init, .. }: &Start) -> Option<(Name, u32, Name)> {
     let has_no_sender = origin.is_none() && event.from.is_none() && event.view.is_none();
     (has_no_sender && !is_init).then(|| (event.object.clone(), *life, event.name.clone()))
 }
@@ -98,6 +98,7 @@ impl Owner {
 
     pub(super) fn drop_timers(&mut self, id: &Name) {
         self.timers.retries.forget(id);
+        self.handlers.firings.forget(id);
         for timer in self.ahead.plans.get(id).iter().flat_map(|plans| &plans.timers) {
             self.timers.alarms.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
         }

@@ -13,7 +13,7 @@ use super::handlers::Handler;
 use super::queue::{Caller, Job};
 use super::requests::no_such_object;
 use crate::context::Context;
-use crate::ledger::{Effect, Origin};
+use crate::ledger::{Awaited, Effect, Origin};
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Role, ShardId, limits};
@@ -95,6 +95,27 @@ impl Trades {
 
     pub fn has_reserved(&self, id: &Name) -> bool {
         self.reserved.contains_key(id)
+    }
+
+    pub fn has_vote(&self, number: u64) -> bool {
+        self.live.get(&number).is_some_and(|trade| matches!(trade.stage, Stage::Voted { .. }))
+    }
+
+    /// Names the call that is to hear of a trade, and says whether the trade is still live.
+    pub fn hand_to(&mut self, number: u64, handler: u64, ticket: Ticket) -> bool {
+        self.live.get_mut(&number).map(|trade| trade.asker = Asker::Handler(handler, ticket)).is_some()
+    }
+
+    /// What a handler waits for in a live trade.
+    pub fn awaited(&self, number: u64) -> Awaited {
+        let Prepare { participant, credit, debit, .. } = self.live[&number].prepare.clone();
+        Awaited::Trade { with: participant, give: credit, take: debit, number }
+    }
+
+    /// Whether a trade that has its vote is its object's only one, and leaves nothing of these items.
+    pub fn empties(&self, number: u64, items: &Items) -> bool {
+        let Prepare { coordinator, credit, debit, .. } = &self.live[&number].prepare;
+        self.reserved[coordinator].priorities.len() == 1 && items.minus(credit).plus(debit).is_empty()
     }
 
     pub fn deadline(&self) -> Option<Micros> {
@@ -275,7 +296,7 @@ impl Owner {
         Some(trade)
     }
 
-    /// Its handler has ended.
+    /// Its handler has ended, or no longer wants it.
     pub(super) fn abort_trade(&mut self, number: u64, cx: &mut Context) {
         self.withdraw(number, cx);
     }

@@ -6,43 +6,70 @@
 use super::Owner;
 use super::gate::Gated;
 use super::handlers::Handler;
+use super::recall::{Asked, Recall};
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Start, Timer, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
-use lanternfall_script::{Answer, Answered, Call, Host, Query, Ticket};
+use lanternfall_script::{Answer, Answered, Call, Host, Invocation, Query, Script, Ticket};
 
 pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
+
+/// What a call that may wait does to its turn.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Waiting {
+    /// The handler has had no effect, so a read or a trade only pauses the turn.
+    Pauses,
+    /// It ends the turn, even if its answer is at hand.
+    AlwaysEnds,
+    /// It ends the turn if it has to wait. This is for handlers that version 0.1 began.
+    Ends,
+}
 
 /// What a turn began with, and what it has asked for so far.
 pub struct Actions {
     pub state: Packed,
     pub version: u64,
     pub calls: Vec<(Ticket, Call)>,
+    /// They reach the log when the turn ends, unless it must run again.
+    pub prints: Vec<String>,
+    pub waiting: Waiting,
+    /// How many locks the handler held when the turn began.
+    pub locks_before: usize,
+    /// Whether the answer that began it came with an effect.
+    pub has_recorded: bool,
     pub was_preempted: bool,
+    /// Whether it has paused for a read inside `world.all`.
+    pub is_interleaved: bool,
     /// What the host's part of the turn has cost, in the engine's units.
     pub cost: u64,
     bytes: usize,
     /// What its spawns, timers and watches will add to the creator's quota.
     growth: usize,
     spawns: usize,
-    log_lines: usize,
+    /// The memory that the engine has been told of at its pauses.
+    kept_bytes: usize,
 }
 
 impl Actions {
     #[inline]
-    pub fn new(state: Packed, version: u64) -> Actions {
+    pub fn new(waiting: Waiting, locks_before: usize) -> Actions {
         Actions {
-            state,
-            version,
+            state: Packed::NIL,
+            version: 0,
             calls: Vec::new(),
+            prints: Vec::new(),
+            waiting,
+            locks_before,
+            has_recorded: false,
             was_preempted: false,
+            is_interleaved: false,
             cost: 0,
             bytes: 0,
             growth: 0,
             spawns: 0,
-            log_lines: 0,
+            kept_bytes: 0,
         }
     }
 
@@ -69,30 +96,50 @@ pub struct TurnHost<'a> {
     start: &'a Start,
     progress: &'a mut Progress,
     needs: &'a mut u64,
+    recall: &'a mut Recall,
     actions: &'a mut Actions,
 }
 
-impl<'a> TurnHost<'a> {
-    #[inline]
-    pub fn new(
-        owner: &'a mut Owner,
-        cx: &'a mut Context,
-        handler: u64,
-        start: &'a Start,
-        progress: &'a mut Progress,
-        needs: &'a mut u64,
-        actions: &'a mut Actions,
-    ) -> TurnHost<'a> {
-        TurnHost { owner, cx, handler, start, progress, needs, actions }
-    }
-
+impl TurnHost<'_> {
     fn wait(&mut self, ticket: Ticket, ms: u64, on: Awaited) -> Option<Answer> {
         self.owner.add_wait(self.handler, self.progress, ticket, ms, on);
         None
     }
 
+    /// Ends the turn, and has the next one look at this wait at once.
+    fn wait_briefly(&mut self, ticket: Ticket, ms: u64, on: Awaited) -> Option<Answer> {
+        let queue = self.owner.scripts.kinds[self.start.kind as usize].queue;
+        self.owner.queues.push_resume(queue, self.handler, ticket);
+        self.wait(ticket, ms, on)
+    }
+
+    /// From here on, the turn cannot pause.
+    fn stop_pausing(&mut self) {
+        if self.actions.waiting == Waiting::Pauses {
+            self.actions.waiting = Waiting::AlwaysEnds;
+        }
+    }
+
+    /// What is left of the time for a call that an earlier run may have made.
+    fn time_left(&self, earlier: Option<&Asked>, timeout_ms: u32) -> u32 {
+        let due_ms = earlier.and_then(|asked| asked.due_ms);
+        due_ms.map_or(timeout_ms, |due_ms| due_ms.saturating_sub(self.owner.clock_ms + 1) as u32)
+    }
+
     #[inline]
     fn read(&mut self, ticket: Ticket, query: Query, max_age_ms: Option<u32>, timeout_ms: u32) -> Option<Answer> {
+        let earlier = self.recall.take(&mut self.actions.cost, |on| {
+            matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
+        });
+        let timeout_ms = self.time_left(earlier.as_ref(), timeout_ms);
+        let mut attempt = match earlier {
+            Some(Asked { on, failure: Some(error), .. }) => return self.answer(on, Err(error)),
+            Some(Asked { on: Awaited::Read { attempt, .. }, .. }) => attempt.again(),
+            _ => self.owner.new_read(self.cx),
+        };
+        if self.actions.waiting == Waiting::AlwaysEnds {
+            return self.wait_briefly(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt });
+        }
         if let (1.., Query::State(id)) = (self.actions.spawns, &query)
             && let Some(state) = self.actions.spawned(&self.start.event.object, id)
         {
@@ -103,7 +150,6 @@ impl<'a> TurnHost<'a> {
             self.actions.cost += 300 * ids.len() as u64;
             self.cx.replicas.warm(ids.iter());
         }
-        let mut attempt = self.owner.new_read(self.cx);
         let reader = super::reads::Reader {
             object: &self.start.event.object,
             handler: self.handler,
@@ -112,21 +158,64 @@ impl<'a> TurnHost<'a> {
             timeout_ms,
         };
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);
-        answer.or_else(|| self.wait(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt }))
+        let on = Awaited::Read { query, max_age_ms, attempt };
+        match answer {
+            Some(answer) => self.answer(on, answer),
+            None => self.wait(ticket, timeout_ms.into(), on),
+        }
+    }
+
+    #[inline]
+    fn answer(&mut self, on: Awaited, answer: Answer) -> Option<Answer> {
+        self.recall.note(on, answer.as_ref().err());
+        Some(answer)
+    }
+
+    /// Takes up the trade of an earlier run, if this is the same one.
+    fn trade(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
+        let Call::Trade { with, give, take, timeout_ms } = &call else { unreachable!("the caller matched it") };
+        let earlier = self.recall.take(&mut self.actions.cost, |on| {
+            matches!(on, Awaited::Trade { with: other, give: given, take: taken, .. }
+                if (other, given, taken) == (with, give, take))
+        });
+        let timeout_ms = self.time_left(earlier.as_ref(), *timeout_ms);
+        match earlier {
+            Some(Asked { on, failure: Some(error), .. }) => self.answer(on, Err(error)),
+            Some(Asked { on: on @ Awaited::Trade { number, .. }, .. })
+                if self.owner.trades.hand_to(number, self.handler, ticket) =>
+            {
+                if let Err(error) = self.check_trade(with, give, take) {
+                    self.owner.abort_trade(number, self.cx);
+                    return Some(Err(error));
+                }
+                if !self.owner.trades.has_vote(number) || self.actions.waiting != Waiting::Pauses {
+                    return self.wait_briefly(ticket, timeout_ms.into(), on);
+                }
+                self.stop_pausing();
+                self.progress.offer_used |= !take.is_empty();
+                self.recall.trade = Some(number);
+                Some(NOTHING)
+            }
+            _ => self.act(ticket, call).transpose(),
+        }
     }
 
     fn lock(&mut self, ticket: Ticket, name: Name) -> Option<Answer> {
-        if self.progress.locks.contains(&name) {
-            return Some(NOTHING);
-        }
-        if self.progress.locks.len() >= limits::LOCKS_PER_HANDLER {
+        let is_held = self.progress.locks.contains(&name);
+        if !is_held && self.progress.locks.len() >= limits::LOCKS_PER_HANDLER {
             return Some(Err(Code::Limit.because(format!("a handler may hold {} locks", limits::LOCKS_PER_HANDLER))));
         }
-        if self.owner.try_lock(self.start.lock_key(&name), self.handler, ticket) {
+        self.stop_pausing();
+        if !is_held {
+            if !self.owner.try_lock(self.start.lock_key(&name), self.handler, ticket) {
+                return self.wait(ticket, limits::LOCK_WAIT_MS, Awaited::Lock(name));
+            }
             self.progress.locks.push(name);
+        }
+        if self.actions.waiting == Waiting::Ends {
             return Some(NOTHING);
         }
-        self.wait(ticket, limits::LOCK_WAIT_MS, Awaited::Lock(name))
+        self.wait_briefly(ticket, 0, Awaited::Turn(NOTHING))
     }
 
     fn check_trade(&self, with: &Name, give: &Items, take: &Items) -> Result<(), Error> {
@@ -233,7 +322,10 @@ impl<'a> TurnHost<'a> {
                 self.actions.spawns += 1;
                 state.bytes().len()
             }
-            Call::Destroy => self.owner.check_removable(own).map(|()| 0)?,
+            Call::Destroy => {
+                self.owner.drop_spare_trades(self.recall, self.cx);
+                self.owner.check_destroy(own, self.recall.trade).map(|()| 0)?
+            }
             Call::Unwatch { .. } | Call::Cancel { .. } => {
                 // If there turns out to be nothing to remove, that may rest on an unsaved removal.
                 *self.needs = self.owner.ahead.revision;
@@ -249,6 +341,13 @@ impl<'a> TurnHost<'a> {
         limit(self.actions.bytes < most_bytes, || format!("a turn may send, emit and spawn {most_bytes} bytes"))?;
         self.actions.bytes += self.check(&call)?;
         self.actions.cost += 500;
+        // A trade after `world.destroy` must find its object gone.
+        let is_destroyed = || self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy));
+        if matches!(call, Call::Write { .. } | Call::Call { .. })
+            || matches!(call, Call::Trade { .. }) && is_destroyed()
+        {
+            self.stop_pausing();
+        }
         let answer = match &call {
             Call::Write { .. } | Call::Call { .. } | Call::Trade { .. } => None,
             Call::Spawn { name, .. } => Some(Answered::Value(Packed::text(&spawn_id(&self.start.event.object, name)))),
@@ -256,6 +355,17 @@ impl<'a> TurnHost<'a> {
         };
         self.actions.calls.push((ticket, call));
         Ok(answer)
+    }
+
+    /// Whether a paused turn's actions are all still allowed.
+    pub fn may_still_act(&mut self) -> bool {
+        (self.actions.growth, self.actions.spawns) = (0, 0);
+        std::mem::take(&mut self.actions.calls).into_iter().all(|(ticket, call)| {
+            self.actions.cost += 200;
+            let is_allowed = self.check(&call).is_ok();
+            self.actions.calls.push((ticket, call));
+            is_allowed
+        })
     }
 }
 
@@ -272,9 +382,22 @@ impl Host for TurnHost<'_> {
         match call {
             Call::Read { query, max_age_ms, timeout_ms } => self.read(ticket, query, max_age_ms, timeout_ms),
             Call::Lock { name } => self.lock(ticket, name),
-            Call::Sleep { ms } => self.wait(ticket, ms, Awaited::Sleep),
+            Call::Sleep { ms } => {
+                self.stop_pausing();
+                self.wait(ticket, ms, Awaited::Sleep)
+            }
+            Call::Trade { .. } => self.trade(ticket, call),
             action => self.act(ticket, action).transpose(),
         }
+    }
+
+    fn pause(&mut self) -> Option<usize> {
+        let Actions { waiting: Waiting::Pauses, calls, prints, bytes, kept_bytes, .. } = self.actions else {
+            return None;
+        };
+        let printed = prints.iter().map(String::len).sum::<usize>();
+        let kept = (*bytes + size_of_val(&calls[..]) + printed + self.recall.bytes()).max(*kept_bytes);
+        Some(kept - std::mem::replace(kept_bytes, kept))
     }
 
     fn has_had_effect(&self) -> bool {
@@ -289,8 +412,7 @@ impl Host for TurnHost<'_> {
     }
 
     fn print(&mut self, line: &str) {
-        self.actions.log_lines += 1;
-        let text = match self.actions.log_lines.cmp(&(limits::LOG_LINES_PER_TURN + 1)) {
+        let text = match self.actions.prints.len().cmp(&limits::LOG_LINES_PER_TURN) {
             std::cmp::Ordering::Less => line.to_owned(),
             std::cmp::Ordering::Equal => {
                 format!("limit: a turn may print {} lines; the rest are dropped", limits::LOG_LINES_PER_TURN)
@@ -298,7 +420,7 @@ impl Host for TurnHost<'_> {
             std::cmp::Ordering::Greater => return,
         };
         self.actions.cost += 2_000;
-        self.owner.log_line(self.start.kind, &self.start.event.object, false, text, self.cx);
+        self.actions.prints.push(text);
     }
 
     fn unix_ms(&mut self) -> u64 {
@@ -306,7 +428,7 @@ impl Host for TurnHost<'_> {
     }
 
     fn random_seed(&mut self) -> u64 {
-        self.cx.link.random.u64(..)
+        *self.recall.seed.get_or_insert_with(|| self.cx.link.random.u64(..))
     }
 }
 
@@ -319,6 +441,35 @@ impl Start {
 }
 
 impl Owner {
+    /// The engine's host for a handler, and what the handler starts from.
+    #[inline]
+    pub(super) fn host<'a>(
+        &'a mut self,
+        handler: &'a mut Handler,
+        actions: &'a mut Actions,
+        cx: &'a mut Context,
+    ) -> (TurnHost<'a>, &'a Script, &'a Invocation) {
+        let Handler { id, start, script, progress, needs, recall, .. } = handler;
+        (TurnHost { owner: self, cx, handler: *id, start, progress, needs, recall, actions }, script, &start.event)
+    }
+
+    /// `trade` is one that will commit with the turn.
+    fn check_destroy(&self, id: &Name, trade: Option<u64>) -> Result<(), Error> {
+        let is_emptied_by = |number| {
+            let object = self.ahead.objects.get(id);
+            object.is_some_and(|object| self.trades.empties(number, &object.items))
+                && self.ahead.holds_on(id).is_empty()
+        };
+        if trade.is_some_and(is_emptied_by) { Ok(()) } else { self.check_removable(id) }
+    }
+
+    pub(super) fn await_trade(&mut self, handler: &mut Handler, ticket: Ticket, trade: Call, cx: &mut Context) {
+        let Call::Trade { with, give, take, timeout_ms } = trade else { unreachable!("the caller matched it") };
+        let number = self.begin_trade(handler, ticket, with.clone(), give.clone(), take.clone(), cx);
+        let on = Awaited::Trade { with, give, take, number };
+        self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), on);
+    }
+
     fn check_free(&self, id: &Name) -> Result<(), Error> {
         if self.ahead.objects.get(id).is_some() || self.queues.is_parked(id) {
             return Err(Code::Exists.because(format!("{id} already exists")));
@@ -327,10 +478,10 @@ impl Owner {
     }
 
     /// Other creators and trades have run since a preempted turn's actions were checked.
-    pub(super) fn check_actions_again(&self, own: &Name, actions: &Actions) -> Result<(), Error> {
+    pub(super) fn check_actions_again(&self, own: &Name, actions: &Actions, trade: Option<u64>) -> Result<(), Error> {
         actions.calls.iter().try_for_each(|(_, call)| match call {
             Call::Spawn { name, .. } => self.check_free(&spawn_id(own, name)),
-            Call::Destroy => self.check_removable(own),
+            Call::Destroy => self.check_destroy(own, trade),
             _ => Ok(()),
         })
     }
@@ -351,10 +502,8 @@ impl Owner {
                     Some(timeout_ms),
                 ),
                 Call::Send { id, name, args } => (id, Op::Event { name, args, avatar: None, offer: None }, None, None),
-                Call::Trade { with, give, take, timeout_ms } => {
-                    let number = self.begin_trade(handler, ticket, with.clone(), give.clone(), take.clone(), cx);
-                    let on = Awaited::Trade { with, give, take, number };
-                    self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), on);
+                Call::Trade { .. } => {
+                    self.await_trade(handler, ticket, call, cx);
                     continue;
                 }
                 Call::Emit { name, data } => {
@@ -393,11 +542,15 @@ impl Owner {
     fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
         match call {
             Call::Timer { name, ms, repeats, args } => {
+                self.drop_firings(own, &name, true, cx);
                 let timer =
                     Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
                 self.set_timer(own, timer, cx);
             }
-            Call::Cancel { name } => self.cancel_timer(own, &name, cx),
+            Call::Cancel { name } => {
+                self.drop_firings(own, &name, false, cx);
+                self.cancel_timer(own, &name, cx);
+            }
             Call::Watch { id, name, max_age_ms, max_hz } => {
                 let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
                 self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);

@@ -12,6 +12,10 @@ use std::collections::hash_map::Entry;
 
 /// Queued in place of a ticket, for a handler that must run its first turn again.
 pub const START_AGAIN: Ticket = Ticket::MAX;
+/// The same for one that has waited for the right of way, or for its holder.
+pub const RUN_AGAIN: Ticket = Ticket::MAX - 1;
+/// Stands for no call. Its deadline is that of a handler's right of way.
+pub const NO_TICKET: Ticket = Ticket::MAX - 2;
 
 /// The object, its life and the lock's name.
 pub type LockKey = (Name, u32, Name);
@@ -59,52 +63,55 @@ impl Owner {
 
     /// Ends a wait with this answer, unless it has one already.
     pub(super) fn end_wait(&mut self, id: u64, ticket: Ticket, answer: Answer) {
-        let wait = self.handlers.by_id.get_mut(&id).and_then(|handler| handler.wait(ticket));
-        if let Some(wait) = wait.filter(|wait| !matches!(wait.on, Awaited::Turn(_))) {
-            wait.on = Awaited::Turn(answer);
-            self.wake(id, ticket);
+        let Some(handler) = self.handlers.by_id.get_mut(&id) else { return };
+        let Some(wait) = handler.wait(ticket).filter(|wait| !matches!(wait.on, Awaited::Turn(_))) else { return };
+        let failure = answer.as_ref().err().cloned();
+        let on = std::mem::replace(&mut wait.on, Awaited::Turn(answer));
+        if handler.draft.is_some() && matches!(on, Awaited::Read { .. } | Awaited::Trade { .. }) {
+            handler.recall.note(on, failure.as_ref());
         }
+        self.wake(id, ticket);
     }
 
-    /// Removes a wait that can be answered now. Also says whether doing so recorded an effect.
-    pub(super) fn take_answer(&mut self, id: u64, ticket: Ticket, cx: &mut Context) -> Option<(Answer, bool)> {
-        let handler = self.handlers.by_id.get_mut(&id)?;
-        let at = handler.progress.waits.iter().position(|wait| wait.ticket == ticket)?;
-        let (mut wait, kind, mut needs) = (handler.progress.waits.remove(at), handler.start.kind, handler.needs);
-        let (before, mut offer_used) = (self.ahead.revision, false);
+    /// Removes a wait that can be answered now. While the handler `is_private`, a trade's verdict is left to its turn.
+    pub(super) fn take_answer(
+        &mut self,
+        handler: &mut Handler,
+        ticket: Ticket,
+        is_private: bool,
+        cx: &mut Context,
+    ) -> Option<Answer> {
+        let Handler { id, start, progress, needs, recall, .. } = handler;
+        let at = progress.waits.iter().position(|wait| wait.ticket == ticket)?;
+        let (wait, before) = (&mut progress.waits[at], self.ahead.revision);
         let answer = match &mut wait.on {
-            Awaited::Turn(answer) => Some(std::mem::replace(answer, NOTHING)),
+            Awaited::Turn(answer) => std::mem::replace(answer, NOTHING),
             Awaited::Read { query, max_age_ms, attempt } => {
-                let object = &handler.start.event.object.clone();
-                let reader = Reader {
-                    object,
-                    handler: id,
-                    ticket,
-                    kind,
-                    timeout_ms: wait.due_ms.saturating_sub(self.clock_ms) as u32,
-                };
-                self.read(query, *max_age_ms, attempt, reader, &mut needs, cx)
+                let timeout_ms = wait.due_ms.saturating_sub(self.clock_ms) as u32;
+                let reader = Reader { object: &start.event.object, handler: *id, ticket, kind: start.kind, timeout_ms };
+                self.read(query, *max_age_ms, attempt, reader, needs, cx)?
             }
-            Awaited::Trade { number, take, .. } => {
-                offer_used = !take.is_empty();
-                self.commit_trade(*number, cx).then_some(NOTHING)
+            Awaited::Trade { number, take, .. } if self.trades.has_vote(*number) => {
+                progress.offer_used |= !take.is_empty();
+                if is_private {
+                    recall.trade = Some(*number);
+                } else {
+                    self.commit_trade(*number, cx);
+                }
+                NOTHING
             }
-            Awaited::Receipt | Awaited::Lock(_) | Awaited::Sleep => None,
+            Awaited::Trade { .. } | Awaited::Receipt | Awaited::Lock(_) | Awaited::Sleep => return None,
         };
-        if let (Some(letter), true) = (wait.letter, answer.is_some()) {
+        let wait = progress.waits.remove(at);
+        if let Some(letter) = wait.letter {
             self.close_letter(letter, wait.version, cx);
         }
-        let handler = self.handlers.by_id.get_mut(&id).expect("found above");
-        handler.needs = needs;
-        let Some(answer) = answer else {
-            handler.progress.waits.insert(at, wait);
-            return None;
-        };
-        let has_recorded = self.ahead.revision != before;
-        handler.progress.had_effect |= has_recorded;
-        handler.progress.offer_used |= offer_used;
-        self.handlers.deadlines.remove(&(wait.due_ms, id, ticket));
-        Some((answer, has_recorded))
+        progress.had_effect |= self.ahead.revision != before;
+        self.handlers.deadlines.remove(&(wait.due_ms, *id, ticket));
+        if is_private && matches!(wait.on, Awaited::Read { .. }) {
+            recall.note(wait.on, answer.as_ref().err());
+        }
+        Some(answer)
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
@@ -113,6 +120,11 @@ impl Owner {
             let Some(&(_, id, ticket)) = due else { return };
             self.handlers.deadlines.pop_first();
             let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
+            if ticket == NO_TICKET {
+                let object = handler.start.event.object.clone();
+                self.give_way(&object, id);
+                continue;
+            }
             let message = match &handler.wait(ticket).expect("a deadline goes with its wait").on {
                 Awaited::Turn(_) => continue,
                 Awaited::Sleep => {
@@ -168,7 +180,12 @@ impl Owner {
                 _ => {}
             }
         }
-        for name in std::mem::take(&mut handler.progress.locks) {
+        self.release_locks(handler, 0);
+    }
+
+    /// Frees all of a handler's locks but the first `kept`.
+    pub(super) fn release_locks(&mut self, handler: &mut Handler, kept: usize) {
+        for name in handler.progress.locks.split_off(kept) {
             let key = handler.start.lock_key(&name);
             // The line may still name handlers that have stopped waiting.
             loop {
@@ -186,6 +203,7 @@ impl Owner {
         let mut handler = self.handlers.by_id.remove(&id).expect("just restored");
         let (mut woken, mut granted) = (Vec::new(), Vec::new());
         if handler.progress.waits.is_empty() {
+            self.handlers.firings.begin(&handler);
             woken.push(START_AGAIN);
         }
         let mut waits = std::mem::take(&mut handler.progress.waits);

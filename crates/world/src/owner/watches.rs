@@ -6,6 +6,7 @@
 use super::Owner;
 use super::handlers::Handler;
 use super::queue::Work;
+use super::reads::{Seen, Unready};
 use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
@@ -244,6 +245,53 @@ impl Owner {
         }
     }
 
+    /// The group and the watcher whose handler this is.
+    fn watcher_of(&self, start: &Start) -> Option<(&Group, &Watcher)> {
+        let groups = self.watches.by_target.get(&start.event.view.as_ref()?.id)?;
+        let found = groups.iter().find_map(|group| Some((group, group.watchers.get(&start.event.object)?)));
+        found.filter(|(_, watcher)| watcher.handler == start.event.name)
+    }
+
+    /// Whether this is a watch's handler, and the watch has ended or has since told of a newer view.
+    #[inline]
+    pub(super) fn is_view_outdated(&self, start: &Start) -> bool {
+        let Some(view) = &start.event.view else { return false };
+        self.watcher_of(start).is_none_or(|(_, watcher)| watcher.version > view.version)
+    }
+
+    /// Gives a watch's handler that runs again the newest view. If there is none within the bound, it must not run, and
+    /// the watcher is told when there is.
+    pub(super) fn renew_view(&mut self, start: &mut Start, cx: &mut Context) -> bool {
+        let Some(target) = start.event.view.as_ref().map(|view| view.id.clone()) else { return true };
+        let Some(max_age_ms) = self.watcher_of(start).map(|(group, _)| group.max_age_ms) else { return false };
+        let seen = self.look_for_watch(&start.event.object, &target, max_age_ms, start.kind, cx);
+        let groups = self.watches.by_target.get_mut(&target).expect("found above");
+        let group = groups.iter_mut().find(|group| group.max_age_ms == max_age_ms).expect("found above");
+        let watcher = group.watchers.get_mut(&start.event.object).expect("found above");
+        let Ok(Some(seen)) = seen else {
+            (watcher.version, group.is_behind, group.next_check) = (0, true, 0);
+            return false;
+        };
+        watcher.version = seen.version;
+        start.event.view = Some(Box::new(seen.into_view(&target)));
+        true
+    }
+
+    fn look_for_watch(
+        &mut self,
+        id: &Name,
+        target: &Name,
+        max_age_ms: u32,
+        kind: u32,
+        cx: &mut Context,
+    ) -> Result<Option<Seen>, Unready> {
+        let reader = Some((id, cx.link.now));
+        let need = Need { reader, part: Part::State, max_age_ms: Some(max_age_ms), since: 0, is_new: false };
+        let seen = self.look(target, need, kind, &self.new_read(cx), &mut 0, cx);
+        self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
+        seen
+    }
+
     /// The handler for a queued watcher, if it has anything to be told.
     pub(super) fn take_watch(&mut self, id: Name, target: Name, cx: &mut Context) -> Option<Handler> {
         let groups = self.watches.by_target.get(&target)?;
@@ -260,16 +308,7 @@ impl Owner {
             return None;
         }
         let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
-        let need = Need {
-            reader: Some((&id, cx.link.now)),
-            part: Part::State,
-            max_age_ms: Some(groups[at].max_age_ms),
-            since: 0,
-            is_new: false,
-        };
-        let seen = self.look(&target, need, kind, &self.new_read(cx), &mut 0, cx);
-
-        self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
+        let seen = self.look_for_watch(&id, &target, groups[at].max_age_ms, kind, cx);
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");
         let script = self.scripts.kinds[kind as usize].script.clone().expect("only a script can have set a watch");

@@ -193,6 +193,17 @@ impl Replicas {
 
     /// The replica and its age, if it meets the need. An object that is read twice gets subscribed.
     pub fn look(&mut self, id: &Name, need: Need, link: &mut Link) -> Result<(&View, u32), Miss> {
+        self.look_past_holds(id, need, 0, link)
+    }
+
+    /// The same for a reader who knows that the items were under no hold at `settled`, so later ones add only age.
+    pub fn look_past_holds(
+        &mut self,
+        id: &Name,
+        need: Need,
+        settled: Micros,
+        link: &mut Link,
+    ) -> Result<(&View, u32), Miss> {
         let now = link.now;
         let replica = self.table.get_or_insert_with(id, || Replica::new(now));
         if let (true, Some(bound)) = (need.is_new && replica.last_read != 0, need.max_age_ms) {
@@ -203,7 +214,7 @@ impl Replicas {
         let since = need.since.max(replica.not_before);
         let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
         let settle = contents.is_some_and(|contents| need.part.is_in(&contents.held));
-        let vouched = if settle { replica.settled } else { replica.vouched(&self.upstream) };
+        let vouched = if settle { replica.settled.max(settled) } else { replica.vouched(&self.upstream) };
         let age_ms = age_ms(now, vouched);
         let is_young = vouched >= since && need.max_age_ms.is_none_or(|bound| age_ms <= bound);
         let own_since = match need.reader {

@@ -1,0 +1,176 @@
+//! Keeps a handler atomic until its first effect, though it waits.
+//!
+//! A read or a trade only *pauses* such a turn. Its changes stay in a draft, and other handlers run. When an answer
+//! comes, the turn goes on if all that it read of the state is unchanged. Otherwise it runs again, and `recall` gives
+//! that run the first one's views and vote, so it usually gets to its end without waiting. Either way it is as if the
+//! whole turn ran at the moment that it ends.
+//!
+//! A turn after a sleep or a lock runs again from there, by a replay of the turns before it.
+
+use super::Owner;
+use super::handlers::{Frame, Handler, Lived};
+use super::turn::{Actions, NOTHING};
+use crate::context::Context;
+use crate::ledger::Awaited;
+use lanternfall_model::{Code, Name, Packed};
+use lanternfall_script::{self as script, Call, Engine, Ticket};
+
+/// A turn that has run this often and got no further goes before its rivals.
+const FAIR_RUNS: u32 = 3;
+const RUNS: u32 = 1_000;
+
+/// A turn that has paused or must run again.
+#[derive(Default)]
+pub struct Draft {
+    pub paused: Option<Actions>,
+    /// The line in which its sender's later requests wait.
+    line: Option<Name>,
+    /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
+    furthest: Ticket,
+    setbacks: u32,
+    /// When this run first paused, and how long the one before it waited.
+    paused_ms: Option<u64>,
+    pub waited_ms: u64,
+    /// When it asked for the right of way.
+    pub asked_ms: Option<u64>,
+}
+
+impl Owner {
+    pub(super) fn pause(
+        &mut self,
+        handler: &mut Handler,
+        frame: script::Handler,
+        has_changes: bool,
+        mut actions: Actions,
+        cx: &mut Context,
+    ) {
+        self.drop_spare_trades(&mut handler.recall, cx);
+        for (ticket, trade) in actions.calls.extract_if(.., |(_, call)| matches!(call, Call::Trade { .. })) {
+            self.await_trade(handler, ticket, trade, cx);
+        }
+        if has_changes || !actions.calls.is_empty() {
+            self.keep_place(handler);
+        }
+        let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
+        actions.is_interleaved |= frame.is_forked() && is_reading();
+        // Each draft could pin another version of a large state.
+        actions.state = Packed::NIL;
+        self.log_start(handler, cx);
+        self.handlers.firings.begin(handler);
+        handler.frame = Frame::Suspended(frame);
+        let draft = handler.draft.get_or_insert_default();
+        draft.paused = Some(actions);
+        draft.paused_ms.get_or_insert(self.clock_ms);
+    }
+
+    /// Makes its sender's later requests to the object wait until this turn has ended.
+    pub(super) fn keep_place(&mut self, handler: &mut Handler) {
+        if handler.draft.as_ref().is_none_or(|draft| draft.line.is_none()) {
+            handler.draft.get_or_insert_default().line = self.open_line_behind(handler);
+        }
+    }
+
+    /// Whether a paused turn would not do the same if it began now.
+    pub(super) fn is_outdated(
+        &mut self,
+        handler: &mut Handler,
+        frame: &script::Handler,
+        actions: &mut Actions,
+        cx: &mut Context,
+    ) -> bool {
+        let Some(object) = self.object_of(handler) else { return true };
+        let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
+        let has_read_change =
+            is_changed && (frame.is_outdated(&object.state, object.version) || frame.needs_trace(&object.state));
+        self.queues.charge(bytes / 8);
+        has_read_change
+            || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))
+            || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())
+    }
+
+    /// Whether a turn that has ended must run again, because its branches took turns at waiting for reads. They would
+    /// not have on warm replicas, and they may have lost each other's updates.
+    pub(super) fn was_rehearsal(handler: &Handler, actions: &Actions, patch: &Packed) -> bool {
+        actions.is_interleaved && (patch.has_fields() || handler.runs < FAIR_RUNS)
+    }
+
+    /// Runs a turn that was outdated while it waited for `ticket` again, now or once it has the right of way.
+    pub(super) fn try_again(
+        &mut self,
+        handler: &mut Handler,
+        ticket: Ticket,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Lived {
+        self.give_way(&handler.start.event.object, handler.id);
+        let draft = handler.draft.get_or_insert_default();
+        draft.setbacks = if ticket > draft.furthest { 1 } else { draft.setbacks + 1 };
+        draft.furthest = draft.furthest.max(ticket);
+        draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
+        if draft.setbacks >= FAIR_RUNS && !self.claim_way(handler) {
+            self.drop_spare_trades(&mut handler.recall, cx);
+            return (true, 0);
+        }
+        self.run_again(handler, engine, cx)
+    }
+
+    /// Runs the turn that `set_aside` has undone.
+    pub(super) fn run_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        if handler.notes.is_empty() {
+            return self.first_turn_again(handler, engine, cx);
+        }
+        let Some(ticket) = handler.recall.opening else { return self.restart(handler, engine, cx) };
+        let is_alive = self.count_run(handler, cx);
+        if is_alive {
+            self.add_wait(handler.id, &mut handler.progress, ticket, 0, Awaited::Turn(NOTHING));
+            self.queues.push_resume_first(self.queue_of_handler(handler), handler.id, ticket);
+        }
+        (is_alive, 0)
+    }
+
+    /// Runs the whole handler again under a new id, so that nothing meant for the old run reaches it.
+    pub(super) fn restart(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        self.close_draft(handler, cx);
+        self.release_all(handler, cx);
+        self.forget_turns(handler, cx);
+        (handler.id, handler.progress.offer_used) = (self.handlers.next_id(), false);
+        self.first_turn_again(handler, engine, cx)
+    }
+
+    fn first_turn_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        if !self.renew_view(&mut handler.start, cx) {
+            self.end(handler, Err(Code::Stale.because("the watch has no view to give")), cx);
+            return (false, 0);
+        }
+        if self.count_run(handler, cx) { self.first_turn(handler, engine, cx) } else { (false, 0) }
+    }
+
+    /// Fails the handler if it has run too often.
+    fn count_run(&mut self, handler: &mut Handler, cx: &mut Context) -> bool {
+        handler.runs += 1;
+        if handler.runs > RUNS {
+            self.give_up(handler, cx);
+        }
+        handler.runs <= RUNS
+    }
+
+    pub(super) fn give_up(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.fail(handler, Code::Conflict.because("other handlers kept changing what this one had read"), None, cx);
+    }
+
+    /// The turn is over, whether or not it has been recorded.
+    #[inline]
+    pub(super) fn close_draft(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.handlers.firings.end(handler);
+        if let Some(number) = handler.recall.trade.take() {
+            self.abort_trade(number, cx);
+        }
+        let Some(draft) = handler.draft.take() else { return handler.recall.forget() };
+        self.drop_spare_trades(&mut handler.recall, cx);
+        handler.recall.forget();
+        self.give_way(&handler.start.event.object, handler.id);
+        if let Some(line) = draft.line {
+            self.leave_line(&line, &handler.start.event.object, cx.link.now);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Handlers in the log.
+//!
+//! A handler stays in memory alone until it has an effect, because until then its request can simply run again. From
+//! then on it is *durable*: its turns log the engine's notes with their changes. A new owner restores what a durable
+//! handler holds and waits for at once, and replays the notes only when it next needs the coroutine.
+
+use super::Owner;
+use super::handlers::{Frame, Handler, Lived};
+use crate::context::Context;
+use crate::ledger::{Effect, Progress, SavedHandler, Start, TurnRecord};
+use bytes::Bytes;
+use lanternfall_script::{Engine, Ticket};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// How much of a handler the log has.
+#[derive(Default)]
+pub struct Logged {
+    pub is_there: bool,
+    /// Of its notes. With none, a new owner starts it again.
+    pub bytes: usize,
+}
+
+impl Owner {
+    pub(super) fn restore_handlers(&mut self, cx: &mut Context) {
+        let mut saved: Vec<_> = self.saved.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
+        saved.sort_by_key(|(id, _)| *id);
+        saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
+        // Only now, when every lock has its holder.
+        saved.iter().for_each(|(id, _)| self.restore_waits_unless_dormant(*id, cx));
+    }
+
+    /// Gives a logged handler its locks and its request back.
+    pub(super) fn adopt_handler(&mut self, id: u64, saved: &Arc<SavedHandler>) {
+        let script = self.ahead.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
+        let mut handler = Handler::new(Start::clone(&saved.start), script, true);
+        (handler.id, handler.logged.is_there) = (id, true);
+        (handler.progress, handler.frame) = (saved.progress.clone(), Frame::Saved(saved.clone()));
+        saved.start.origin.iter().for_each(|origin| self.restore_origin(origin));
+        for name in &handler.progress.locks {
+            self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
+        }
+        self.timer_began(&saved.start);
+        self.handlers.last_id = id;
+        self.keep(Box::new(handler));
+    }
+
+    /// Nothing would start a detached handler again after a failover, and what started it is already in this entry.
+    #[inline]
+    pub(super) fn log_start(&mut self, handler: &mut Handler, cx: &Context) {
+        if handler.is_detached && !handler.logged.is_there {
+            self.log_turns(handler, Progress::default(), cx);
+        }
+    }
+
+    /// Logs the turns that have ended since the last call.
+    pub(super) fn log_turns(&mut self, handler: &mut Handler, progress: Progress, cx: &Context) {
+        let start = (handler.logged.bytes == 0).then(|| Arc::new(handler.start.clone()));
+        if let Some(origin) = start.as_ref().and_then(|start| start.origin.as_ref()) {
+            self.log_session(origin, cx);
+        }
+        let notes = Bytes::copy_from_slice(&handler.notes[handler.logged.bytes..]);
+        handler.logged = Logged { is_there: true, bytes: handler.notes.len() };
+        self.record(Effect::Suspend(Box::new(TurnRecord { handler: handler.id, start, notes, progress })), cx);
+    }
+
+    #[inline]
+    pub(super) fn forget_turns(&mut self, handler: &mut Handler, cx: &Context) {
+        handler.notes.clear();
+        if std::mem::take(&mut handler.logged).is_there {
+            self.record(Effect::Finish { handler: handler.id }, cx);
+        }
+    }
+
+    /// Replays one slice. The answer to `ticket` is taken only after the last, or a view would grow old meanwhile.
+    #[cold]
+    pub(super) fn replay(
+        &mut self,
+        handler: &mut Handler,
+        ticket: Ticket,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Lived {
+        if let Frame::Saved(saved) = &handler.frame {
+            handler.notes = saved.notes.concat();
+            handler.logged.bytes = handler.notes.len();
+        }
+        let (frame, cost) = match std::mem::replace(&mut handler.frame, Frame::Dropped) {
+            Frame::Saved(_) | Frame::Dropped => engine.replay(&handler.script, &handler.start.event, &handler.notes),
+            Frame::Untraced => engine.replay_traced(&handler.script, &handler.start.event, &handler.notes),
+            Frame::Suspended(frame) => engine.replay_more(frame),
+        };
+        cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].cpu_ns += cost;
+        match frame {
+            Ok(frame) => {
+                handler.frame = Frame::Suspended(frame);
+                self.queues.push_resume_first(self.queue_of_handler(handler), handler.id, ticket);
+                (true, cost)
+            }
+            Err(error) => {
+                self.fail(handler, error, None, cx);
+                (false, cost)
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Timers' handlers whose first turn has not ended.
+//!
+//! Such a turn counts as running when it ends. So if its timer is set again or cancelled before then, it must not run
+//! at all: a door would otherwise close just after the touch that put off its closing.
+
+use super::Owner;
+use super::handlers::{Frame, Handler};
+use super::timers::timer_of;
+use crate::context::Context;
+use lanternfall_model::protocol::Reply;
+use lanternfall_model::{Map, Name};
+
+/// A timer that is always set again while its handler waits would never run, so only so many in a row are dropped.
+const DROPS: u8 = 3;
+
+#[derive(Default)]
+struct Firing {
+    handlers: Vec<u64>,
+    drops: u8,
+}
+
+/// By object and timer.
+#[derive(Default)]
+pub struct Firings(Map<Name, Map<Name, Firing>>);
+
+impl Firings {
+    /// Any handler's turn has paused, or is to run again.
+    #[inline]
+    pub fn begin(&mut self, handler: &Handler) {
+        if let Some((object, _, timer)) = timer_of(&handler.start).filter(|_| handler.notes.is_empty()) {
+            let Firing { handlers, .. } = self.0.entry(object).or_default().entry(timer).or_default();
+            handlers.retain(|id| *id != handler.id);
+            handlers.push(handler.id);
+        }
+    }
+
+    /// Any handler's turn is over.
+    #[inline]
+    pub fn end(&mut self, handler: &Handler) {
+        if let Some((object, _, timer)) = (!self.0.is_empty()).then(|| timer_of(&handler.start)).flatten()
+            && let Some(mut firing) = self.take(&object, &timer)
+        {
+            firing.handlers.retain(|id| *id != handler.id);
+            if !firing.handlers.is_empty() {
+                self.0.entry(object).or_default().insert(timer, Firing { drops: 0, ..firing });
+            }
+        }
+    }
+
+    fn take(&mut self, object: &Name, timer: &Name) -> Option<Firing> {
+        let timers = self.0.get_mut(object)?;
+        let firing = timers.remove(timer);
+        if timers.is_empty() {
+            self.0.remove(object);
+        }
+        firing
+    }
+
+    pub fn forget(&mut self, object: &Name) {
+        self.0.remove(object);
+    }
+}
+
+impl Owner {
+    /// A script sets or cancels a timer.
+    #[inline]
+    pub(super) fn drop_firings(&mut self, object: &Name, timer: &Name, is_set: bool, cx: &mut Context) {
+        let firings = &mut self.handlers.firings;
+        let Some(mut firing) = (!firings.0.is_empty()).then(|| firings.take(object, timer)).flatten() else { return };
+        if !is_set || firing.drops < DROPS {
+            firing.drops += u8::from(!firing.handlers.is_empty());
+            // One that sets its own timer is running, so it is not in the table.
+            for id in firing.handlers.drain(..) {
+                self.work_on(id, |owner, handler| {
+                    if let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Dropped) {
+                        cx.abandoned.push(frame);
+                    }
+                    owner.end(handler, Ok(Reply::Version(0)), cx);
+                    (false, 0)
+                });
+            }
+        }
+        if is_set {
+            self.handlers.firings.0.entry(object.clone()).or_default().insert(timer.clone(), firing);
+        }
+    }
+}
