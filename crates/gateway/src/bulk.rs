@@ -7,9 +7,9 @@ use crate::caller::{Caller, parse_object, without_bom};
 use crate::failure::{Answer, status_of};
 use crate::uploads::{BODY_BYTES, BODY_TIMEOUT, Upload};
 use crate::{keys, objects::NewObject};
-use axum::Json;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
 use lanternfall_model::{Code, Error, Map, Name, Role, check_id};
@@ -204,6 +204,6 @@ impl Load {
             error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
         let body =
             json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
-        (status_of(error.code), Json(body)).into_response()
+        (status_of(error.code), Extension(error.code), Json(body)).into_response()
     }
 }

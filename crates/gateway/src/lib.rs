@@ -9,6 +9,7 @@ mod cluster;
 mod failure;
 mod gather;
 mod keys;
+mod latency;
 mod listen;
 mod log_ring;
 mod logs;
@@ -23,6 +24,7 @@ mod views;
 mod watch;
 
 pub use log_ring::LogRing;
+pub use metrics::note_sync;
 pub use tokens::{Grant, Tokens, claims_of};
 
 use lanternfall_client::{Client, ClusterFile, Options};
@@ -59,7 +61,8 @@ struct Gateway {
     client: Client,
     gatherer: gather::Gatherer,
     overview: cluster::Overview,
-    latency: metrics::Latency,
+    latency: latency::Latency,
+    errors: metrics::HttpErrors,
     streams: watch::Streams,
     uploads: uploads::Uploads,
 }
@@ -94,6 +97,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
         gatherer: gather::Gatherer::new(&config.cluster).map_err(io::Error::other)?,
         overview: Default::default(),
         latency: Default::default(),
+        errors: Default::default(),
         streams: Default::default(),
         uploads: Default::default(),
         config,

@@ -1,75 +1,43 @@
 //! `/metrics`, in Prometheus's text format.
 //!
-//! The core's counters and gauges are named after their fields, so a new field appears here by itself.
+//! The core's counters and gauges are named after their fields, so a new field appears here by itself. Its help text is
+//! its row in `docs/metrics.md`, and a test fails until it has one.
 
 use crate::Shared;
 use crate::caller::identify;
 use crate::failure::Answer;
+use crate::latency::{LATENCY_BOUNDS_MS, Latency, running_totals};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use lanternfall_model::{Code, tokens::TokenRole};
+use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
+use prometheus::{TEXT_FORMAT, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde_json::json;
-use std::fmt::{Display, Write};
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-const LATENCY_BOUNDS_MS: [f64; 20] =
-    [0.1, 0.2, 0.3, 0.5, 1., 2., 3., 5., 10., 20., 30., 50., 100., 200., 300., 500., 1e3, 2e3, 5e3, 6e4];
-const AGE_BUCKET_MS: usize = 10;
-/// Recent latency is that of the present window and the one before.
-const WINDOW: Duration = Duration::from_secs(15);
+const MANUAL: &str = include_str!("../../../docs/metrics.md");
+const AGE_BUCKET_MS: f64 = 10.0;
+const SYNCED_FILES: [&str; 2] = ["log", "other"];
 
-type Buckets = [u64; LATENCY_BOUNDS_MS.len() + 1];
+/// A process has one node, and its disk threads start before its gateway.
+static SYNCS: LazyLock<[Latency; SYNCED_FILES.len()]> = LazyLock::new(Default::default);
 
-#[derive(Default)]
-struct Timings {
-    total: Buckets,
-    sum: Duration,
-    windows: [Buckets; 2],
-    window_start: Option<Instant>,
+pub fn note_sync(is_log: bool, taken: Duration) {
+    SYNCS[usize::from(!is_log)].record(taken);
 }
 
-/// How long this node's HTTP requests to objects take.
 #[derive(Default)]
-pub struct Latency(Mutex<Timings>);
+pub struct HttpErrors([AtomicU64; Code::NAMES.len()]);
 
-impl Latency {
-    fn timings(&self) -> std::sync::MutexGuard<'_, Timings> {
-        let mut timings = self.0.lock().expect("no holder of the lock panics");
-        let age = timings.window_start.map_or(Duration::MAX, |start| start.elapsed());
-        if age >= WINDOW {
-            let before = if age < 2 * WINDOW { timings.windows[0] } else { Buckets::default() };
-            (timings.windows, timings.window_start) = ([Buckets::default(), before], Some(Instant::now()));
-        }
-        timings
+impl HttpErrors {
+    pub fn note(&self, code: Code) {
+        self.0[code as usize].fetch_add(1, Relaxed);
     }
-
-    pub fn record(&self, taken: Duration) {
-        let bucket = LATENCY_BOUNDS_MS.partition_point(|bound| *bound < taken.as_secs_f64() * 1e3);
-        let mut timings = self.timings();
-        timings.total[bucket] += 1;
-        timings.windows[0][bucket] += 1;
-        timings.sum += taken;
-    }
-
-    /// The upper bound of the bucket that holds this quantile of the recent requests.
-    pub fn recent_ms(&self, quantile: f64) -> Option<f64> {
-        let [present, before] = self.timings().windows;
-        let rank = (present.iter().chain(&before).sum::<u64>() as f64 * quantile).ceil().max(1.0) as u64;
-        let bucket =
-            running_totals(present.iter().zip(before).map(|(one, other)| one + other)).position(|sum| sum >= rank);
-        bucket.map(|bucket| LATENCY_BOUNDS_MS[bucket.min(LATENCY_BOUNDS_MS.len() - 1)])
-    }
-}
-
-fn running_totals(counts: impl Iterator<Item = u64>) -> impl Iterator<Item = u64> {
-    counts.scan(0, |sum, count| {
-        *sum += count;
-        Some(*sum)
-    })
 }
 
 pub fn cpu_seconds() -> f64 {
@@ -82,31 +50,89 @@ pub fn resident_bytes() -> Option<u64> {
     Some(pages * rustix::param::page_size() as u64)
 }
 
+fn help_of(name: &str) -> &'static str {
+    let row = MANUAL.lines().find_map(|line| line.strip_prefix("| `")?.strip_prefix(name)?.strip_prefix("` | "));
+    row.unwrap_or_default().trim_end_matches(" |")
+}
+
+fn sample(kind: MetricType, value: f64) -> Metric {
+    let (mut metric, mut counter, mut gauge) = (Metric::default(), Counter::default(), Gauge::default());
+    if kind == MetricType::COUNTER {
+        counter.set_value(value);
+        metric.set_counter(counter);
+    } else {
+        gauge.set_value(value);
+        metric.set_gauge(gauge);
+    }
+    metric
+}
+
+/// The last of `counts` has no bound.
+fn histogram(bounds: impl Iterator<Item = f64>, counts: &[u64], sum: f64) -> Metric {
+    let bucket = |(bound, count)| {
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(bound);
+        bucket.set_cumulative_count(count);
+        bucket
+    };
+    let (mut metric, mut histogram) = (Metric::default(), Histogram::default());
+    histogram.set_bucket(bounds.zip(running_totals(counts[..counts.len() - 1].iter().copied())).map(bucket).collect());
+    histogram.set_sample_count(counts.iter().sum());
+    histogram.set_sample_sum(sum);
+    metric.set_histogram(histogram);
+    metric
+}
+
+fn timings(latency: &Latency) -> Metric {
+    let (counts, sum_ms) = latency.totals();
+    histogram(LATENCY_BOUNDS_MS.into_iter(), &counts, sum_ms)
+}
+
+fn labelled(name: &str, value: &str, mut metric: Metric) -> Metric {
+    let mut label = LabelPair::default();
+    label.set_name(name.into());
+    label.set_value(value.into());
+    metric.set_label(vec![label]);
+    metric
+}
+
 #[derive(Default)]
-struct Page(String);
+struct Page(Vec<MetricFamily>);
 
 impl Page {
-    fn value(&mut self, kind: &str, name: &str, value: impl Display) {
-        _ = writeln!(self.0, "# TYPE {name} {kind}\n{name} {value}");
+    fn family(&mut self, kind: MetricType, name: &str, metrics: impl IntoIterator<Item = Metric>) {
+        let mut family = MetricFamily::default();
+        family.set_name(name.into());
+        family.set_help(help_of(name).into());
+        family.set_field_type(kind);
+        family.set_metric(metrics.into_iter().collect());
+        self.0.push(family);
     }
 
-    fn fields(&mut self, kind: &str, suffix: &str, fields: &impl Serialize) {
-        for (name, value) in json!(fields).as_object().into_iter().flatten().filter(|(_, value)| value.is_number()) {
-            self.value(kind, &format!("lanternfall_{name}{suffix}"), value);
+    /// A counter if its name ends as one does, and otherwise a gauge.
+    fn value(&mut self, name: &str, value: f64) {
+        let kind = if name.ends_with("_total") { MetricType::COUNTER } else { MetricType::GAUGE };
+        self.family(kind, name, [sample(kind, value)]);
+    }
+
+    fn fields(&mut self, (prefix, suffix): (&str, &str), fields: &impl Serialize) {
+        for (name, value) in json!(fields).as_object().into_iter().flatten() {
+            value
+                .as_f64()
+                .into_iter()
+                .for_each(|value| self.value(&format!("lanternfall_{prefix}{name}{suffix}"), value));
         }
     }
 
-    /// The last of `counts` has no bound.
-    fn histogram(&mut self, name: &str, bounds: impl Iterator<Item = f64>, counts: &[u64], sum: Option<f64>) {
-        _ = writeln!(self.0, "# TYPE {name} histogram");
-        for (bound, count) in bounds.zip(running_totals(counts[..counts.len() - 1].iter().copied())) {
-            _ = writeln!(self.0, "{name}_bucket{{le=\"{bound}\"}} {count}");
-        }
-        let count: u64 = counts.iter().sum();
-        _ = writeln!(self.0, "{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_count {count}");
-        if let Some(sum) = sum {
-            _ = writeln!(self.0, "{name}_sum {sum}");
-        }
+    fn by_code(&mut self, name: &str, count: impl Fn(usize) -> u64) {
+        let of = |(code, text)| labelled("code", text, sample(MetricType::COUNTER, count(code as usize) as f64));
+        self.family(MetricType::COUNTER, name, Code::NAMES.map(of));
+    }
+
+    fn ages(&mut self, counts: &[u64]) {
+        let bounds = (1..).map(|bucket| f64::from(bucket) * AGE_BUCKET_MS);
+        let sum = bounds.clone().zip(counts).map(|(bound, count)| (bound - AGE_BUCKET_MS / 2.0) * *count as f64).sum();
+        self.family(MetricType::HISTOGRAM, "lanternfall_replica_age_ms", [histogram(bounds, counts, sum)]);
     }
 }
 
@@ -116,20 +142,24 @@ pub async fn scrape(State(gateway): Shared, headers: HeaderMap) -> Answer {
     }
     let status = gateway.status().await?;
     let mut page = Page::default();
-    page.fields("counter", "_total", &status.counters);
-    page.fields("gauge", "", &status.gauges);
-    page.value("gauge", "lanternfall_ready", u8::from(status.ready));
-    page.value("gauge", "lanternfall_owned_shards", status.owned.len());
-    page.value("gauge", "lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>());
-    page.value("gauge", "lanternfall_http_body_bytes", gateway.uploads.bytes());
-    let age_bounds = (1..).map(|bucket| (bucket * AGE_BUCKET_MS) as f64);
-    page.histogram("lanternfall_replica_age_ms", age_bounds, &status.counters.ages, None);
-    let timings = gateway.latency.timings();
-    let (bounds, sum_ms) = (LATENCY_BOUNDS_MS.into_iter(), timings.sum.as_secs_f64() * 1e3);
-    page.histogram("lanternfall_http_request_ms", bounds, &timings.total, Some(sum_ms));
-    page.value("counter", "process_cpu_seconds_total", cpu_seconds());
-    if let Some(bytes) = resident_bytes() {
-        page.value("gauge", "process_resident_memory_bytes", bytes);
-    }
-    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page.0).into_response())
+    page.fields(("", "_total"), &status.counters);
+    page.fields(("", ""), &status.gauges);
+    page.value("lanternfall_ready", status.ready.into());
+    page.value("lanternfall_owned_shards", status.owned.len() as f64);
+    page.value("lanternfall_owned_objects", status.owned.iter().map(|shard| shard.objects).sum::<u64>() as f64);
+    page.value("lanternfall_handler_errors_total", status.scripts.iter().map(|it| it.errors).sum::<u64>() as f64);
+    page.by_code("lanternfall_errors_total", |code| status.counters.errors[code]);
+    page.ages(&status.counters.ages);
+    let syncs = SYNCED_FILES.iter().zip(&*SYNCS).map(|(file, syncs)| labelled("file", file, timings(syncs)));
+    page.family(MetricType::HISTOGRAM, "lanternfall_sync_ms", syncs);
+
+    page.family(MetricType::HISTOGRAM, "lanternfall_http_request_ms", [timings(&gateway.latency)]);
+    page.by_code("lanternfall_http_errors_total", |code| gateway.errors.0[code].load(Relaxed));
+    page.value("lanternfall_http_body_bytes", gateway.uploads.bytes() as f64);
+    page.value("lanternfall_http_watched_objects", gateway.streams.objects() as f64);
+
+    page.value("process_cpu_seconds_total", cpu_seconds());
+    resident_bytes().into_iter().for_each(|bytes| page.value("process_resident_memory_bytes", bytes as f64));
+    let text = TextEncoder::new().encode_to_string(&page.0).expect("every family has a name and a sample");
+    Ok(([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
 }

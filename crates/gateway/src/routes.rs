@@ -51,7 +51,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     Router::new().fallback_service(api).layer(from_fn_with_state(gateway, finish))
 }
 
-/// Times the request, gives every error the one shape, and returns the caller's key.
+/// Times and counts the request, gives every error the one shape, and returns the caller's key.
 async fn finish(State(gateway): Shared, request: Request, next: Next) -> Response {
     let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
     let key = request.headers().get(keys::HEADER).cloned();
@@ -71,6 +71,7 @@ async fn finish(State(gateway): Shared, request: Request, next: Next) -> Respons
         response = Failure { status, error }.into_response();
         response.headers_mut().extend(parts.headers.remove(header::ALLOW).map(|allow| (header::ALLOW, allow)));
     }
+    response.extensions().get().into_iter().for_each(|code| gateway.errors.note(*code));
     if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }

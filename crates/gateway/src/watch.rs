@@ -36,6 +36,10 @@ pub struct Place {
 }
 
 impl Streams {
+    pub fn objects(&self) -> usize {
+        self.0.lock().expect("no holder of the lock panics").values().sum()
+    }
+
     pub fn enter(&self, holder: &Principal, objects: usize) -> Result<Place, Error> {
         let mut counts = self.0.lock().expect("no holder of the lock panics");
         let own = counts.get(holder).unwrap_or(&0) + objects;

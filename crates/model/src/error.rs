@@ -22,7 +22,7 @@ pub enum Code {
 }
 
 impl Code {
-    const NAMES: [(Code, &str); 14] = [
+    pub const NAMES: [(Code, &str); 14] = [
         (Code::Invalid, "invalid"),
         (Code::Denied, "denied"),
         (Code::NotFound, "not_found"),

@@ -132,7 +132,10 @@ impl Disk for Folder {
     }
 
     fn sync(&mut self, file: &str) -> io::Result<()> {
-        report("sync", file, self.file(file, false).and_then(|open| open.sync_data()))
+        let started = std::time::Instant::now();
+        let outcome = self.file(file, false).and_then(|open| open.sync_data());
+        lanternfall_gateway::note_sync(file.ends_with(".log"), started.elapsed());
+        report("sync", file, outcome)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {

@@ -88,6 +88,9 @@ pub struct OwnedShard {
 pub struct Counters {
     pub requests: u64,
     pub overloaded: u64,
+    /// Answers that were errors, by code, but for refusals for load.
+    pub errors: [u64; lanternfall_model::Code::NAMES.len()],
+    pub wait_timeouts: u64,
     pub handlers_run: u64,
     /// Messages to other nodes. A frame holds many.
     pub messages_sent: u64,

@@ -8,6 +8,7 @@ mod bulk;
 mod crashes;
 mod input;
 mod library;
+mod metrics;
 mod objects;
 mod openapi;
 mod roles;

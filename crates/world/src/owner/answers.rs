@@ -25,6 +25,9 @@ impl Owner {
     /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
     pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
         let Origin { session: id, seq, key, place } = origin;
+        if let Some(error) = outcome.as_ref().err().filter(|error| error.code != Code::Overloaded) {
+            cx.link.counters.errors[error.code as usize] += 1;
+        }
         let mut needs = unlogged;
         if let Some(claim) = key {
             needs = None;

@@ -132,6 +132,7 @@ impl Owner {
                     continue;
                 }
                 &Awaited::Trade { number, .. } => {
+                    cx.link.counters.wait_timeouts += 1;
                     self.give_up_trade(number, cx);
                     continue;
                 }
@@ -139,6 +140,7 @@ impl Owner {
                 Awaited::Receipt => "no answer came in time; it may still apply, once".to_owned(),
                 Awaited::Lock(name) => format!("lock `{name}` was not free within {} ms", limits::LOCK_WAIT_MS),
             };
+            cx.link.counters.wait_timeouts += 1;
             self.end_wait(id, ticket, Err(Code::Timeout.because(message)));
         }
     }
