@@ -135,7 +135,7 @@ impl Follower<'_> {
                 self.load(*local, |value| Access::View(path(place), value))?;
             }
             Line::Count(local, place) => self.load(*local, |count| Access::Count(path(place), count))?,
-            Line::Keep(_) => {}
+            Line::Keep(_) | Line::Spin => {}
             Line::Store { place, value, .. } => {
                 let outcome = self.outcome();
                 match outcome {

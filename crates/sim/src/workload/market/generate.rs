@@ -152,7 +152,7 @@ impl Author<'_> {
     fn any_line(&mut self) -> Line {
         let (local, place) = (self.0.usize(..LOCALS), self.pick(&PLACES));
         let value = Sum(self.0.bool().then_some(local), self.0.i64(-1..3));
-        match self.0.u8(..16) {
+        match self.0.u8(..17) {
             0..4 => self.wait(),
             4 | 5 => Line::Load(local, place),
             6 => Line::LoadOwnView(local, place),
@@ -162,6 +162,7 @@ impl Author<'_> {
             12 => Line::Push(value),
             13 => Line::Pop(local),
             14 => self.require(local, 0, 4),
+            15 => Line::Spin,
             _ => Line::Lock,
         }
     }

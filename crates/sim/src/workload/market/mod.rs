@@ -68,6 +68,8 @@ pub enum Line {
     Tell(&'static str),
     Sleep(u64),
     Lock,
+    /// Computes for long enough to be preempted.
+    Spin,
     /// The lines inside one `pcall`.
     Try(Vec<Line>),
 }

@@ -115,6 +115,7 @@ impl Writer {
             Line::Tell(call) => format!("note_effect(run); {call}; saw(run, 1)"),
             Line::Sleep(ms) => wait(&format!("world.sleep({ms})")),
             Line::Lock => wait("world.lock(\"till\")"),
+            Line::Spin => "for _ = 1, 70000 do end".into(),
             Line::Try(lines) => {
                 self.put("try(run, function()");
                 let outer = self.kept.clone();
