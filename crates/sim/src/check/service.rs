@@ -5,7 +5,7 @@ use super::Verdict;
 use super::isolation::{lost_to_rivals, never_queues};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
-use crate::workload::{Action, Bound, market};
+use crate::workload::{Action, Bound, Part, market};
 use lanternfall_model::{Code, MS, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -27,11 +27,21 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
         if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);
     if attempt.code() == Some(Code::Stale) {
-        return is_demanding;
+        return is_demanding || waited_for_verdicts(history, attempt);
     }
     let is_hurried = step.timeout_ms.is_some_and(|ms| u64::from(ms) * MS < unhindered || !never_queues(&step.action));
     let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let has_cause = is_hurried || is_demanding || is_slow || lost_to_rivals(history, attempt);
     has_cause && history.ran_out_of_time(attempt)
+}
+
+/// A read of items may wait for the verdicts of their object's trades, until its view is past its bound.
+fn waited_for_verdicts(history: &History, attempt: &Attempt) -> bool {
+    let Action::Read { ids, part, bound } = history.plan.action(attempt.tag) else { return false };
+    let waited = attempt.ended - history.first_asked_at(attempt.tag, attempt.began);
+    let is_traded = history.plan.steps.iter().any(
+        |step| matches!(&step.action, Action::Trade { with, .. } if ids.contains(with) || ids.contains(&step.host)),
+    );
+    *part != Part::State && is_traded && bound.ms().is_some_and(|ms| waited > u64::from(ms) * MS)
 }
