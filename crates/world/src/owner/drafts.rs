@@ -161,7 +161,9 @@ impl Owner {
     /// The turn is over, whether or not it has been recorded.
     #[inline]
     pub(super) fn close_draft(&mut self, handler: &mut Handler, cx: &mut Context) {
-        self.handlers.firings.end(handler);
+        if self.handlers.firings.end(handler) {
+            self.cover_missed_ticks(&handler.start.event.object, &handler.start.event.name, cx);
+        }
         if let Some(number) = handler.recall.trade.take() {
             self.abort_trade(number, cx);
         }

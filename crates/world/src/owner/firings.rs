@@ -7,6 +7,7 @@ use super::Owner;
 use super::handlers::{Frame, Handler};
 use super::timers::timer_of;
 use crate::context::Context;
+use crate::ledger::Timer;
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Map, Name};
 
@@ -34,17 +35,19 @@ impl Firings {
         }
     }
 
-    /// Any handler's turn is over.
+    /// Any handler's turn is over. Says whether it was one of these.
     #[inline]
-    pub fn end(&mut self, handler: &Handler) {
+    pub fn end(&mut self, handler: &Handler) -> bool {
+        let mut was_here = false;
         if let Some((object, _, timer)) = (!self.0.is_empty()).then(|| timer_of(&handler.start)).flatten()
             && let Some(mut firing) = self.take(&object, &timer)
         {
-            firing.handlers.retain(|id| *id != handler.id);
+            was_here = firing.handlers.extract_if(.., |id| *id == handler.id).count() > 0;
             if !firing.handlers.is_empty() {
                 self.0.entry(object).or_default().insert(timer, Firing { drops: 0, ..firing });
             }
         }
+        was_here
     }
 
     fn take(&mut self, object: &Name, timer: &Name) -> Option<Firing> {
@@ -62,6 +65,15 @@ impl Firings {
 }
 
 impl Owner {
+    /// A tick whose first turn ends only now stands for those that came due meanwhile.
+    pub(super) fn cover_missed_ticks(&mut self, object: &Name, name: &Name, cx: &Context) {
+        let missed = self.timer(object, name).filter(|timer| timer.due_ms <= self.clock_ms);
+        if let Some(timer @ &Timer { due_ms, every_ms: Some(every_ms), .. }) = missed {
+            let due_ms = due_ms + (self.clock_ms - due_ms + 1).next_multiple_of(every_ms);
+            self.set_timer(object, Timer { due_ms, ..timer.clone() }, cx);
+        }
+    }
+
     /// A script sets or cancels a timer.
     #[inline]
     pub(super) fn drop_firings(&mut self, object: &Name, timer: &Name, is_set: bool, cx: &mut Context) {
