@@ -80,6 +80,23 @@ fn a_vector_survives_a_restart_and_a_backup() {
     }
 }
 
+/// Version 0.1.0 suspended the fixture's handler after it had stored a gap, a metatable and a table under two names,
+/// and had drawn from a seed. The state is the one that 0.1.0 went on to reach.
+#[test]
+fn a_handler_that_the_first_version_suspended_keeps_its_rules_for_values() {
+    let cluster = Cluster::start(4);
+    fs::write(cluster.dir().join("old.jsonl"), include_str!("values-0.1.0.jsonl")).unwrap();
+    assert!(run(cluster.dir(), "restore old.jsonl").1);
+    let state = || cluster.ok(1, "GET", "/v1/objects/x:old", "")["state"].take();
+    let purse = json!({ "n": 1 });
+    let expected = json!({
+        "a": purse, "b": purse, "pet": { "name": "rex" }, "caught": "script_error",
+        "save": { "bar": ["axe"], "slots": ["axe", null, null, "gem"] },
+        "before": [678, 0.019940763566203334], "after": [369, true, purse, purse],
+    });
+    assert_eq!(wait_for("the handler to end", || Some(state()).filter(|state| !state["after"].is_null())), expected);
+}
+
 #[test]
 fn deploy_and_test_refuse_what_check_refuses() {
     let cluster = Cluster::start(4);

@@ -37,6 +37,8 @@ pub const TIMER_MS: u64 = 10 * 365 * 24 * 60 * 60 * 1_000;
 pub const UNPACKED_VALUES: usize = 8_000;
 /// Arguments of one `string.format` or `print`.
 pub const FORMAT_ARGUMENTS: usize = 100;
+/// The format of `string.pack` and its kin.
+pub const PACK_FORMAT_BYTES: usize = 100;
 /// Text length times pattern length, in one pattern match.
 pub const PATTERN_WORK: usize = 2 << 20;
 /// Text length times needle length in a plain search, and text length squared with `%b` or a back-reference.

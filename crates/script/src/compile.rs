@@ -84,6 +84,14 @@ fn to_bytecode(source: &str) -> Result<Vec<u8>, (u32, String)> {
     })
 }
 
+/// For a builtin that is written in Luau.
+pub fn to_library_bytecode(source: &str) -> Vec<u8> {
+    let bytecode = to_bytecode(source).expect("the library's own source compiles");
+    let mut chunk = Chunk::read(&bytecode).expect("it uses nothing unsupported");
+    rewrite(&mut chunk).expect("it is short");
+    chunk.write()
+}
+
 /// A unit that has been rewritten, with what is known of each of its functions.
 struct Prepared<'a> {
     part: Part<'a>,

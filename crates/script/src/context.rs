@@ -136,16 +136,4 @@ impl Context<'_> {
         let state = self.read_whole_state(stack)?;
         value::encode(stack, stack.at(slot), 0, Some(&state)).map_err(|refusal| refusal.into_error(what))
     }
-
-    /// SplitMix64, seeded by the host at first use.
-    pub fn random(&mut self, stack: Stack) -> Result<u64, Error> {
-        let state = match self.run.random {
-            Some(state) => state,
-            None => self.input(stack, Tag::Seed, |host| Ok(host.random_seed()))?,
-        };
-        let mut bits = *self.run.random.insert(state.wrapping_add(0x9e37_79b9_7f4a_7c15));
-        bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        Ok(bits ^ (bits >> 31))
-    }
 }

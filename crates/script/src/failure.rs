@@ -66,6 +66,8 @@ pub fn on_caught(stack: Stack, run: &Run) {
     stack.meter().charge(CAUGHT_COST);
     if stack.meter().stopped().is_none()
         && stack.top() > 0
+        // Luau's own errors stay text, as in stock Luau, except where the cause may be a `conflict`.
+        && (run.state.has_frozen_tables || run.notes.has_first_rules)
         && let Some(error) = stack.text(-1).and_then(|text| explain_readonly(text, run))
     {
         push_error(stack, &error);

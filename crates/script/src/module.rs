@@ -102,6 +102,7 @@ fn located(name: &str, line: Option<u32>, error: Error) -> Error {
 fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded, Error> {
     let (meter, parts) = (vm.meter(), Part::split(&script.bytecode));
     meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
+    stack.set_lenient(true);
     stack.reserve(8);
     stack.push_table(0, 0);
     stack.push_table(0, 0);
@@ -174,7 +175,7 @@ fn freeze_reachable(stack: Stack) -> Result<Vec<Function>, Error> {
     let mut seen: Set<usize> = [stack.identity(CURRENT)].into_iter().collect();
     let (mut queued, mut functions) = (0, Vec::new());
     let mut enqueue_top = |queued: &mut usize| {
-        if matches!(stack.kind(-1), Kind::Table | Kind::Function) && seen.insert(stack.identity(-1)) {
+        if stack.kind(-1) != Kind::Text && stack.identity(-1) != 0 && seen.insert(stack.identity(-1)) {
             *queued += 1;
             stack.set_element(QUEUE, *queued);
         } else {
@@ -198,6 +199,15 @@ fn freeze_reachable(stack: Stack) -> Result<Vec<Function>, Error> {
             let mut cursor = 0;
             while stack.next_entry(CURRENT, &mut cursor) {
                 enqueue_top(&mut queued);
+                enqueue_top(&mut queued);
+            }
+        } else if stack.type_name(CURRENT) == "buffer" {
+            return Err(Code::Invalid.because(
+                "a module variable holds a buffer, which cannot be frozen; module variables are constants, so keep a \
+                 string, and use buffer.fromstring inside a handler",
+            ));
+        } else if stack.kind(CURRENT) == Kind::Other {
+            if stack.push_metatable(CURRENT) {
                 enqueue_top(&mut queued);
             }
         } else if let Some(function) = stack.function() {

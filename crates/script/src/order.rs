@@ -157,16 +157,10 @@ pub fn iterate(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     Ok(Flow::Return(2))
 }
 
-fn expect_table(stack: Stack, function: &str) -> Result<(), Error> {
-    if stack.kind(1) != Kind::Table {
-        let script = stack.type_name(1);
-        return Err(Code::ScriptError.because(format!("{function} needs a table, not a {script} value")));
-    }
-    Ok(())
-}
-
 pub fn pairs(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
-    expect_table(stack, "pairs")?;
+    if stack.kind(1) != Kind::Table {
+        return Ok(Flow::Builtin);
+    }
     stack.push_known(Known::Next);
     stack.push_copy(1);
     stack.push_nil();
@@ -175,7 +169,9 @@ pub fn pairs(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
 
 /// Called by hand it has no loop to remember, so it looks at every key.
 pub fn next(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    expect_table(stack, "next")?;
+    if stack.kind(1) != Kind::Table {
+        return Ok(Flow::Builtin);
+    }
     stack.set_top(2);
     let after = if stack.kind(2) == Kind::Nil { None } else { Some(Key::at(stack, 2)?) };
     let is_index = |key| matches!(key, Key::Number(index) if index == f64::from(index as u16));

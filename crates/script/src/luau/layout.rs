@@ -227,6 +227,11 @@ impl<'a> Table<'a> {
         unsafe { (*self.raw).element_count as usize }
     }
 
+    /// How many elements and fields it has room for.
+    pub fn places(self) -> usize {
+        self.element_count() + (1 << unsafe { (*self.raw).nodes_log2 })
+    }
+
     /// An element of the list part, counted from 0.
     #[inline]
     pub fn element(self, at: usize) -> Option<Val<'a>> {

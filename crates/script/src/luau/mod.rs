@@ -68,4 +68,5 @@ struct Shared {
     /// Why the running thread has just yielded.
     yielded: Cell<Resumed>,
     keys: keys::Keys,
+    is_lenient: Cell<bool>,
 }

@@ -82,6 +82,18 @@ impl<'a> Stack<'a> {
         &self.shared.meter
     }
 
+    /// Whether the running code is held only to the rules for values that version 0.1 had: a handler that it
+    /// suspended, or top-level code, which runs again on every node long after its deploy.
+    #[inline]
+    pub fn is_lenient(self) -> bool {
+        self.shared.is_lenient.get()
+    }
+
+    #[inline]
+    pub fn set_lenient(self, is_lenient: bool) {
+        self.shared.is_lenient.set(is_lenient);
+    }
+
     pub fn records(self) -> &'a Records {
         &self.shared.records
     }
@@ -201,6 +213,12 @@ impl<'a> Stack<'a> {
         let mut is_number = 0;
         let number = unsafe { ffi::lua_tointegerx_(self.raw, slot, &mut is_number) };
         (is_number != 0).then_some(number.into())
+    }
+
+    pub fn coerced_number(self, slot: Slot) -> Option<f64> {
+        let mut is_number = 0;
+        let number = unsafe { ffi::lua_tonumberx(self.raw, slot, &mut is_number) };
+        (is_number != 0).then_some(number)
     }
 
     /// The same for text, into which a number is changed.

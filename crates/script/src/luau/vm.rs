@@ -217,6 +217,7 @@ impl Vm {
             context,
             yielded,
             keys: Default::default(),
+            is_lenient: false.into(),
         }));
         unsafe {
             let main = ffi::lua_newstate(allocate, shared.cast());
@@ -234,6 +235,7 @@ impl Vm {
                 ffi::luaopen_string,
                 ffi::luaopen_math,
                 ffi::luaopen_bit32,
+                ffi::luaopen_buffer,
                 ffi::luaopen_utf8,
                 ffi::luaopen_vector,
             ] {

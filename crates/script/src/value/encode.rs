@@ -110,7 +110,7 @@ pub struct Met(Option<Set<usize>>);
 #[inline(always)]
 pub fn encode_field<'a>(stack: Stack<'a>, value: Val<'a>, key: &str, met: &mut Met) -> Result<Packed, Error> {
     let encoded = match value.kind() {
-        Kind::Table => write(stack, value, 1, None, Some(met)),
+        Kind::Table if !stack.is_lenient() => write(stack, value, 1, None, Some(met)),
         _ => encode(stack, value, 1, None),
     };
     encoded.map_err(|refusal| refusal.into_error(format_args!("self.state.{}", excerpt(key.as_bytes()))))
@@ -251,9 +251,10 @@ impl<'a> Encoder<'a, '_> {
         self.writer.list();
         self.stack.meter().charge(nulls.len() * VALUE_COST);
         let kept_places = if nulls.last() == Some(&1) { nulls.len() } else { 0 };
+        let may_have_gaps = self.stack.is_lenient() && matches!(Mark::of(self.stack, list), Mark::List(_));
         for index in 1..=last_index.max(kept_places) {
             let element = self.stack.element(list, index);
-            if element.is_nil() && index < last_index && nulls.get(index - 1) != Some(&1) {
+            if element.is_nil() && index < last_index && nulls.get(index - 1) != Some(&1) && !may_have_gaps {
                 return Err(Cause::Gap(index).into());
             }
             let written = self.nested(list, Val::of_number(index as f64), element, within);

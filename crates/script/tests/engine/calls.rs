@@ -155,7 +155,7 @@ fn an_uncaught_error_becomes_the_reply() {
     assert_fails("error({ code = 'mine' })", Code::ScriptError, r#"s:2: {"code":"mine"}"#);
     assert_fails("\nlocal x = event.args.y", Code::ScriptError, "s:3: attempt to index nil");
     assert_fails("error('bare', 0)", Code::ScriptError, "s:2: bare");
-    assert_fails("pairs(nil)", Code::ScriptError, "s:2: pairs needs a table");
+    assert_fails("pairs(nil)", Code::ScriptError, "s:2: invalid argument #1 to 'pairs'");
     assert_fails("error()", Code::ScriptError, "s:2: null");
     assert_fails("error(string.rep('é', 9000))", Code::ScriptError, "[cut]");
 

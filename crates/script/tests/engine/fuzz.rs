@@ -74,9 +74,9 @@ fn rewritten_bytecode_computes_what_stock_luau_does() {
 #[test]
 fn any_builtin_survives_any_arguments() {
     let source = r#"
-        local libraries = { world, string, table, math, utf8, bit32, vector, getmetatable(world),
+        local libraries = { world, string, table, math, utf8, bit32, vector, buffer, getmetatable(world),
             { assert, error, getmetatable, ipairs, next, pairs, pcall, print, rawequal, rawget, rawlen, rawset, select,
-              setmetatable, tonumber, tostring, type, unpack, xpcall } }
+              setmetatable, tonumber, tostring, type, unpack, xpcall, newproxy } }
         return { go = function(self, event)
             local _, err = pcall(world.read)
             local function nested(f) return function(...) return string.gsub("x", "x", f), ... end end

@@ -1,6 +1,7 @@
 //! Real scripts against a mock host.
 
 mod budgets;
+mod builtins;
 mod calls;
 mod collisions;
 mod compiling;

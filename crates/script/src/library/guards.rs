@@ -1,32 +1,17 @@
-//! The globals that scripts get.
+//! What runs before Luau's builtins.
 //!
 //! Luau has no safepoints inside most builtins, so each one whose work grows with its arguments has a guard. The
-//! guard charges for that work before the builtin runs, and the meter refuses what would take too long.
+//! guard charges for that work before the builtin runs, and the meter refuses what would take too long. Other guards
+//! hide what differs from run to run, or let a builtin see through `self.state`.
 
+use super::{define, guard, in_library};
 use crate::budget::*;
 use crate::context::Context;
-use crate::luau::{Flow, Kind, Known, Native, Slot, Stack};
+use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
 use crate::meter::Stop;
-use crate::value::marks::{self, Mark};
-use crate::{failure, order, state, value, world};
+use crate::value::marks::Mark;
+use crate::{failure, value};
 use lanternfall_model::{Code, Error, whole};
-use std::ffi::CStr;
-
-/// What is kept of Luau's libraries. Everything else is removed, so a new Luau adds nothing unseen.
-const KEPT: [(&str, &str); 4] = [
-    (
-        "",
-        "assert error getmetatable ipairs pcall rawequal rawget rawlen rawset select setmetatable tonumber tostring \
-         type typeof unpack xpcall bit32 math string table utf8 vector _VERSION",
-    ),
-    ("string", "byte char find format gmatch gsub len lower match rep reverse split sub upper"),
-    ("table", "clear clone concat create find freeze getn insert isfrozen move pack remove sort unpack"),
-    ("utf8", "char charpattern codepoint codes len offset"),
-];
-
-/// Builtins that the compiler must not turn into fast calls, which would skip their guards.
-pub const GUARDED_FAST_CALLS: [&str; 8] =
-    ["getmetatable", "rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
 
 type Guarded = Result<Flow, Error>;
 
@@ -61,7 +46,7 @@ fn scan_text(stack: Stack, _: &mut Context) -> Guarded {
 fn tonumber(stack: Stack, context: &mut Context) -> Guarded {
     let flow = scan_text(stack, context)?;
     let digits = stack.at(1).utf8().map(str::trim_ascii).filter(|_| stack.coerced_integer(2).unwrap_or(10) == 10);
-    match digits.filter(|digits| whole::loses_digits(digits)) {
+    match digits.filter(|digits| whole::loses_digits(digits) && !stack.is_lenient()) {
         Some(digits) => Err(whole::too_large(digits)),
         None => Ok(flow),
     }
@@ -82,7 +67,9 @@ fn search_plainly(stack: Stack) -> Guarded {
 fn match_pattern(stack: Stack, _: &mut Context) -> Guarded {
     let (text, pattern) = (text_length(stack, 1), stack.text(2).unwrap_or_default());
     within(text.max(1) * pattern.len(), PATTERN_WORK, "text length times pattern length")?;
-    if pattern.windows(2).any(|pair| matches!(pair, [b'%', b'b' | b'1'..=b'9'])) {
+    let mut bytes = pattern.iter();
+    let mut escaped = std::iter::from_fn(|| bytes.find(|byte| **byte == b'%').and_then(|_| bytes.next()));
+    if escaped.any(|byte| matches!(byte, b'b' | b'1'..=b'9')) {
         within(text, SEARCH_WORK.isqrt(), "the length of text matched with %b or a back-reference")?;
     }
     afford(stack, text / 16 + pattern.len())
@@ -109,6 +96,17 @@ fn split(stack: Stack, _: &mut Context) -> Guarded {
     Ok(Flow::Builtin)
 }
 
+fn pack(stack: Stack, context: &mut Context) -> Guarded {
+    let format = stack.text(1).unwrap_or_default();
+    within(format.len(), PACK_FORMAT_BYTES, "the length of a format")?;
+    // Padding is added a byte at a time.
+    let sizes = format.split(|byte| !byte.is_ascii_digit()).flat_map(str::from_utf8).flat_map(str::parse::<u32>);
+    let bytes = sizes.map(|size| size as usize).sum::<usize>();
+    within(bytes, STRING_BYTES, "the sum of the sizes in a format")?;
+    stack.meter().charge(40 * format.len() + 2 * bytes);
+    scan_arguments(stack, context)
+}
+
 /// The allocator would let a result through whose block is a power of two.
 fn repeat(stack: Stack, _: &mut Context) -> Guarded {
     // A number is turned into text, of one byte at least.
@@ -118,7 +116,10 @@ fn repeat(stack: Stack, _: &mut Context) -> Guarded {
 
 /// Replaces a reference that would be shown by its address, which differs from run to run.
 fn hide_address(stack: Stack, slot: Slot) {
-    if matches!(stack.kind(slot), Kind::Table | Kind::Function) && !stack.has_metamethod(slot, c"__tostring") {
+    if !matches!(stack.kind(slot), Kind::Text)
+        && stack.identity(slot) != 0
+        && !stack.has_metamethod(slot, c"__tostring")
+    {
         stack.push_text(stack.type_name(slot));
         stack.replace(slot);
     }
@@ -137,7 +138,7 @@ fn format(stack: Stack, _: &mut Context) -> Guarded {
 
 fn print(stack: Stack, _: &mut Context) -> Guarded {
     within(stack.top() as usize, FORMAT_ARGUMENTS, "the number of arguments to print")?;
-    (1..=stack.top()).filter(|slot| stack.kind(*slot) == Kind::Function).for_each(|slot| hide_address(stack, slot));
+    (1..=stack.top()).filter(|slot| stack.kind(*slot) != Kind::Table).for_each(|slot| hide_address(stack, slot));
     Ok(Flow::BuiltinOnText)
 }
 
@@ -239,64 +240,6 @@ fn clear(stack: Stack, context: &mut Context) -> Guarded {
     Ok(Flow::Return(0))
 }
 
-fn random(stack: Stack, context: &mut Context) -> Guarded {
-    let bound = |slot| stack.number(slot).filter(|number| number.abs() <= 2f64.powi(53)).map(|number| number as i64);
-    let range = match stack.top() {
-        0 => {
-            stack.push_number((context.random(stack)? >> 11) as f64 / 2f64.powi(53));
-            return Ok(Flow::Return(1));
-        }
-        1 => Some(1).zip(bound(1)),
-        _ => bound(1).zip(bound(2)),
-    };
-    let Some((low, high)) = range.filter(|(low, high)| low <= high) else {
-        return Err(Code::Invalid.because("math.random needs a range of numbers that is not empty"));
-    };
-    let offset = (u128::from(context.random(stack)?) * (high - low + 1) as u128) >> 64;
-    stack.push_number((low + offset as i64) as f64);
-    Ok(Flow::Return(1))
-}
-
-fn randomseed(stack: Stack, context: &mut Context) -> Guarded {
-    let seed = stack.number(1).ok_or_else(|| Code::Invalid.because("math.randomseed needs a number"))?;
-    context.run.random = Some(seed.to_bits());
-    Ok(Flow::Return(0))
-}
-
-/// Adds a function to the table on top.
-pub fn define(stack: Stack, name: &'static CStr, native: impl Native) {
-    stack.push_native(name, 0, native);
-    stack.set_field(&name.to_string_lossy());
-}
-
-/// Puts a guard before a function of the table on top.
-fn guard(stack: Stack, name: &'static CStr, native: impl Native) {
-    stack.get_field(name.to_bytes());
-    stack.push_native(name, 1, native);
-    stack.set_field(&name.to_string_lossy());
-}
-
-fn in_library(stack: Stack, name: &str, edit: impl FnOnce()) {
-    if name.is_empty() {
-        stack.push_copy(-1)
-    } else {
-        stack.get_field(name)
-    }
-    edit();
-    stack.pop(1);
-}
-
-/// The string keys of the table on top, in order.
-pub fn names_in(stack: Stack) -> Vec<String> {
-    let (mut names, mut cursor) = (Vec::new(), 0);
-    while stack.next_entry(-1, &mut cursor) {
-        names.extend(stack.text(-2).map(|name| String::from_utf8_lossy(name).into_owned()));
-        stack.pop(2);
-    }
-    names.sort();
-    names
-}
-
 fn guard_strings(stack: Stack) {
     for name in [c"gmatch", c"gsub", c"match"] {
         guard(stack, name, match_pattern);
@@ -306,6 +249,9 @@ fn guard_strings(stack: Stack) {
     }
     guard(stack, c"find", find);
     guard(stack, c"format", format);
+    for name in [c"pack", c"packsize", c"unpack"] {
+        guard(stack, name, pack);
+    }
     guard(stack, c"rep", repeat);
     guard(stack, c"split", split);
 }
@@ -322,6 +268,8 @@ fn guard_tables(stack: Stack) {
         afford(stack, count)
     });
     guard(stack, c"find", |stack: Stack, _: &mut Context| afford(stack, list_length(stack, 1) * 5));
+    guard(stack, c"foreachi", |stack: Stack, _: &mut Context| afford(stack, list_length(stack, 1) * 30));
+    guard(stack, c"maxn", |stack: Stack, _: &mut Context| afford(stack, stack.at(1).table().map_or(0, Table::places)));
     guard(stack, c"insert", |stack: Stack, _: &mut Context| shift(stack, stack.top() > 2));
     guard(stack, c"move", |stack: Stack, _: &mut Context| afford(stack, span(stack, 2, 3) * 20));
     guard(stack, c"remove", |stack: Stack, _: &mut Context| shift(stack, true));
@@ -329,7 +277,19 @@ fn guard_tables(stack: Stack) {
     guard(stack, c"unpack", unpack);
 }
 
-fn install_globals(stack: Stack) {
+fn guard_buffers(stack: Stack) {
+    guard(stack, c"create", |stack: Stack, _: &mut Context| {
+        let bytes = stack.coerced_integer(1).unwrap_or(0).max(0) as usize;
+        within(bytes, STRING_BYTES, "the size of a buffer")?;
+        afford(stack, bytes / 8)
+    });
+    for name in [c"copy", c"fill", c"fromstring", c"readstring", c"tostring", c"writestring"] {
+        guard(stack, name, |stack: Stack, _: &mut Context| afford(stack, stack.length(1) / 8));
+    }
+}
+
+/// Guards the globals, which are on top.
+pub fn install(stack: Stack) {
     guard(stack, c"getmetatable", getmetatable);
     guard(stack, c"rawget", rawget);
     guard(stack, c"setmetatable", setmetatable);
@@ -338,49 +298,6 @@ fn install_globals(stack: Stack) {
     guard(stack, c"unpack", unpack);
     define(stack, c"print", print_texts);
     guard(stack, c"print", print);
-    define(stack, c"pairs", order::pairs);
-    define(stack, c"next", order::next);
-    stack.get_field("next");
-    stack.make_known(Known::Next);
-    stack.push_native(c"for", 0, order::iterate);
-    stack.set_field(order::ITERATE);
-    world::push_library(stack);
-    stack.set_field("world");
-}
-
-/// Turns a new VM's globals into the scripts' own, and freezes them.
-pub fn install(stack: Stack) {
-    for (known, text) in [
-        (Known::Id, "id"),
-        (Known::State, "state"),
-        (Known::Version, "version"),
-        (Known::AgeMs, "age_ms"),
-        (Known::Name, "name"),
-        (Known::Args, "args"),
-        (Known::Avatar, "avatar"),
-        (Known::Offer, "offer"),
-        (Known::Give, "give"),
-        (Known::Want, "want"),
-        (Known::Code, "code"),
-        (Known::Message, "message"),
-    ] {
-        stack.push_text(text);
-        stack.make_known(known);
-    }
-    marks::install(stack);
-    state::install(stack);
-    failure::install(stack);
-
-    stack.push_globals();
-    for (library, kept) in KEPT {
-        in_library(stack, library, || {
-            for name in names_in(stack).iter().filter(|name| !kept.split(' ').any(|kept| kept == *name)) {
-                stack.push_nil();
-                stack.set_field(name);
-            }
-        });
-    }
-    install_globals(stack);
     in_library(stack, "string", || guard_strings(stack));
     in_library(stack, "table", || guard_tables(stack));
     in_library(stack, "utf8", || {
@@ -394,23 +311,5 @@ pub fn install(stack: Stack) {
     ] {
         in_library(stack, library, || names.iter().for_each(|name| guard(stack, name, scan_arguments)));
     }
-    in_library(stack, "math", || {
-        define(stack, c"random", random);
-        define(stack, c"randomseed", randomseed);
-    });
-
-    for library in ["", "bit32", "math", "string", "table", "utf8", "vector", "world"] {
-        in_library(stack, library, || stack.freeze(-1));
-    }
-    stack.trust_globals(-1);
-    // Strings and vectors have one metatable each, which scripts can reach.
-    stack.get_field("vector");
-    stack.get_field("zero");
-    stack.push_text("");
-    for primitive in [3, 4] {
-        if stack.push_metatable(primitive) {
-            stack.freeze(-1);
-        }
-    }
-    stack.set_top(0);
+    in_library(stack, "buffer", || guard_buffers(stack));
 }
