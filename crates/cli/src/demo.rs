@@ -78,9 +78,9 @@ async fn load_world(client: &Client) -> Result<Vec<String>> {
     for (name, source) in SCRIPTS {
         client.deploy(name, source).await?;
     }
-    let lines = load::parse(OBJECTS)?;
-    let ids = lines.iter().map(|line| line.id.to_string()).collect();
-    let loaded = load::create_all(client, lines, true, PATIENCE.as_millis() as u64).await;
+    let lines = || load::parse(OBJECTS.as_bytes());
+    let ids = Vec::from_iter(lines().flatten().map(|line| line.id.to_string()));
+    let loaded = load::create_all(client, lines(), ids.len(), true, PATIENCE.as_millis() as u64).await;
     loaded.failure.map_or(Ok(ids), |error| Err(error.into()))
 }
 
@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn every_script_uses_an_object_of_another_node() {
         let map = ShardMap::founding((1..=5).map(node_info).collect(), DEFAULT_SHARDS_PER_NODE.into());
-        let lights = load::parse(OBJECTS).unwrap().into_iter().filter(|line| line.id.ends_with(":light"));
+        let lights = load::parse(OBJECTS.as_bytes()).map(Result::unwrap).filter(|line| line.id.ends_with(":light"));
         let trades = [DOOR, STALL].into_iter().flat_map(|user| ["ada", "bo"].map(|used| (user.into(), used)));
         for (user, used) in lights.map(|light| (light.id, PERFORMER)).chain(trades) {
             assert_ne!(map.shard_of(&user).members[0], map.shard_of(used).members[0], "{user} and {used}");

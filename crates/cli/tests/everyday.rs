@@ -5,7 +5,7 @@ mod cluster;
 use cluster::{Cluster, PATIENCE, lanternfall, refusal, wait_for};
 use serde_json::{Value, json};
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
@@ -211,6 +211,19 @@ fn a_load_names_its_bad_line_and_can_be_resumed() {
     assert_eq!(load(lines(2500), " --skip-existing"), json!({ "created": 2495, "skipped": 5 }));
     assert_eq!(succeed(&mut command(&cluster, "list r")).lines().count(), 2500);
     assert_eq!(answer(&cluster, "get r:o2500")["items"], json!({ "gem": 2500 }));
+}
+
+#[test]
+fn a_load_holds_little_of_its_input_and_still_finds_a_repeated_id() {
+    let mut child = lanternfall().args(["load", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut input, padding) = (child.stdin.take().unwrap(), " ".repeat(50_000));
+    (0..2_000).chain([7]).for_each(|n| writeln!(input, "{{\"id\": \"r:o{n}\"{padding}}}").unwrap());
+    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(peak.parse::<u32>().unwrap() < 50_000, "100 MB of input took {peak} kB");
+    drop(input);
+    let refusal = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("line 2001: r:o7 is also on line 8; nothing was created"), "{refusal}");
 }
 
 #[test]

@@ -1,15 +1,21 @@
 //! `lanternfall load`. The whole file is checked before anything is made, so a typing mistake leaves nothing half done.
+//!
+//! The file is read twice, a line at a time. Only a hash of each id is kept, to find those that are there twice.
 
 use super::Common;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Map, Name, check_id, check_name};
+use lanternfall_model::{Code, Error, Map, Name, Set, check_id, check_name};
 use serde_json::{Value as Json, json};
-use std::path::PathBuf;
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::path::{Path, PathBuf};
 
 const IN_FLIGHT: usize = 2_000;
+const LINE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Each line is one object; only "id" is needed:
@@ -41,12 +47,11 @@ pub struct Loaded {
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let is_piped = args.file.as_os_str() == "-";
-    let text = if is_piped { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(&args.file) };
-    let lines = parse(&text.with_context(|| format!("cannot read {}", args.file.display()))?)
-        .map_err(|error| error.code.because(format!("{}; nothing was created", error.message)))?;
-    let (client, total) = (common.client().await?, lines.len());
-    let Loaded { created, skipped, failure } = create_all(&client, lines, args.skip_existing, common.timeout_ms).await;
+    let file = open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
+    let total = check(&file).map_err(|error| error.code.because(format!("{}; nothing was created", error.message)))?;
+    let client = common.client().await?;
+    let Loaded { created, skipped, failure } =
+        create_all(&client, from_start(&file)?, total, args.skip_existing, common.timeout_ms).await;
     if let Some(Error { code, message }) = failure {
         let advice = "--skip-existing makes the rest";
         return Err(code.because(format!("{message}; {created} of {total} objects were created, and {advice}")).into());
@@ -60,18 +65,75 @@ fn on_line(number: usize, error: Error) -> Error {
     error.code.because(format!("line {number}: {}", error.message))
 }
 
-pub fn parse(text: &str) -> Result<Vec<Line>, Error> {
+/// A pipe cannot be read twice, so it is copied to a temporary file.
+fn open(path: &Path) -> io::Result<File> {
+    let mut pipe: Box<dyn Read> = match path == "-" {
+        true => Box::new(io::stdin()),
+        false if path.is_file() => return File::open(path),
+        false => Box::new(File::open(path)?),
+    };
+    let mut copy = tempfile::tempfile()?;
+    io::copy(&mut pipe, &mut copy)?;
+    Ok(copy)
+}
+
+fn unreadable(cause: io::Error) -> Error {
+    Code::Invalid.because(format!("cannot read the file: {cause}"))
+}
+
+fn from_start(mut file: &File) -> Result<impl Iterator<Item = Result<Line, Error>>, Error> {
+    file.rewind().map_err(unreadable)?;
+    Ok(parse(BufReader::new(file)))
+}
+
+/// Returns how many objects there are.
+fn check(file: &File) -> Result<usize, Error> {
+    let hasher = RandomState::new();
+    let mut hashes: Vec<u64> =
+        from_start(file)?.map(|line| Ok(hasher.hash_one(line?.id))).collect::<Result<_, Error>>()?;
+    hashes.sort_unstable();
+    let repeated = Set::from_iter(hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
     let mut numbers = Map::default();
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines()).filter(|(_, line)| !line.trim().is_empty());
-    lines
-        .map(|(number, line)| {
-            let (id, create) = parse_line(line).map_err(|error| on_line(number, error))?;
-            match numbers.insert(id.clone(), number) {
-                Some(first) => Err(on_line(number, Code::Invalid.because(format!("{id} is also on line {first}")))),
-                None => Ok(Line { number, id, create }),
-            }
-        })
-        .collect()
+    for line in from_start(file)?.take_while(|_| !repeated.is_empty()) {
+        let Line { number, id, .. } = line?;
+        if repeated.contains(&hasher.hash_one(&id))
+            && let Some(first) = numbers.insert(id.clone(), number)
+        {
+            return Err(on_line(number, Code::Invalid.because(format!("{id} is also on line {first}"))));
+        }
+    }
+    Ok(hashes.len())
+}
+
+pub fn parse(mut input: impl BufRead) -> impl Iterator<Item = Result<Line, Error>> {
+    let (mut number, mut bytes) = (0, Vec::new());
+    std::iter::from_fn(move || {
+        loop {
+            number += 1;
+            bytes.clear();
+            let parsed = match input.by_ref().take(LINE_BYTES as u64 + 1).read_until(b'\n', &mut bytes) {
+                Ok(0) => return None,
+                Ok(_) => match text_of(&bytes) {
+                    Ok("") => continue,
+                    text => text.and_then(parse_line),
+                },
+                Err(cause) => Err(unreadable(cause)),
+            };
+            return Some(
+                parsed.map(|(id, create)| Line { number, id, create }).map_err(|error| on_line(number, error)),
+            );
+        }
+    })
+}
+
+fn text_of(line: &[u8]) -> Result<&str, Error> {
+    if line.len() > LINE_BYTES {
+        return Err(
+            Code::Limit.because(format!("it is longer than {LINE_BYTES} bytes; each object needs a line of its own"))
+        );
+    }
+    let text = str::from_utf8(line).map_err(|_| Code::Invalid.because("the file must be saved as UTF-8"))?;
+    Ok(text.trim_start_matches('\u{feff}').trim_end())
 }
 
 fn parse_line(line: &str) -> Result<(Name, Create), Error> {
@@ -95,14 +157,24 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     Ok((id.into(), create))
 }
 
-pub async fn create_all(client: &Client, lines: Vec<Line>, skip_existing: bool, timeout_ms: u64) -> Loaded {
+pub async fn create_all(
+    client: &Client,
+    mut lines: impl Iterator<Item = Result<Line, Error>>,
+    total: usize,
+    skip_existing: bool,
+    timeout_ms: u64,
+) -> Loaded {
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} objects, {eta} left");
-    let progress = ProgressBar::new(lines.len() as u64).with_style(style.expect("the template is valid"));
-    let (mut pipeline, mut lines, mut outcomes) = (client.pipeline(), lines.into_iter(), Vec::new());
+    let progress = ProgressBar::new(total as u64).with_style(style.expect("the template is valid"));
+    let (mut pipeline, mut outcomes) = (client.pipeline(), Vec::new());
     let (mut loaded, mut failures) = (Loaded::default(), Vec::new());
     loop {
         let room = if failures.is_empty() { IN_FLIGHT - pipeline.in_flight() } else { 0 };
-        for Line { number, id, create } in lines.by_ref().take(room) {
+        for line in lines.by_ref().take(room) {
+            // The file may have changed since it was checked.
+            let Ok(Line { number, id, create }) = line.map_err(|error| failures.push((usize::MAX, error))) else {
+                break;
+            };
             pipeline.submit(number as u64, Call::new(id, Op::Create(Box::new(create))).timeout_ms(timeout_ms as u32));
         }
         if pipeline.in_flight() == 0 {
@@ -114,12 +186,11 @@ pub async fn create_all(client: &Client, lines: Vec<Line>, skip_existing: bool, 
             match outcome {
                 Ok(_) => loaded.created += 1,
                 Err(error) if error.code == Code::Exists && skip_existing => loaded.skipped += 1,
-                Err(error) => failures.push((number as usize, error)),
+                Err(error) => failures.push((number as usize, on_line(number as usize, error))),
             }
         }
     }
     progress.finish_and_clear();
-    loaded.failure =
-        failures.into_iter().min_by_key(|(number, _)| *number).map(|(number, error)| on_line(number, error));
+    loaded.failure = failures.into_iter().min_by_key(|(number, _)| *number).map(|(_, error)| error);
     loaded
 }
