@@ -8,6 +8,29 @@ info:
 servers: [{ url: / }]
 security: [{ token: [] }]
 paths:
+  /v1/scripts:
+    get:
+      operationId: listScripts
+      summary: The caller's scripts, or for an operator everyone's.
+      parameters:
+        - { name: after, in: query, description: An earlier answer's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/creator"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Up to 1,000 scripts, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scripts, next, complete]
+                properties:
+                  scripts:
+                    type: array
+                    items: { type: object, required: [creator, name], additionalProperties: { type: string } }
+                  next: { type: [string, "null"] }
+                  complete: { type: boolean, description: False if a shard did not answer. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/scripts/{name}:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
     put:
@@ -27,6 +50,13 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [name, source], properties: { name: { type: string }, source: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteScript
+      summary: Delete a script. Its objects keep their state and items, and answer events with `not_found`.
+      parameters: [$ref: "#/components/parameters/key"]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
   /v1/scripts/{name}/rollback:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
@@ -147,6 +177,19 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [result, version], properties: { result: {}, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/script:
+    put:
+      operationId: setScript
+      summary: Give an object another script. Its timers and watches end, and the new `_init` runs on its state.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [script], properties: { script: { type: string } } } } }
+      responses:
+        "200":
+          description: Saved.
+          content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/owner:
     get:
@@ -407,6 +450,24 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Holder", required: [id], properties: { id: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The id of the node that answers, and every node's address.
+      responses:
+        "200":
+          description: The nodes, up or not.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, nodes]
+                properties:
+                  node: { type: integer }
+                  nodes:
+                    type: array
+                    items: { type: object, required: [id, http], properties: { id: { type: integer }, http: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster:
     get:
       operationId: getCluster
@@ -418,10 +479,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, shards, map_version]
+                required: [nodes, shards, waiting, map_version]
                 properties:
                   nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
                   shards: { type: integer }
+                  waiting:
+                    type: array
+                    description: The shards that cannot serve, because two or more of their members are down.
+                    items:
+                      type: object
+                      required: [shard, down]
+                      properties: { shard: { type: integer }, down: { type: array, items: { type: integer } } }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/drain:
@@ -557,6 +625,7 @@ components:
       properties:
         id: { type: integer }
         up: { type: boolean }
+        waiting: { type: integer, description: How many of the waiting shards it is a member of. }
         draining: { type: boolean }
         replaced: { type: boolean, description: It has been down so long that its copies are rebuilt elsewhere. }
         http: { type: string }

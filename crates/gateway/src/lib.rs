@@ -9,6 +9,7 @@ mod cluster;
 mod failure;
 mod gather;
 mod keys;
+mod latency;
 mod listen;
 mod log_ring;
 mod logs;
@@ -24,6 +25,7 @@ mod views;
 mod watch;
 
 pub use log_ring::LogRing;
+pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens, claims_of};
 
@@ -65,7 +67,8 @@ struct Gateway {
     client: Client,
     gatherer: gather::Gatherer,
     overview: cluster::Overview,
-    latency: metrics::Latency,
+    latency: latency::Latency,
+    errors: metrics::HttpErrors,
     streams: watch::Streams,
     uploads: uploads::Uploads,
 }
@@ -102,6 +105,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
         gatherer: gather::Gatherer::new(&config.cluster).map_err(io::Error::other)?,
         overview: Default::default(),
         latency: Default::default(),
+        errors: Default::default(),
         streams: Default::default(),
         uploads: Default::default(),
         config,

@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use lanternfall_model::Code;
 use std::{sync::Arc, time::Instant};
 
@@ -16,11 +16,13 @@ const REJECTION_BYTES: usize = 64 << 10;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
     let api = Router::new()
-        .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy))
+        .route("/v1/scripts", get(scripts::list))
+        .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy).delete(scripts::delete))
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
         .route("/v1/objects", post(bulk::load))
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
         .route("/v1/objects/{id}/events/{name}", post(objects::event))
+        .route("/v1/objects/{id}/script", put(objects::set_script))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))
@@ -35,6 +37,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/tokens/{id}", delete(register::revoke))
         .route("/v1/tokens/{id}/rotate", post(register::rotate))
         .route("/v1/whoami", get(register::whoami))
+        .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
         .route(gather::PATH, post(gather::answer_peer))
@@ -48,7 +51,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     Router::new().fallback_service(api).layer(from_fn_with_state(gateway, finish))
 }
 
-/// Times the request, gives every error the one shape, and returns the caller's key.
+/// Times and counts the request, gives every error the one shape, and returns the caller's key.
 async fn finish(State(gateway): Shared, request: Request, next: Next) -> Response {
     let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
     let key = request.headers().get(keys::HEADER).cloned();
@@ -68,6 +71,7 @@ async fn finish(State(gateway): Shared, request: Request, next: Next) -> Respons
         response = Failure { status, error }.into_response();
         response.headers_mut().extend(parts.headers.remove(header::ALLOW).map(|allow| (header::ALLOW, allow)));
     }
+    response.extensions().get().into_iter().for_each(|code| gateway.errors.note(*code));
     if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }

@@ -22,7 +22,7 @@ pub const LOAD_COST: u64 = 3_000_000;
 pub const LOAD_BYTES: usize = 2 << 20;
 pub const BYTECODE_BYTES: usize = 512 << 10;
 
-/// Turns that end in a wait, in one handler.
+/// One handler's waits. Reads do not count, since the same read may wait on one run and not on another.
 pub const SUSPENSIONS: u32 = 1_024;
 /// The inputs that a suspended handler has had, which its replay needs.
 pub const NOTES_BYTES: usize = 1 << 20;
@@ -37,6 +37,8 @@ pub const TIMER_MS: u64 = 10 * 365 * 24 * 60 * 60 * 1_000;
 pub const UNPACKED_VALUES: usize = 8_000;
 /// Arguments of one `string.format` or `print`.
 pub const FORMAT_ARGUMENTS: usize = 100;
+/// The format of `string.pack` and its kin.
+pub const PACK_FORMAT_BYTES: usize = 100;
 /// Text length times pattern length, in one pattern match.
 pub const PATTERN_WORK: usize = 2 << 20;
 /// Text length times needle length in a plain search, and text length squared with `%b` or a back-reference.

@@ -1,11 +1,14 @@
 //! Real scripts against a mock host.
 
 mod budgets;
+mod builtins;
 mod calls;
 mod collisions;
 mod compiling;
 mod determinism;
 mod fuzz;
+mod modules;
+mod paths;
 mod rig;
 mod shortcuts;
 mod state;
