@@ -170,6 +170,11 @@ impl Run<'_> {
                 self.cluster.run_for(progress::PLANNING);
             }
             by("progress", progress::await_preferred_owners(self.cluster))?;
+            // New channels use every path for a while, which would hide a path that fails.
+            if self.rng.u8(..4) > 0 {
+                progress::nudge_sessions(self.cluster);
+                self.cluster.run_for(3 * SECOND);
+            }
         }
         Ok(())
     }

@@ -92,7 +92,7 @@ pub fn await_rest(cluster: &mut Cluster) -> Verdict {
 
 /// A client's last report of what it has heard can be lost. Its next request repeats that, or else its outcomes stay
 /// for the ten minutes in which it may resend.
-fn nudge_sessions(cluster: &mut Cluster) {
+pub fn nudge_sessions(cluster: &mut Cluster) {
     for shard in &cluster.map().clone().shards {
         let id = cluster.id_in(shard.id, "nudge");
         for client in cluster.clients() {
