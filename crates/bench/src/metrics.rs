@@ -13,7 +13,7 @@ pub const MEMORY: &str = "process_resident_memory_bytes";
 pub const AGE_BUCKET: &str = "lanternfall_replica_age_ms_bucket";
 /// Every node of a machine reports the same samples with this prefix, which are its switch's.
 const SWITCH: &str = "lanternfall_switch_";
-/// Only a switch with a process of its own has these two. Any other is counted in its node's.
+/// These two are 0 for a switch that runs in a node's process, and is counted there.
 pub const SWITCH_PROCESS_CPU: &str = "lanternfall_switch_process_cpu_seconds_total";
 pub const SWITCH_PROCESS_MEMORY: &str = "lanternfall_switch_process_resident_memory_bytes";
 /// How many nodes, and switches, answered both times.

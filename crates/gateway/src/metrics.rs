@@ -129,7 +129,8 @@ impl Page {
         self.fields(("switch_", "_total"), counters);
         self.fields(("switch_", ""), gauges);
         self.value("lanternfall_switch_cpu_seconds_total", *cpu_s);
-        process.iter().for_each(|process| self.process("lanternfall_switch_", process));
+        let shared = ProcessUse { cpu_s: 0.0, resident_bytes: Some(0) };
+        self.process("lanternfall_switch_", process.as_ref().unwrap_or(&shared));
     }
 
     fn process(&mut self, prefix: &str, process: &ProcessUse) {
