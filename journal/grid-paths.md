@@ -40,6 +40,6 @@ Then one machine was paused for 4 s, at 1.28 million a second. The bystanders ar
 - **Silence is a poor signal on virtual machines.** Up to 600 channels a second timed out with nothing wrong, and each then sent
   everything twice anyway.
 - The first pair of runs seemed to show that one path has the shorter tail. The next two pairs did not, and single runs of one design differ by as much.
-- In the crate's own test, on exact wires, a paused hop cost under 5 ms with both paths and up to 40 ms on silence.
+- In the crate's own test, on exact wires, a paused hop cost under 5 ms with both paths and under 40 ms on silence.
 
 The bytes do double. A network that charges for bytes between zones might prefer the other design; it was not measured there.

@@ -5,7 +5,6 @@
 //! which it closes. Both start with the magic and the wire version, so that a mismatch gets a clear message.
 //! Every later frame is a packet of the grid.
 
-use lanternfall_grid::Paths;
 use lanternfall_model::{Code, Error, Principal, ShardMap, wire};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -40,7 +39,6 @@ pub enum Welcome {
         machine: u64,
         client: u64,
         holder: Principal,
-        paths: Paths,
         map: Option<Arc<ShardMap>>,
     },
     Machine {

@@ -16,8 +16,8 @@ const BUNDLE_BYTES: usize = 64 << 10;
 const WINDOW_BYTES: [usize; 4] = [8 << 20, 4 << 20, 4 << 20, 2 << 20];
 const WINDOW_BUNDLES: usize = 4_096;
 const EARLY_PLACES_KEPT: usize = 4;
-const FIRST_PATIENCE: Micros = 100 * MS;
-const PROBE_INTERVAL: Micros = 100 * MS;
+/// The least time that an acknowledgement is waited for.
+const PATIENCE_MIN: Micros = 100 * MS;
 /// How long a channel uses every path after trouble.
 const WIDE_TIME: Micros = 2 * SECOND;
 const GIVE_UP_AFTER: Micros = 5 * SECOND;
@@ -35,8 +35,6 @@ pub struct Channel {
     pub class: Class,
     /// If the peer is a client, its machine on each path.
     pub ways: [Option<StationId>; 2],
-    /// The path to use when one is enough.
-    pub path: usize,
     pub heard_at: Micros,
     /// Whether it is on the station's lists of channels to send from, and to check on.
     pub is_dirty: bool,
@@ -81,12 +79,11 @@ pub enum Check {
 }
 
 impl Channel {
-    pub fn new(peer: StationId, class: Class, epoch: u32, path: usize, now: Micros) -> Channel {
+    pub fn new(peer: StationId, class: Class, epoch: u32, now: Micros) -> Channel {
         Channel {
             peer,
             class,
             ways: [None; 2],
-            path,
             heard_at: now,
             is_dirty: false,
             is_watched: false,
@@ -135,11 +132,6 @@ impl Channel {
 
     pub fn is_wide(&self, now: Micros) -> bool {
         now < self.wide_until
-    }
-
-    /// Until it is, the channel cannot tell that an acknowledgement is late.
-    pub fn is_timed(&self) -> bool {
-        self.round_trip.is_some()
     }
 
     #[inline]
@@ -238,7 +230,7 @@ impl Channel {
         // The oldest has waited longest, and is the one whose wait `check` judges.
         if let Some(sent) = self.kept[0].first_sent {
             // An outage is no round trip, and must not leave the channel slow to notice the next.
-            let sample = (now - sent).min(self.patience().max(FIRST_PATIENCE / 4));
+            let sample = (now - sent).min(self.patience());
             let (mean, deviation) = self.round_trip.unwrap_or((sample, sample / 4));
             self.round_trip = Some(((7 * mean + sample) / 8, (3 * deviation + mean.abs_diff(sample)) / 4));
         }
@@ -291,18 +283,16 @@ impl Channel {
     }
 
     fn patience(&self) -> Micros {
-        self.round_trip.map_or(FIRST_PATIENCE, |(mean, deviation)| (mean + 4 * deviation).min(SECOND))
+        self.round_trip.map_or(0, |(mean, deviation)| mean + 4 * deviation).clamp(PATIENCE_MIN, SECOND)
     }
 
-    pub fn check(&mut self, now: Micros, patience_min: Micros) -> Check {
+    pub fn check(&mut self, now: Micros) -> Check {
         self.is_ack_due |= self.owes_ack;
         if self.flying > 0 {
-            let patience = self.patience().max(if self.timeouts > 0 { PROBE_INTERVAL } else { patience_min });
             if now >= self.stalled_since + GIVE_UP_AFTER && self.timeouts > 1 {
                 return Check::GiveUp;
             }
-            if now >= self.waiting_since + patience {
-                self.path ^= usize::from(self.timeouts == 0);
+            if now >= self.waiting_since + self.patience() {
                 self.timeouts += 1;
                 self.send_again(now);
                 return Check::TimedOut;

@@ -7,7 +7,8 @@
 //!   and to those that share its logs (`topology`). A client has two. A `pacer` bounds the packets on them all.
 //! - A **channel** joins any two stations, once for each [`Class`]. It seals what gathered since the last packet into a
 //!   numbered *bundle*, and keeps it until it is acknowledged. Machines on the way forward bundles unread, and may drop
-//!   them. So all recovery is between a channel's two stations, which may use any path, or several.
+//!   them. So all recovery is between a channel's two stations. With no direct link, each bundle takes two paths that
+//!   share no machine, and the first copy counts; after a timeout it takes a detour too.
 //! - A bundle holds **records**: the frames of nodes and clients, and notices about them.
 //!
 //! **The contract.** Within a class, one end's frames to another arrive in order, or both ends are told of a reset, the
@@ -76,18 +77,8 @@ impl Class {
     pub const ALL: [Class; 4] = [Class::Log, Class::Streams, Class::Requests, Class::Bulk];
 }
 
-/// How a channel uses its two paths, where it has no direct link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Paths {
-    /// Every bundle takes both, and the first copy counts.
-    Both,
-    /// Bundles take one, and the other when an acknowledgement is late.
-    OnSilence,
-}
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Settings {
-    pub paths: Paths,
     /// What a switch may send to other machines, on all links together.
     pub machine_packets_per_s: u64,
     /// What a switch may send to clients on other hosts.
@@ -105,7 +96,6 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            paths: Paths::Both,
             machine_packets_per_s: 8_000,
             client_packets_per_s: 2_500,
             uplink_packets_per_s: 2_000,

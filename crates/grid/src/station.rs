@@ -4,11 +4,13 @@ use crate::bundle::{Bundle, HOPS_MAX, Head, Target, take_bundle, take_packet_hea
 use crate::channel::{Channel, Check};
 use crate::record::Record;
 use crate::router::{Group, Router};
-use crate::{Class, LinkId, Paths, Settings, StationId, Wires, is_client};
+use crate::{Class, LinkId, Settings, StationId, Wires, is_client};
 use lanternfall_model::{Code, Error, MS, Map, Micros};
 use slab::Slab;
 use std::sync::Arc;
 
+/// This is also how long an acknowledgement waits for a bundle to ride on.
+const CHECK_INTERVAL: Micros = 20 * MS;
 /// A channel gives up once it keeps this much, and so does the largest once all together keep the second.
 const KEPT_BYTES_MAX: usize = 64 << 20;
 const ALL_KEPT_BYTES_MAX: usize = 512 << 20;
@@ -42,7 +44,6 @@ struct SharedCopy {
 pub struct Station {
     pub me: StationId,
     pub router: Router,
-    paths: Paths,
     epoch: u32,
     channels: Slab<Channel>,
     keys: Map<(StationId, Class), usize>,
@@ -62,7 +63,6 @@ impl Station {
             me,
             epoch: router.random.u32(1..),
             router,
-            paths: settings.paths,
             channels: Slab::new(),
             keys: Map::default(),
             dirty: Default::default(),
@@ -70,15 +70,6 @@ impl Station {
             next_check: 0,
             early_bytes: 0,
             shared: Vec::new(),
-        }
-    }
-
-    /// The time between checks, which is also how long an acknowledgement waits for a bundle to ride on; and the least
-    /// time that one is waited for.
-    fn timing(&self) -> (Micros, Micros) {
-        match self.paths {
-            Paths::Both => (20 * MS, 100 * MS),
-            Paths::OnSilence => (4 * MS, 16 * MS),
         }
     }
 
@@ -91,7 +82,7 @@ impl Station {
         let make = || {
             // A channel to a client can be forgotten and made again within one run.
             let epoch = if is_client(peer) { self.router.random.u32(1..) } else { self.epoch };
-            self.channels.insert(Channel::new(peer, class, epoch, self.router.random.usize(..2), now))
+            self.channels.insert(Channel::new(peer, class, epoch, now))
         };
         *self.keys.entry((peer, class)).or_insert_with(make)
     }
@@ -130,7 +121,7 @@ impl Station {
     fn watch(&mut self, now: Micros, key: usize) {
         if !std::mem::replace(&mut self.channels[key].is_watched, true) {
             if self.watched.is_empty() {
-                self.next_check = now + self.timing().0;
+                self.next_check = now + CHECK_INTERVAL;
             }
             self.watched.push(key);
         }
@@ -236,7 +227,7 @@ impl Station {
         if direct.is_some() && !is_wide {
             return [direct, None, None];
         }
-        let [first, second] = [channel.path, 1 - channel.path].map(|path| {
+        let [first, second] = [0, 1].map(|path| {
             let (link, flags) = match ways[path] {
                 _ if !has_client => router.link_towards(peer, path)?,
                 Some(way) if is_client(me) => (router.link_to(way)?, 0),
@@ -246,13 +237,12 @@ impl Station {
             Some(Start { link, path: path as u8, flags, way: ways[path].unwrap_or(0) })
         });
         let is_distinct = first.map(|it| (it.link, it.way)) != second.map(|it| (it.link, it.way));
-        let needs_both = self.paths == Paths::Both || is_wide || !channel.is_timed() || first.is_none();
         let detour = match is_wide {
             true if has_client => direct.filter(|_| ![first, second].contains(&direct)),
             true => router.any_link().map(|(link, flags)| Start { link, path: 0, flags, way: 0 }),
             false => None,
         };
-        [first, second.filter(|_| is_distinct && needs_both), detour]
+        [first, second.filter(|_| is_distinct), detour]
     }
 
     fn send_from(&mut self, now: Micros, key: usize, inbox: &mut impl Inbox) {
@@ -312,14 +302,13 @@ impl Station {
     }
 
     fn check_channels(&mut self, now: Micros, inbox: &mut impl Inbox) {
-        let (interval, patience_min) = self.timing();
-        self.next_check = now + interval;
+        self.next_check = now + CHECK_INTERVAL;
         let mut watched = std::mem::take(&mut self.watched);
         let kept_bytes = |key: &usize| self.channels[*key].kept_bytes();
         let is_crowded = watched.iter().map(kept_bytes).sum::<usize>() > ALL_KEPT_BYTES_MAX;
         let largest = if is_crowded { watched.iter().copied().max_by_key(kept_bytes) } else { None };
         watched.retain(|&key| {
-            match if largest == Some(key) { Check::GiveUp } else { self.channels[key].check(now, patience_min) } {
+            match if largest == Some(key) { Check::GiveUp } else { self.channels[key].check(now) } {
                 Check::Idle => self.channels[key].is_watched = false,
                 Check::Waiting => {}
                 Check::Send => self.mark_dirty(key),

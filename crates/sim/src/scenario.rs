@@ -4,7 +4,6 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
-use lanternfall_grid::{Paths, Settings};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -36,7 +35,6 @@ pub struct Scenario {
     pub machines: u32,
     /// Machines in a row of the grid.
     pub cell_size: u32,
-    pub paths: Paths,
     pub socket_bytes: usize,
     pub reset_delay: Micros,
     pub shards_per_node: usize,
@@ -124,7 +122,6 @@ impl Scenario {
             nodes,
             machines,
             cell_size: [machines, 2, 3, machines.isqrt() + 1][rng.usize(..4)],
-            paths: if rng.bool() { Paths::Both } else { Paths::OnSilence },
             socket_bytes: if is_stormy { spread(rng, 1 << 10, 1 << 20) as usize } else { 1 << 20 },
             reset_delay: spread(rng, 2 * MS, 400 * MS),
             shards_per_node: if has_heat || rng.u8(..4) == 0 { 2 } else { 1 },
@@ -164,8 +161,7 @@ impl Scenario {
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, capacities, has_stopwatch, .. } = *self;
         let founding = Setup::on_machines(self.nodes, self.machines, self.shards_per_node).in_cells(self.cell_size);
-        let grid = Settings { paths: self.paths, ..founding.grid };
-        let founding = Setup { grid, socket_bytes: self.socket_bytes, ..founding };
+        let founding = Setup { socket_bytes: self.socket_bytes, ..founding };
         let mut cluster = Cluster::new(Setup {
             seed,
             snapshot_after_bytes,

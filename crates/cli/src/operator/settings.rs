@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::value_parser;
 use lanternfall_client::{ClusterFile, ClusterMachine, ClusterNode};
-use lanternfall_grid::{Paths, Settings};
+use lanternfall_grid::Settings;
 use lanternfall_model::{MS, Map, Micros, NodeId};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
@@ -63,9 +63,6 @@ pub struct Pacing {
     /// The same, to its clients [default: 2500]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(100..))]
     client_packets_per_s: Option<u64>,
-    /// Between machines with no direct link, use both paths, or the second only on silence [default: both]
-    #[arg(long, value_parser = ["both", "on-silence"])]
-    paths: Option<String>,
 }
 
 impl Pacing {
@@ -75,9 +72,7 @@ impl Pacing {
 
     pub fn settings(&self) -> Settings {
         let usual = Settings::default();
-        let paths = self.paths.as_ref().map(|paths| if paths == "both" { Paths::Both } else { Paths::OnSilence });
         Settings {
-            paths: paths.unwrap_or(usual.paths),
             machine_packets_per_s: self.packets_per_s.unwrap_or(usual.machine_packets_per_s),
             client_packets_per_s: self.client_packets_per_s.unwrap_or(usual.client_packets_per_s),
             gap: self.gap_ms.map_or(usual.gap, micros),
@@ -93,7 +88,6 @@ impl Pacing {
             ("--gap-ms", self.gap_ms.map(|ms| ms.to_string())),
             ("--packets-per-s", self.packets_per_s.map(|rate| rate.to_string())),
             ("--client-packets-per-s", self.client_packets_per_s.map(|rate| rate.to_string())),
-            ("--paths", self.paths.clone()),
         ])
     }
 }

@@ -2,7 +2,7 @@
 
 use super::driver::{Command, Mailbox};
 use crate::transport::{self, Dialer, Hello, NODE_FRAME_BYTES, Stream, Welcome};
-use lanternfall_grid::{LinkId, Paths, StationId, Wires};
+use lanternfall_grid::{LinkId, StationId, Wires};
 use lanternfall_model::{Code, Error, Map, Principal, ShardMap};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -31,7 +31,6 @@ pub struct Opened {
     pub machine: StationId,
     pub client: StationId,
     pub holder: Principal,
-    pub paths: Paths,
     map: Option<Arc<ShardMap>>,
     stream: Box<dyn Stream>,
     unread: Vec<u8>,
@@ -51,8 +50,8 @@ impl Network {
         let hello = Hello::Client { token: self.token.clone(), nonce: self.nonce, wants_map };
         let welcome = exchange(&mut stream, &transport::encode_opening(&hello), &mut unread).await?;
         Ok(match transport::decode_opening::<Result<Welcome, Error>>(&welcome).flatten() {
-            Ok(Welcome::Client { machine, client, holder, paths, map }) => {
-                Ok(Opened { machine, client, holder, paths, map, stream, unread })
+            Ok(Welcome::Client { machine, client, holder, map }) => {
+                Ok(Opened { machine, client, holder, map, stream, unread })
             }
             Ok(Welcome::Machine { .. }) => Err(Code::Invalid.because("the node took this client for a machine")),
             Err(refusal) => Err(refusal),

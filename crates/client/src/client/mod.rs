@@ -31,7 +31,7 @@ pub struct Options {
     pub via: Map<String, String>,
     /// The address of the only machine to link to, such as this one. Without it, the client keeps two links.
     pub machine: Option<String>,
-    /// The pace of packets. `paths` is replaced by the cluster's.
+    /// The pace of packets.
     pub grid: Settings,
 }
 
@@ -143,7 +143,6 @@ impl Client {
         let link_count = if machine.is_some() { 1 } else { 2 };
         let lingering_rate = link_count * SECOND / (linger.as_micros() as Micros).max(1);
         grid.uplink_packets_per_s = grid.uplink_packets_per_s.min(lingering_rate);
-        grid.paths = first.paths;
         let uplink =
             Uplink::new(first.client, first.machine, machine.is_some(), cluster.token.clone().into(), seed, grid);
         let endpoint =

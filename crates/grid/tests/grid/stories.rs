@@ -1,11 +1,7 @@
 use crate::ends::End::{self, Client, Node};
 use crate::net::{Net, machine_of, map_of};
-use lanternfall_grid::{Class, Paths, Settings};
+use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
-
-fn settings(paths: Paths) -> Settings {
-    Settings { paths, ..Settings::default() }
-}
 
 /// One frame of any kind, between ends that are not on the machine `spared`.
 fn send_any(net: &mut Net, spared: Option<usize>, bytes: usize) {
@@ -75,8 +71,7 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
     let mut resets = 0;
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        let paths = [Paths::Both, Paths::OnSilence][seed as usize % 2];
-        let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, settings(paths));
+        let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, Settings::default());
         net.delay = [200, 3 * MS, 20 * MS][seed as usize % 3];
         for _ in 0..12 {
             make_trouble(&mut net);
@@ -102,18 +97,16 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
 
 #[test]
 fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
-    for (paths, most) in [(Paths::Both, 5 * MS), (Paths::OnSilence, 40 * MS)] {
-        let mut net = Net::new(1, 9, 3, 1, settings(paths));
-        let way_in = net.uplink(9).1.ways()[0];
-        let paused = net.host_with_id(way_in);
-        longest_delay(&mut net, 3 * SECOND, Some(paused));
-        net.run(2 * SECOND, |_| {});
-        net.hosts[paused].is_paused = true;
-        let delay = longest_delay(&mut net, 3 * SECOND, Some(paused));
-        assert!(delay <= most, "{paths:?}: {delay}");
-        assert_eq!(net.ends.resets, 0);
-        assert!(!net.uplink(9).1.ways().contains(&way_in), "the client has found another way in");
-    }
+    let mut net = Net::new(1, 9, 3, 1, Settings::default());
+    let way_in = net.uplink(9).1.ways()[0];
+    let paused = net.host_with_id(way_in);
+    longest_delay(&mut net, 3 * SECOND, Some(paused));
+    net.run(2 * SECOND, |_| {});
+    net.hosts[paused].is_paused = true;
+    let delay = longest_delay(&mut net, 3 * SECOND, Some(paused));
+    assert!(delay <= 5 * MS, "{delay}");
+    assert_eq!(net.ends.resets, 0);
+    assert!(!net.uplink(9).1.ways().contains(&way_in), "the client has found another way in");
 }
 
 #[test]

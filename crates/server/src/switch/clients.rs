@@ -4,7 +4,7 @@ use super::Config;
 use crate::net::{Pool, Stream};
 use lanternfall_client::transport::{Welcome, encode_opening};
 use lanternfall_gateway::{Grant, Tokens};
-use lanternfall_grid::{CLIENT_PACKET_BYTES, Opening, Paths, Switch, client_id};
+use lanternfall_grid::{CLIENT_PACKET_BYTES, Opening, Switch, client_id};
 use lanternfall_model::{Code, Error, Micros, Role, wire};
 use ring::hmac;
 use socket2::TcpKeepalive;
@@ -26,12 +26,11 @@ pub struct NewClient {
 pub struct Clients {
     pub pool: Pool<Grant>,
     id_key: hmac::Key,
-    paths: Paths,
 }
 
 impl Clients {
     pub fn new(config: &Config) -> Clients {
-        Clients { pool: Pool::default(), id_key: config.credentials.key("client ids"), paths: config.settings.paths }
+        Clients { pool: Pool::default(), id_key: config.credentials.key("client ids") }
     }
 
     pub fn count(&self) -> usize {
@@ -60,7 +59,7 @@ impl Clients {
         let hash = hmac::sign(&self.id_key, &wire::encode(&(&grant.holder, nonce)));
         let client = client_id(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a tag has 32 bytes")));
         let (holder, map) = (grant.holder.clone(), wants_map.then(|| grid.map().clone()));
-        let welcome = Welcome::Client { machine: grid.id(), client, holder, paths: self.paths, map };
+        let welcome = Welcome::Client { machine: grid.id(), client, holder, map };
         stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
         let opening = if is_gateway && stream.is_within_host() { Opening::Local } else { Opening::Accepted };
         grid.link_opened(now, self.pool.insert(stream, grant), client, opening);
