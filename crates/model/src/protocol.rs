@@ -1,7 +1,8 @@
 //! What clients and nodes say to each other, once the transport has checked the client's token.
 //!
-//! Frames may be lost, repeated or reordered. A client keeps these rules, and then each request applies once and one
-//! session's requests to an object start in order:
+//! Frames arrive in order, or both ends are told of a reset, after which old ones may still arrive. A client sends
+//! again only after a reset, a new reign, `NotOwner` or `Gap`. It keeps these rules, and then each request applies once
+//! and one session's requests to an object start in order:
 //!
 //! 1. A session has a random id, and numbers its requests upwards from 1, across all shards.
 //! 2. A batch names the owner's reign, and no other reign takes it. After resending a request to a newer reign, the
