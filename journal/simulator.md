@@ -41,6 +41,8 @@ Each row is one run of the same 3,000 seeds on an 8-core virtual machine. The se
 
 The wider seeds were meant to cost no more, and cost 65% more. The counts leave out floods, heat and restored worlds.
 
+The checkers were later widened: see [what the simulator could not see](simulator-blind-spots.md).
+
 ## Real bugs
 
 | Bug | Checker | How often | Fixed in |
