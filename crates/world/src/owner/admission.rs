@@ -103,7 +103,8 @@ impl Owner {
             let is_send = letter.waiter.is_none();
             // No one could be told that a send was refused, so it stays in its outbox until there is room.
             let asker = Some(&letter.sender.creator);
-            if self.sessions.is_clogged(id, seq, self.capacities.unheard_bytes)
+            // Letters from before a split report nothing as heard, so waiting would make no room for them.
+            if (batch.heard > 0 && self.sessions.is_clogged(id, seq, self.capacities.unheard_bytes))
                 || (is_send && self.check_room_for(&letter.to, asker, cx.link.now).is_err())
             {
                 return cx.link.send(from, gap);

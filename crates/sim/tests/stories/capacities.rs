@@ -1,0 +1,53 @@
+//! Sessions that are full of outcomes which their senders have not reported as heard.
+
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{MAP_OBJECT, MS, SECOND};
+use lanternfall_sim::Setup;
+use lanternfall_sim::cluster::{Address, Crash, Fate, node_info};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+#[test]
+fn a_read_is_served_by_a_new_owner_whose_session_is_full_of_later_writes() {
+    let capacities = Capacities { unheard_requests: 4, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let (read, written) = (cluster.object_on(1, "read", &[]), cluster.object_on(1, "written", &[]));
+    cluster.run_for(SECOND);
+    cluster.intercept(|packet| if matches!(packet.to, Address::Client(_)) { Fate::Drop } else { Fate::Pass });
+    // Only the events are logged. The next owner has less room than they need.
+    let mut requests = vec![cluster.begin(&read, Op::Get { items: false })];
+    requests.extend([(); 3].map(|()| cluster.begin_event(&written, "add", json!(null))));
+    cluster.run_for(50 * MS);
+    cluster.setup.capacities.unheard_requests = 3;
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    cluster.stop_intercepting();
+    requests.extend([(); 20].map(|()| cluster.begin_event(&written, "add", json!(null))));
+    let began = cluster.now();
+    requests.into_iter().for_each(|request| drop(cluster.wait(request).unwrap()));
+    assert!(cluster.now() - began < 10 * SECOND);
+    assert_eq!(cluster.field(&written, "n"), 23);
+}
+
+#[test]
+fn sends_from_before_a_split_all_arrive_though_their_session_fills() {
+    let capacities = Capacities { unheard_bytes: 500, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    cluster.deploy("sender", "return { go = function(_, event) world.send(event.args, 'add') end }").unwrap();
+    let (sender, receiver) = (cluster.id_on(1, "sender"), cluster.object_on(2, "receiver", &[]));
+    cluster.create(&sender, Some("sender"), json!({}), &[]).unwrap();
+    cluster.event(&sender, "go", json!(receiver)).unwrap();
+    cluster.run_for(SECOND);
+    cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
+    (0..30).for_each(|_| drop(cluster.event(&sender, "go", json!(receiver)).unwrap()));
+    for node in 6..=10 {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
+        cluster.add_node(node);
+    }
+    assert!(cluster.poll_until(60 * SECOND, |cluster| cluster.map().shards.len() == 10 && cluster.is_ready()));
+    cluster.stop_intercepting();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.field(&receiver, "n"), 31);
+}
