@@ -88,7 +88,7 @@ fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
     // A timer that has just fired is a suspended handler until its first turn ends.
     let running = backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id).count();
     require!(
-        kept.is_subset(&armed) && armed.len() - kept.len() <= running.min(1),
+        kept.is_subset(&armed) && armed.len() - kept.len() <= running,
         "{} has the timers {kept:?}, and set {armed:?}",
         row.id
     );

@@ -35,7 +35,7 @@ pub fn check(history: &History) -> Verdict {
         require!(
             !never_queues(&step.action)
                 || follows_own_send(history.plan, step)
-                || attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered,
+                || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,
@@ -61,19 +61,18 @@ fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unh
             && other.code() != Some(Code::Refused)
             && in_time.contains(&other.ended)
     };
-    attempt.ended <= first_in_line_at(history, victim, attempt) + unhindered
-        && history.all_attempts().any(shows_failover)
+    attempt.ended <= first_in_line_at(history, attempt) + unhindered && history.all_attempts().any(shows_failover)
 }
 
 /// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts, and
 /// handlers that wait with changes in hand. A keyed request is answered with its earlier copies, so it shares their places.
-fn first_in_line_at(history: &History, victim: &Victim, attempt: &Attempt) -> Micros {
+pub fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
     let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
     let copies = copies.filter(|copy| matches!(copy.by, Party::Client(_)));
-    copies.filter_map(|copy| line_ends_at(history, victim, copy)).fold(attempt.began, Micros::max)
+    copies.filter_map(|copy| line_ends_at(history, copy)).fold(attempt.began, Micros::max)
 }
 
-fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option<Micros> {
+fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
     let host = &history.plan.steps[attempt.tag].host;
     let is_ahead = |earlier: &&Attempt| {
         let step = &history.plan.steps[earlier.tag];
@@ -84,9 +83,10 @@ fn line_ends_at(history: &History, victim: &Victim, attempt: &Attempt) -> Option
     };
     // One that its client gave up on still waits, until the failover at the latest.
     let ends_at = |earlier: &Attempt| {
-        let may_wait_on =
-            earlier.is_in_doubt() && needs_victim(history, victim, history.plan.action(earlier.tag), host);
-        if may_wait_on { earlier.ended.max(victim.since + SECOND) } else { earlier.ended }
+        let action = history.plan.action(earlier.tag);
+        let victim =
+            history.victim.as_ref().filter(|it| earlier.is_in_doubt() && needs_victim(history, it, action, host));
+        victim.map_or(earlier.ended, |victim| earlier.ended.max(victim.since + SECOND))
     };
     history.all_attempts().filter(is_ahead).map(ends_at).max()
 }

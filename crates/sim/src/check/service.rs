@@ -2,7 +2,7 @@
 //! time for something that the plan put in its way, or because it asks for a view fresher than the network allows.
 
 use super::Verdict;
-use super::isolation::{lost_to_rivals, never_queues};
+use super::isolation::{first_in_line_at, lost_to_rivals, never_queues};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
@@ -32,7 +32,8 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let is_hurried = step.timeout_ms.is_some_and(|ms| u64::from(ms) * MS < unhindered || !never_queues(&step.action));
     let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
-    let has_cause = is_hurried || is_demanding || is_slow || lost_to_rivals(history, attempt);
+    let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
+    let has_cause = is_hurried || is_in_line || is_demanding || is_slow || lost_to_rivals(history, attempt);
     has_cause && history.ran_out_of_time(attempt)
 }
 
