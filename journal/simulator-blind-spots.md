@@ -48,9 +48,11 @@ It then found these in the new rules, before or soon after they landed:
 | Replacing a table dropped the guards on the paths inside it | `serial` | 1 in 3,000 |
 | A tick that had given way was followed at once by a missed one (`dd1981f`) | `timers` | 4 in 3,000 |
 | A second run gave one read the timeout of another | `service` | 2 in 8,000 |
+| A `world.all` with a change and a read that is never warm ran again 1,000 times, with no rival | `errors` | 1 in 8,000 |
 
-The new rules made two checkers looser. `age` dates a fresh read from the earliest moment at which its turn can have
-begun, unless an effect came before it. `isolation` lets a request wait behind its sender's paused handler.
+The new rules made three checkers looser. `age` dates a fresh read from the earliest moment at which its turn can have
+begun, unless an effect came before it. `isolation` lets a request wait behind its sender's paused handler, as does
+`service`. `backups` lets several timers of one object be paused at once.
 
 ## Requiring service
 
