@@ -9,6 +9,7 @@ local PRICE = 10
 local OPENING_COINS = 1_000_000
 local OPENING_STOCK = 1_000_000_000
 
+purchases.PRICE = PRICE
 purchases.OFFER = { give = { coins = PRICE }, want = { apple = 1 } }
 
 function purchases.stall(id: string): common.Object
