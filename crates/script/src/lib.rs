@@ -39,5 +39,5 @@ pub use api::*;
 pub use compile::compile;
 pub use engine::{Engine, Handler};
 pub use isolated::{Compiler, serve_compiles};
-pub use lint::{Finding, lint};
+pub use lint::{Finding, lint, warnings};
 pub use parameters::Needs;

@@ -1,5 +1,6 @@
 //! Finds a script's mistakes without deploying it.
 
+use crate::bytecode::hazards::{Hazard, hazards};
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
 use crate::heap::Heap;
@@ -44,6 +45,42 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     findings.sort();
     findings.dedup();
     findings
+}
+
+/// Code that may be deployed, but probably counts on one turn and gets two. In order of line.
+pub fn warnings(source: &str) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    for unit in &compile::to_units(source).unwrap_or_default() {
+        let Some(chunk) = Chunk::read(&unit.bytecode) else { continue };
+        for function in &chunk.functions {
+            let found = hazards(&chunk, function).into_iter();
+            findings.extend(found.map(|(position, hazard)| unit.finding(function.lines[position], explain(hazard))));
+        }
+    }
+    findings.sort();
+    findings.dedup();
+    findings
+}
+
+fn explain(hazard: Hazard) -> String {
+    match hazard {
+        Hazard::WriteBack { path, .. } => {
+            let steps = path.split('[').map(|step| match step.split_once(']') {
+                Some((key, rest)) if key.parse::<u32>().is_err() => format!("...]{rest}"),
+                _ => step.to_owned(),
+            });
+            format!(
+                "this writes back a value of self.state{} from before a wait, and another handler may have changed it \
+                 since; work it out after the wait, or use world.lock",
+                steps.collect::<Vec<_>>().join("[")
+            )
+        }
+        Hazard::ReadBeforeRecord => {
+            "this read ends the turn between a trade and its record, so other handlers can run or the read can fail \
+             before the state says what was traded; read before the trade, or change the state first"
+                .to_owned()
+        }
+    }
 }
 
 fn unknown_globals(stack: Stack, unit: &Unit) -> Vec<Finding> {

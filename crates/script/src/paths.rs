@@ -162,6 +162,11 @@ impl Paths {
         self.find_lost(path, above, branch)
     }
 
+    /// Whether another has changed this path since the handler first had its field.
+    pub fn was_changed(&mut self, path: Path, branch: u32) -> bool {
+        self.above(path, branch).changed.or(self.changed(path, branch)).is_some()
+    }
+
     fn find_lost(&mut self, path: Path, above: Above, branch: u32) -> Option<Path> {
         let read = above.all.with(above.listed).with(self.last_read(path, Depth::Here, branch)).moment();
         let is_lost = match read {

@@ -44,6 +44,8 @@ struct Field {
     assigned: bool,
     /// None until the field is read: writing a field that was never read loses nothing.
     latest: Option<Sighting>,
+    /// Whether a turn has found another value than the turn before it left.
+    was_changed: bool,
     /// Other branches' own sightings, so that two branches cannot lose each other's updates either.
     earlier: Vec<Sighting>,
 }
@@ -214,7 +216,7 @@ impl Context<'_> {
         let at = state.entry(stack, key);
         let field = &mut state.fields[at];
         if field.turn != Some(turn) {
-            let old = (self.run.trace.is_some() && field.turn.is_some()).then(|| field.value.clone());
+            let old = field.turn.is_some().then(|| field.value.clone());
             let (notes, meter) = (&mut self.run.notes, stack.meter());
             field.stored = None;
             field.value = match &state.whole {
@@ -231,7 +233,9 @@ impl Context<'_> {
                 }
             };
             (field.turn, field.assigned) = (Some(turn), false);
-            if let Some((old, new)) = old.map(|old| (old, field.value.clone())) {
+            if let Some(old) = old.filter(|old| !look_alike(old.bytes(), field.value.bytes())) {
+                let new = field.value.clone();
+                field.was_changed = true;
                 self.run.trace_change(stack, key, old.bytes(), new.bytes());
             }
         }
@@ -282,6 +286,9 @@ impl Context<'_> {
             self.refuse_lost_update(stack, key, &seen)?;
             self.run.state.fields[at].found = Some(seen);
         }
+        if self.run.state.fields[at].was_changed && stack.is_write_back() {
+            self.restart_if_harmless(stack)?;
+        }
         self.trace_assignment(stack, key, stack.at(slot))?;
         let field = &mut self.run.state.fields[at];
         if field.latest.is_some() {
@@ -310,6 +317,17 @@ impl Context<'_> {
         self.run.state.lookup = lookup;
         if clashes? {
             return Err(lost_update(&format!("self.state.{}", value::excerpt(key.as_bytes()))));
+        }
+        Ok(())
+    }
+
+    /// For a write-back whose path the handler has read again, but at most to print it. That read lifts the rule, so
+    /// the write may not fail. Still, it would lose an update, and a handler that has had no effect can start again.
+    #[cold]
+    pub fn restart_if_harmless(&mut self, stack: Stack) -> Result<(), Stop> {
+        let can_restart = !self.run.notes.replaying() && !self.run.notes.has_first_rules;
+        if can_restart && self.host.as_deref().is_some_and(|host| !host.has_had_effect()) {
+            return Err(stack.meter().stop(Stop::Restart));
         }
         Ok(())
     }

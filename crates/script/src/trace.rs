@@ -188,7 +188,7 @@ impl<'a> Tracer<'a, '_> {
     fn step(&mut self, step: Step<'a>) -> Option<(Place, Val<'a>)> {
         match step {
             Step::Get { table, key } => self.get(table, key),
-            Step::Set { table, key, value } => return Some((self.target(table, key)?, value)),
+            Step::Set { table, key, value, .. } => return Some((self.target(table, key)?, value)),
             // A length says where the list ends.
             Step::Length(slot) if self.place_of(self.stack.at(slot)).is_some() => {
                 self.get(self.stack.at(slot), Val::of_number((self.stack.length(slot) + 1) as f64))
@@ -253,8 +253,13 @@ impl Run {
 impl Context<'_> {
     /// An error is raised in place of the step.
     pub fn trace_step<'a>(&mut self, stack: Stack<'a>, step: Step<'a>) -> Result<(), Error> {
-        let write = self.run.tracer(stack).and_then(|mut tracer| tracer.step(step));
-        write.map_or(Ok(()), |(place, value)| self.trace_write(stack, place, value))
+        let is_write_back = matches!(step, Step::Set { is_write_back: true, .. });
+        let Some((place, value)) = self.run.tracer(stack).and_then(|mut it| it.step(step)) else { return Ok(()) };
+        let was_changed = |tracer: Tracer| tracer.trace.paths.was_changed(place.path, tracer.branch);
+        if is_write_back && self.run.tracer(stack).is_some_and(was_changed) {
+            self.restart_if_harmless(stack)?;
+        }
+        self.trace_write(stack, place, value)
     }
 
     #[inline(always)]

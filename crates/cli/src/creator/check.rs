@@ -1,4 +1,4 @@
-//! `lanternfall check`: what `deploy` would refuse, with no cluster.
+//! `lanternfall check`: what `deploy` would refuse, and what is probably wrong, with no cluster.
 
 use super::program::{Problem, Program};
 use super::source::{files_in, is_test_file};
@@ -26,18 +26,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut problems = 0;
     for program in Program::among(&files, None)? {
         let (file, found) = (program.path().to_string_lossy(), program.problems());
+        let warnings = program.warnings();
         problems += found.len();
         if args.json {
             let shown = |it: &Problem| json!({ "file": it.file.path.to_string_lossy(), "line": it.line, "message": it.message });
-            say_json(&json!({ "file": file, "problems": found.iter().map(shown).collect::<Vec<_>>() }));
+            let [found, warnings] = [found, warnings].map(|list| list.iter().map(shown).collect::<Vec<_>>());
+            say_json(&json!({ "file": file, "problems": found, "warnings": warnings }));
             continue;
         }
         if found.is_empty() {
             say(format_args!("{} {}", style("ok").green(), escaped(&file)));
         }
-        for problem in found {
-            let label = style("problem:").for_stderr().red().bold();
-            eprintln!("{label} {}\n{}", escaped(&problem.message), problem.file.excerpt(problem.line));
+        for (label, list) in [(style("problem:").red(), found), (style("warning:").yellow(), warnings)] {
+            let label = label.for_stderr().bold();
+            list.iter().for_each(|it| eprintln!("{label} {}\n{}", escaped(&it.message), it.file.excerpt(it.line)));
         }
     }
     ensure!(problems == 0, "found {problems} {}", if problems == 1 { "problem" } else { "problems" });

@@ -4,6 +4,7 @@ use super::source::{Source, script_name};
 use super::with_room_to_compile;
 use lanternfall_model::source::Bundler;
 use lanternfall_model::{Code, Error};
+use lanternfall_script::Finding;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, PartialEq)]
@@ -49,13 +50,22 @@ impl Program {
     }
 
     pub fn problems(&self) -> Vec<Problem<'_>> {
-        let errors = match &self.bundle {
-            Err(error) => vec![error.clone()],
-            Ok(bundle) => {
-                let findings = with_room_to_compile(|| lanternfall_script::lint(&self.name, bundle));
-                findings.iter().map(|finding| finding.to_error(&self.name)).collect()
-            }
-        };
+        match &self.bundle {
+            Err(error) => self.located(vec![error.clone()]),
+            Ok(bundle) => self.found_by(|| lanternfall_script::lint(&self.name, bundle)),
+        }
+    }
+
+    /// What does not stop a deploy.
+    pub fn warnings(&self) -> Vec<Problem<'_>> {
+        self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::warnings(bundle)))
+    }
+
+    fn found_by(&self, search: impl FnOnce() -> Vec<Finding> + Send) -> Vec<Problem<'_>> {
+        self.located(with_room_to_compile(search).iter().map(|finding| finding.to_error(&self.name)).collect())
+    }
+
+    fn located(&self, errors: Vec<Error>) -> Vec<Problem<'_>> {
         let located = errors.into_iter().map(|error| {
             let (file, line, message) = self.place_of(&error.message).unwrap_or((&self.files[0].1, 1, &error.message));
             Problem { file, line, message: message.to_owned(), error: error.clone() }

@@ -1,5 +1,6 @@
 //! Luau's instructions, numbered as in `Bytecode.h`.
 
+pub const NOP: u8 = 0;
 pub const LOADNIL: u8 = 2;
 pub const LOADB: u8 = 3;
 pub const LOADK: u8 = 5;
@@ -25,8 +26,11 @@ pub const JUMPIF: u8 = 25;
 pub const JUMPIFNOT: u8 = 26;
 pub const JUMPIFEQ: u8 = 27;
 pub const JUMPIFNOTLT: u8 = 32;
+pub const ADD: u8 = 33;
 pub const ADDK: u8 = 39;
 pub const POWK: u8 = 44;
+pub const AND: u8 = 45;
+pub const OR: u8 = 46;
 pub const ANDK: u8 = 47;
 pub const ORK: u8 = 48;
 pub const CONCAT: u8 = 49;
@@ -49,6 +53,7 @@ pub const JUMPX: u8 = 67;
 pub const FASTCALL: u8 = 68;
 pub const CAPTURE: u8 = 70;
 pub const SUBRK: u8 = 71;
+pub const DIVRK: u8 = 72;
 pub const FASTCALL1: u8 = 73;
 pub const FASTCALL2: u8 = 74;
 pub const FASTCALL2K: u8 = 75;

@@ -29,7 +29,7 @@ enum Holds {
     Mutator,
 }
 
-fn global_path<'a>(chunk: &Chunk<'a>, function: &Function, position: usize) -> Option<Vec<&'a str>> {
+pub fn global_path<'a>(chunk: &Chunk<'a>, function: &Function, position: usize) -> Option<Vec<&'a str>> {
     let operand = || function.code[position + 1].0;
     match function.code[position].op() {
         op::GETGLOBAL | op::SETGLOBAL => Some(vec![chunk.text_constant(function, operand())]),

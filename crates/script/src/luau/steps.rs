@@ -13,13 +13,14 @@ use std::ops::Range;
 /// The number of `rawset` among fast calls, which skip their `CALL`.
 const RAWSET: u8 = 49;
 
-/// The leading fields of a `CallInfo`.
+/// A `CallInfo`.
 #[repr(C)]
 struct RawFrame {
     room: [usize; 3],
     prototype: *const RawPrototype,
     /// In the hook, this is one word past the start of the instruction.
     next_word: *const u32,
+    results_and_flags: [u32; 2],
 }
 
 #[repr(C)]
@@ -29,10 +30,22 @@ struct RawPrototype {
 }
 
 pub enum Step<'a> {
-    Get { table: Val<'a>, key: Val<'a> },
-    Set { table: Val<'a>, key: Val<'a>, value: Val<'a> },
+    Get {
+        table: Val<'a>,
+        key: Val<'a>,
+    },
+    /// `is_write_back` is the compiler's mark on a store of a value from an earlier turn.
+    Set {
+        table: Val<'a>,
+        key: Val<'a>,
+        value: Val<'a>,
+        is_write_back: bool,
+    },
     Length(Slot),
-    Call { function: Slot, arguments: Range<Slot> },
+    Call {
+        function: Slot,
+        arguments: Range<Slot>,
+    },
 }
 
 impl<'a> Stack<'a> {
@@ -55,15 +68,18 @@ impl<'a> Stack<'a> {
         Some(match instruction.op() {
             op::GETTABLE | op::GETTABLEKS | op::GETTABLEN => Step::Get { table: self.at(b), key: key() },
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
-                Step::Set { table: self.at(b), key: key(), value: self.at(a) }
+                let is_write_back =
+                    Instruction(unsafe { *frame.next_word.add(instruction.words() - 1) }).op() == op::NOP;
+                Step::Set { table: self.at(b), key: key(), value: self.at(a), is_write_back }
             }
             op::FASTCALL3 if instruction.a() == RAWSET => {
                 let [key, value, ..] = operand().to_le_bytes().map(|register| self.at(slot(register)));
-                Step::Set { table: self.at(b), key, value }
+                Step::Set { table: self.at(b), key, value, is_write_back: false }
             }
             op::FASTCALL if instruction.a() == RAWSET => {
                 let function = slot(Instruction(unsafe { *frame.next_word.add(instruction.c().into()) }).a());
-                Step::Set { table: self.at(function + 1), key: self.at(function + 2), value: self.at(function + 3) }
+                let [table, key, value] = [1, 2, 3].map(|at| self.at(function + at));
+                Step::Set { table, key, value, is_write_back: false }
             }
             op::LENGTH => Step::Length(b),
             op::CALL => {
@@ -72,6 +88,13 @@ impl<'a> Stack<'a> {
             }
             _ => return None,
         })
+    }
+
+    /// In a `__newindex`: whether the compiler has marked its store as one of a value from an earlier turn.
+    pub fn is_write_back(self) -> bool {
+        let is_called_by_luau = self.info(1, c"l").is_some_and(|info| info.currentline >= 0);
+        let caller = unsafe { (*self.raw.cast::<RawThread>()).frame.cast::<RawFrame>().wrapping_sub(1) };
+        is_called_by_luau && Instruction(unsafe { *(*caller).next_word }).op() == op::NOP
     }
 
     /// The name of a function that is not written in Luau.

@@ -7,6 +7,7 @@ mod collisions;
 mod compiling;
 mod determinism;
 mod fuzz;
+mod hazards;
 mod modules;
 mod paths;
 mod rig;

@@ -1,0 +1,255 @@
+//! Finds code that counts on one turn and gets two.
+//!
+//! It follows values through one function at a time, so it misses a wait inside a helper. Running is safe without it.
+
+use super::op::{self, Instruction};
+use super::{Chunk, Function, scan};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+/// These bound the work on a hostile function.
+const NAME_BYTES: usize = 200;
+const SOURCES: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hazard {
+    /// A store to a path, such as `.scores.ada`, of a value that came from it in an earlier turn.
+    WriteBack {
+        path: Rc<str>,
+        /// Whether anything but a `print` may have used the path's value in this turn.
+        was_consulted: bool,
+    },
+    /// A read after a trade, before any change of state.
+    ReadBeforeRecord,
+}
+
+/// What is known of a register.
+#[derive(Clone, Default)]
+struct Fact {
+    /// How its value was reached, such as `r0.state.n` or `world.read`.
+    name: Rc<str>,
+    /// The paths of the state that it came from, and whether each was read in an earlier turn.
+    sources: BTreeSet<(Rc<str>, bool)>,
+}
+
+#[derive(Clone, Default)]
+struct Flow {
+    registers: Vec<Fact>,
+    consulted: BTreeSet<Rc<str>>,
+    has_changes: bool,
+    had_effect: bool,
+    has_lock: bool,
+    awaits_record: bool,
+    /// The position of a read that has come between a trade and its record.
+    early_read: Option<usize>,
+}
+
+/// The path in a name that leads through some value's `state`.
+fn state_path(name: &str) -> Option<&str> {
+    name[name.find('.')?..].strip_prefix(".state").filter(|path| path.starts_with(['.', '[']))
+}
+
+fn is_within(path: &str, outer: &str) -> bool {
+    path.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']))
+}
+
+impl Fact {
+    fn named(name: String) -> Fact {
+        Fact { name: if name.len() <= NAME_BYTES { name.into() } else { "".into() }, sources: BTreeSet::new() }
+    }
+
+    fn only_kept(&self) -> impl Iterator<Item = &Rc<str>> {
+        self.sources.iter().map(|(path, _)| path).filter(|path| !self.sources.contains(&(Rc::clone(path), false)))
+    }
+
+    fn absorb(&mut self, other: &Fact) {
+        let room = SOURCES.saturating_sub(self.sources.len());
+        self.sources.extend(other.sources.iter().take(room).cloned());
+    }
+}
+
+impl Flow {
+    fn merge(mut self, other: &Flow) -> Flow {
+        for (fact, other) in self.registers.iter_mut().zip(&other.registers) {
+            // A value is old if it is on either way here.
+            let old: Vec<_> = fact.only_kept().chain(other.only_kept()).cloned().collect();
+            fact.absorb(other);
+            fact.sources.retain(|(path, is_kept)| *is_kept || !old.contains(path));
+            if fact.name != other.name {
+                fact.name = "".into();
+            }
+        }
+        self.consulted.extend(other.consulted.iter().cloned());
+        self.has_changes |= other.has_changes;
+        self.had_effect |= other.had_effect;
+        self.has_lock &= other.has_lock;
+        self.awaits_record |= other.awaits_record;
+        Flow { early_read: self.early_read.or(other.early_read), ..self }
+    }
+
+    /// A new value, made at `position` from these registers.
+    fn derived(&self, position: usize, from: impl IntoIterator<Item = usize>) -> Fact {
+        let mut fact = Fact::named(format!("v{position}"));
+        from.into_iter().filter_map(|register| self.registers.get(register)).for_each(|source| fact.absorb(source));
+        fact
+    }
+
+    fn consult(&mut self, fact: &Fact) {
+        self.consulted.extend(fact.sources.iter().filter(|(_, is_kept)| !is_kept).map(|(path, _)| path.clone()));
+    }
+
+    fn end_turn(&mut self) {
+        for fact in &mut self.registers {
+            fact.sources = std::mem::take(&mut fact.sources).into_iter().map(|(path, _)| (path, true)).collect();
+        }
+        self.consulted.clear();
+        self.had_effect |= self.has_changes;
+    }
+}
+
+struct Search<'a> {
+    chunk: &'a Chunk<'a>,
+    function: &'a Function<'a>,
+    found: BTreeMap<usize, Hazard>,
+}
+
+impl Search<'_> {
+    /// The name of the place that a table instruction reads or writes.
+    fn place(&self, flow: &Flow, position: usize, instruction: Instruction) -> String {
+        let table = &flow.registers[usize::from(instruction.b())].name;
+        match instruction.op() {
+            op::GETTABLE | op::SETTABLE => {
+                let key = &flow.registers[usize::from(instruction.c())].name;
+                format!("{table}[{}]", key.replace(['.', '[', ']'], " "))
+            }
+            op::GETTABLEN | op::SETTABLEN => format!("{table}[{}]", u32::from(instruction.c()) + 1),
+            _ => format!("{table}.{}", self.chunk.text_constant(self.function, self.function.code[position + 1].0)),
+        }
+    }
+
+    fn change(&mut self, flow: &mut Flow) {
+        (flow.has_changes, flow.awaits_record) = (true, false);
+        self.found.extend(flow.early_read.take().map(|read| (read, Hazard::ReadBeforeRecord)));
+    }
+
+    fn store(&mut self, flow: &mut Flow, position: usize, path: &str, value: &Fact) {
+        let comes_from = |was_kept| value.sources.iter().any(|it| it.1 == was_kept && is_within(&it.0, path));
+        if comes_from(true) && !comes_from(false) {
+            let was_consulted = flow.consulted.iter().any(|read| is_within(read, path));
+            self.found.insert(position, Hazard::WriteBack { path: path.into(), was_consulted });
+        }
+        flow.consult(value);
+        self.change(flow);
+    }
+
+    fn call(&mut self, flow: &mut Flow, position: usize, instruction: Instruction) {
+        let a = usize::from(instruction.a());
+        let end = if instruction.b() == 0 { flow.registers.len() } else { a + usize::from(instruction.b()) };
+        let result = flow.derived(position, a + 1..end);
+        let is_protected = matches!(&*flow.registers[a].name, "pcall" | "xpcall");
+        let [callee, first] = [0, 1].map(|at| flow.registers[a + usize::from(is_protected) + at].name.clone());
+        if instruction.c() == 1 && &*callee != "print" {
+            flow.consult(&result);
+        }
+        let results = if instruction.c() == 0 { 1 } else { usize::from(instruction.c()) - 1 };
+        flow.registers[a..].fill(Fact::default());
+        flow.registers[a..a + results].fill(result);
+        let had_effect = flow.had_effect;
+        match &*callee {
+            "table.insert" | "table.remove" | "table.clear" if state_path(&first).is_some() => self.change(flow),
+            "world.read" | "world.read_all" | "world.count" | "world.items" if had_effect => {
+                flow.early_read = flow.early_read.or(flow.awaits_record.then_some(position));
+                flow.end_turn();
+            }
+            "world.all" if had_effect => flow.end_turn(),
+            "world.trade" => {
+                (flow.had_effect, flow.awaits_record) = (true, true);
+                if had_effect {
+                    flow.end_turn();
+                }
+            }
+            "world.write" | "world.call" | "world.sleep" | "world.lock" => {
+                flow.had_effect |= matches!(&*callee, "world.write" | "world.call");
+                flow.has_lock |= &*callee == "world.lock";
+                flow.end_turn();
+            }
+            _ => {}
+        }
+    }
+
+    fn step(&mut self, flow: &mut Flow, position: usize, instruction: Instruction) {
+        let [a, b, c] = [instruction.a(), instruction.b(), instruction.c()].map(usize::from);
+        flow.registers[a] = match instruction.op() {
+            op::MOVE => flow.registers[b].clone(),
+            op::GETUPVAL => Fact::named(format!("u{b}")),
+            op::GETIMPORT | op::GETGLOBAL => {
+                Fact::named(scan::global_path(self.chunk, self.function, position).unwrap_or_default().join("."))
+            }
+            op::GETTABLE | op::GETTABLEKS | op::GETTABLEN => {
+                let mut fact = Fact::named(self.place(flow, position, instruction));
+                let is_kept = flow.registers[b].sources.iter().any(|(_, is_kept)| *is_kept);
+                match state_path(&fact.name.clone()) {
+                    // What is read under a lock is safe from the handlers that take it too.
+                    Some(path) => fact.sources.extend((!flow.has_lock).then(|| (path.into(), is_kept))),
+                    None => fact.absorb(&flow.registers[b]),
+                }
+                fact
+            }
+            op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
+                let value = flow.registers[a].clone();
+                return match state_path(&self.place(flow, position, instruction)) {
+                    Some(path) => self.store(flow, position, path, &value),
+                    None => flow.registers[b].absorb(&value),
+                };
+            }
+            op::CALL => return self.call(flow, position, instruction),
+            op::NAMECALL => {
+                flow.registers[a + 1] = flow.registers[b].clone();
+                Fact::default()
+            }
+            op::JUMPIF..=op::JUMPIFNOTLT | op::JUMPXEQKNIL..=op::JUMPXEQKS => {
+                let is_comparison = matches!(instruction.op(), op::JUMPIFEQ..=op::JUMPIFNOTLT);
+                let other = is_comparison.then(|| self.function.code[position + 1].0 as usize);
+                return flow.consult(&flow.derived(position, [a].into_iter().chain(other)));
+            }
+            op::ADD..op::ADDK | op::AND | op::OR | op::IDIV => flow.derived(position, [b, c]),
+            op::ADDK..=op::POWK | op::ANDK | op::ORK | op::NOT..=op::LENGTH | op::IDIVK => flow.derived(position, [b]),
+            op::SUBRK | op::DIVRK => flow.derived(position, [c]),
+            op::CONCAT => flow.derived(position, b..=c),
+            op::SETLIST => flow.derived(position, b..b + c.saturating_sub(1)),
+            op::FORGPREP | op::FORGPREP_INEXT | op::FORGPREP_NEXT => {
+                return (a + 3..a + 5).for_each(|it| flow.registers[it] = Fact::named(format!("v{position} {it}")));
+            }
+            op::LOADNIL..=op::LOADK | op::LOADKX | op::GETVARARGS => flow.derived(position, []),
+            op::NEWTABLE | op::DUPTABLE | op::NEWCLOSURE | op::DUPCLOSURE => flow.derived(position, []),
+            _ => return,
+        };
+    }
+}
+
+/// By position in the function's code.
+pub fn hazards(chunk: &Chunk, function: &Function) -> BTreeMap<usize, Hazard> {
+    let mut search = Search { chunk, function, found: BTreeMap::new() };
+    let mut globals = function.instructions().filter_map(|(at, _)| scan::global_path(chunk, function, at));
+    if !globals.any(|path| matches!(path[..], ["world", "trade" | "write" | "call" | "sleep" | "lock"])) {
+        return search.found;
+    }
+    // The spare registers are for a call's missing arguments and a loop's missing variables.
+    let registers = (0..usize::from(function.header[0]) + 3).map(|it| Fact::named(format!("r{it}"))).collect();
+    let (start, mut arriving) = (Flow { registers, ..Flow::default() }, BTreeMap::<usize, Flow>::new());
+    // The second pass sees what one round of a loop leaves to the next.
+    for _ in 0..2 {
+        let mut running = Some(start.clone());
+        for (position, instruction) in function.instructions() {
+            let reached = running.take().into_iter().chain(arriving.remove(&position));
+            let Some(mut flow) = reached.reduce(|one, other| one.merge(&other)) else { continue };
+            search.step(&mut flow, position, instruction);
+            if let Some(target) = instruction.target(position) {
+                let merged = arriving.remove(&target).map_or_else(|| flow.clone(), |other| other.merge(&flow));
+                arriving.insert(target, merged);
+            }
+            running = (!matches!(instruction.op(), op::RETURN | op::JUMP | op::JUMPBACK | op::JUMPX)).then_some(flow);
+        }
+    }
+    search.found
+}
