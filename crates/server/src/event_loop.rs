@@ -34,6 +34,7 @@ pub struct EventLoop {
     pub core: Node,
     pub poll: Poll,
     pub port: Port,
+    pub switch: Option<crate::switch::Turns>,
     pub admission: Admission,
     pub mailer: Mailer,
     pub lanes: Lanes,
@@ -45,16 +46,26 @@ pub struct EventLoop {
 impl EventLoop {
     /// Returns after a clean stop.
     pub fn run(&mut self) -> io::Result<()> {
-        let (mut events, mut mail) = (Events::with_capacity(8), Vec::new());
+        let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
         let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
         let (mut phase_check_at, mut longest_turn) = (0, 0);
         loop {
             self.wait(&mut events, phase_check_at)?;
             events.iter().for_each(|event| self.port.note(event));
+            if let Some(switch) = &mut self.switch {
+                switch.read(&events);
+                switch.turn(clock::now());
+                self.port.expect_input(switch.connections.nodes.take_has_sent());
+            }
+            let has_input = self.port.has_input();
             self.port.read();
             self.mailer.collect(&mut mail);
 
             let now = clock::now();
+            if !has_input && mail.is_empty() && now < self.core.deadline().min(phase_check_at) {
+                self.port.flush();
+                continue;
+            }
             self.core.set_time(now, clock::unix_ms());
             for mail in mail.drain(..) {
                 match mail {
@@ -88,8 +99,10 @@ impl EventLoop {
     }
 
     fn wait(&mut self, events: &mut Events, phase_check_at: Micros) -> io::Result<()> {
-        let (now, deadline) = (clock::now(), self.core.deadline().min(phase_check_at));
-        let may_block = now < deadline && !self.port.has_input() && self.mailer.begin_waiting();
+        let deadline = if self.port.has_input() { 0 } else { self.core.deadline().min(phase_check_at) };
+        let is_switch_idle = self.switch.as_mut().map_or(Ok(true), |switch| switch.rest(deadline))?;
+        let now = clock::now();
+        let may_block = now < deadline && is_switch_idle && self.mailer.begin_waiting();
         wait_for_events(&mut self.poll, events, Some(if may_block { (deadline - now).min(SECOND) } else { 0 }))
     }
 

@@ -59,10 +59,17 @@ pub fn run(config: Config) -> Result<()> {
         return Ok(());
     }
     let (own_switch, http_listener) = bind()?;
-    if let Some(listeners) = own_switch {
-        switch::start(switch, listeners, Housing::InNode)?;
-    }
     let poll = Poll::new()?;
+    let mut inner_switch = None;
+    match own_switch {
+        Some(listeners) if std::env::var_os("LANTERNFALL_SWITCH_THREAD").is_some() => {
+            switch::start(switch, listeners, Housing::InNode)?
+        }
+        Some(listeners) => {
+            inner_switch = Some(switch::Turns::new(switch, listeners, Housing::InNode, poll.registry())?)
+        }
+        None => {}
+    }
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;
 
@@ -99,6 +106,7 @@ pub fn run(config: Config) -> Result<()> {
         core,
         poll,
         port,
+        switch: inner_switch,
         admission: Admission::new(tokens),
         lanes: Lanes::start(&folder, &mailer)?,
         compiler: Compiler::start(config.compiler, &mailer)?,

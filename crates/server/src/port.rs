@@ -60,6 +60,10 @@ impl Port {
         }
     }
 
+    pub fn expect_input(&mut self, is_expected: bool) {
+        self.is_readable |= is_expected && self.stream.is_some();
+    }
+
     pub fn has_input(&self) -> bool {
         self.is_readable
     }

@@ -22,7 +22,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use socket2::Socket;
 use std::time::{Duration, Instant};
 use std::{collections::BTreeMap, net::SocketAddr, thread};
-use turns::Turns;
+pub(crate) use turns::Turns;
 
 /// Longer than a node takes to hand its shards over.
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(5);
@@ -100,6 +100,7 @@ pub fn run(config: Config) -> Result<()> {
 }
 
 pub(crate) fn start(config: &Config, listeners: Listeners, housing: Housing) -> Result<()> {
-    let mut turns = Turns::new(config, listeners, housing)?;
-    Ok(crate::spawn_essential("switch", move || turns.run().expect("the switch's poller failed"))?)
+    let poll = mio::Poll::new()?;
+    let mut turns = Turns::new(config, listeners, housing, poll.registry())?;
+    Ok(crate::spawn_essential("switch", move || turns.run(poll).expect("the switch's poller failed"))?)
 }

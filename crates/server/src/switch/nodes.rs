@@ -8,6 +8,7 @@ use lanternfall_model::{Map, Micros, NodeId};
 pub struct Nodes {
     pub pool: Pool<NodeId>,
     streams: Map<NodeId, StreamId>,
+    has_sent: bool,
 }
 
 impl Nodes {
@@ -44,5 +45,10 @@ impl Nodes {
 
     pub fn send(&mut self, node: NodeId, batch: &[u8]) {
         self.pool.send(self.streams[&node], batch);
+        self.has_sent = true;
+    }
+
+    pub fn take_has_sent(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent)
     }
 }

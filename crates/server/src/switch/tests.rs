@@ -21,6 +21,7 @@ fn keys() -> TempDir {
 
 struct Machine {
     config: Config,
+    poll: mio::Poll,
     turns: Turns,
     skipped: Micros,
     /// Its one node's socket, and the bytes on their way in and out.
@@ -36,8 +37,9 @@ impl Machine {
         let (address, (via, round_trip, settings)) = (format!("{host}:{}", listen.port()), Default::default());
         let config = Config { address, listen, credentials, tls, via, round_trip, settings };
         let listeners = Listeners { network: network.into(), door: config.door().listen().unwrap() };
-        let turns = Turns::new(&config, listeners, Housing::InNode).unwrap();
-        Machine { config, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
+        let poll = mio::Poll::new().unwrap();
+        let turns = Turns::new(&config, listeners, Housing::InNode, poll.registry()).unwrap();
+        Machine { config, poll, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
     }
 
     /// One that takes callers.
@@ -52,7 +54,9 @@ impl Machine {
             self.unwritten.drain(..node.write(&self.unwritten).unwrap_or(0));
             let _ = node.read_to_end(&mut self.read);
         }
-        self.turns.read(Some(MS)).unwrap();
+        let mut events = mio::Events::with_capacity(64);
+        crate::net::wait_for_events(&mut self.poll, &mut events, Some(MS)).unwrap();
+        self.turns.read(&events);
         self.turns.turn(clock::now() + self.skipped);
     }
 

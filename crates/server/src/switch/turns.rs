@@ -18,8 +18,9 @@ use mio::{Events, Poll, Registry, Token};
 use socket2::Socket;
 use std::{io, sync::Arc, thread, time::Duration};
 
-const TIMER: Token = Token(0);
-const LISTENERS: [Token; 2] = [Token(1), Token(2)];
+/// Lower tokens are a node's, where it shares the poller.
+const TIMER: Token = Token(8);
+const LISTENERS: [Token; 2] = [Token(9), Token(10)];
 
 /// How much one turn reads. Clients get less, because leases and commits ride on the others.
 const CLUSTER_BYTES_PER_TURN: usize = 8 << 20;
@@ -75,8 +76,6 @@ pub struct Turns {
     pub lobby: Lobby,
     pub context: Context,
     housing: Housing,
-    poll: Poll,
-    events: Events,
     timer: Timer,
     scratch: Vec<u8>,
     /// The version of the map whose revoked tokens have been dealt with.
@@ -84,10 +83,9 @@ pub struct Turns {
 }
 
 impl Turns {
-    pub fn new(config: &Config, listeners: Listeners, housing: Housing) -> anyhow::Result<Turns> {
+    pub fn new(config: &Config, listeners: Listeners, housing: Housing, registry: &Registry) -> anyhow::Result<Turns> {
         let link_silence = config.settings.link_silence + config.round_trip;
         let grid = Switch::new(&config.address, getrandom::u64()?, Settings { link_silence, ..config.settings });
-        let poll = Poll::new()?;
         let context = Context {
             machine: grid.id(),
             layout: None,
@@ -95,33 +93,35 @@ impl Turns {
             own_token: config.own_token(),
             tls: config.secure()?,
             door: config.door(),
-            registry: poll.registry().try_clone()?.into(),
+            registry: registry.try_clone()?.into(),
             last_token: LISTENERS[1],
         };
         let connections =
             Connections { machines: Machines::new(config), clients: Clients::new(config), nodes: Nodes::default() };
-        let (lobby, timer) = (Lobby::new(listeners, poll.registry(), LISTENERS)?, Timer::new(poll.registry(), TIMER)?);
-        let (events, scratch) = (Events::with_capacity(1_024), vec![0; READ_BYTES]);
-        Ok(Turns { grid, connections, lobby, context, housing, poll, events, timer, scratch, reviewed: 0 })
+        let (lobby, timer) = (Lobby::new(listeners, registry, LISTENERS)?, Timer::new(registry, TIMER)?);
+        let scratch = vec![0; READ_BYTES];
+        Ok(Turns { grid, connections, lobby, context, housing, timer, scratch, reviewed: 0 })
     }
 
-    pub fn run(&mut self) -> io::Result<()> {
+    pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
+        let mut events = Events::with_capacity(1_024);
         loop {
-            let may_block = self.rest()?;
-            self.read((!may_block).then_some(0))?;
+            let may_block = self.rest(Micros::MAX)?;
+            wait_for_events(&mut poll, &mut events, (!may_block).then_some(0))?;
+            self.read(&events);
             self.turn(clock::now());
         }
     }
 
     /// Sleeps while nothing that arrives could leave, so that arrivals do not each pay to wake the thread. Says whether
     /// the poller may then block.
-    fn rest(&mut self) -> io::Result<bool> {
+    pub fn rest(&mut self, at_most_until: Micros) -> io::Result<bool> {
         let Connections { machines, clients, nodes } = &self.connections;
         if machines.pool.has_work() || clients.pool.has_work() || nodes.pool.has_work() || self.lobby.pool.has_work() {
             return Ok(false);
         }
         let deadline = self.grid.deadline().min(machines.deadline()).min(self.lobby.deadline());
-        let (mut now, rest_until) = (clock::now(), self.grid.resting_until().min(deadline));
+        let (mut now, rest_until) = (clock::now(), self.grid.resting_until().min(deadline).min(at_most_until));
         if now < rest_until {
             thread::sleep(Duration::from_micros(rest_until - now));
             now = clock::now();
@@ -132,10 +132,9 @@ impl Turns {
         Ok(now < deadline)
     }
 
-    pub fn read(&mut self, timeout: Option<Micros>) -> io::Result<()> {
-        wait_for_events(&mut self.poll, &mut self.events, timeout)?;
+    pub fn read(&mut self, events: &Events) {
         let Connections { machines, clients, nodes } = &mut self.connections;
-        for event in self.events.iter().filter(|event| !self.timer.note(event.token())) {
+        for event in events.iter().filter(|event| !self.timer.note(event.token())) {
             if !(machines.pool.note(event) || nodes.pool.note(event) || clients.pool.note(event)) {
                 self.lobby.note(event);
             }
@@ -146,7 +145,6 @@ impl Turns {
         self.lobby.pool.read(&mut self.scratch, LOBBY_BYTES_PER_TURN);
         // Sockets that have drained must show their room before the grid asks.
         self.connections.flush();
-        Ok(())
     }
 
     /// `now` must have been read after the input was.
