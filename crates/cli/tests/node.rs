@@ -139,10 +139,19 @@ fn a_fleet_starts_from_a_hosts_file_with_tls() {
     let seed = &cluster.node(1).address;
     let join = format!("host 127.0.0.2 --join {seed} --dir more-data --hosts more --credentials keys");
     let _joiners = KillOnDrop(in_dir(&dir, &join).stdout(Stdio::null()).spawn().unwrap());
+    // The first host's switch has left the port after its own free.
+    let mut third = in_dir(&dir, &format!("node --join {seed} --attach --dir third --credentials keys --at"));
+    third.arg(format!("127.0.0.1 http={} port={}", port + 3, port + 2));
+    let _third = KillOnDrop(third.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     wait_for("the joiners to own shards", || {
         let nodes = cluster.ok(1, "GET", "/v1/cluster", "")["nodes"].take();
-        [4, 5].iter().all(|at| nodes[at]["owned"].as_u64() > Some(0)).then_some(())
+        [4, 5, 6].iter().all(|at| nodes[at]["owned"].as_u64() > Some(0)).then_some(())
     });
+
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", hosts[0].0.id())).unwrap();
+    let is_switch = |pid: &&str| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains("\0switch\0");
+    signal(children.split_whitespace().find(is_switch).unwrap().parse().unwrap(), Signal::KILL);
+    assert_eq!(cluster.ok(1, "GET", "/v1/objects/a", "")["items"], json!({"coins": 5}), "`host` restarts it");
 
     signal(hosts[0].0.id(), Signal::TERM);
     assert!(hosts[0].0.wait().unwrap().success());

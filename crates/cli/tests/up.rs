@@ -5,6 +5,7 @@ mod cluster;
 use cluster::{Cluster, has_ended, lanternfall, refusal, signal, wait_for};
 use rustix::process::Signal;
 use serde_json::json;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{net::TcpListener, os::unix::fs::MetadataExt};
 
@@ -13,6 +14,7 @@ fn too_few_nodes_and_a_busy_port_are_named() {
     let dir = tempfile::tempdir().unwrap();
     let up = |options: &[&str]| refusal(lanternfall().args(["up", "--dir"]).arg(dir.path()).args(options));
     assert!(up(&["--nodes", "3"]).contains("at least 4 nodes"));
+    assert!(up(&["--machines", "6"]).contains("--machines is at most 5"));
     let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = squatter.local_addr().unwrap().port().to_string();
     assert!(up(&["--port", &port]).contains(&format!("port {port} is not free")));
@@ -75,6 +77,29 @@ fn a_grid_of_several_rows_serves_through_a_restart() {
         let view = cluster.ok(id, "GET", "/v1/objects/b?max_age_ms=250&min_version=0", "");
         assert_eq!((&view["items"]["coins"], view["state"]["large"].as_str().unwrap().len()), (&json!(3), 50_000));
     }
+}
+
+#[test]
+fn nodes_share_their_machines_switch_and_find_it_again() {
+    let cluster = Cluster::start_with(&["--nodes", "8", "--machines", "4"]);
+    let (nodes, machines) = (&cluster.file.nodes, &cluster.file.machines);
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.machine)), [1, 2, 3, 4, 1, 2, 3, 4]);
+    assert!(nodes.iter().all(|node| node.address == machines[node.machine as usize - 1].address));
+    cluster.ok(1, "PUT", "/v1/objects/a", json!({"state": {"n": 0}}));
+
+    let machine = &machines[cluster.node(cluster.owner(1, "a")).machine as usize - 1];
+    signal(machine.pid, Signal::KILL);
+    cluster.ok(machine.id % 4 + 1, "PATCH", "/v1/objects/a", json!({"add": {"n": 1}}));
+    let mut again = Command::new(&machine.command[0]);
+    again.args(&machine.command[1..]).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut again = again.spawn().unwrap();
+    for node in nodes.iter().filter(|node| node.machine == machine.id) {
+        assert_eq!(cluster.ok(node.id, "GET", "/v1/objects/a", "")["state"]["n"], 1);
+        let metrics = cluster.ok(node.id, "GET", "/metrics", "");
+        assert!(metrics.as_str().unwrap().contains("\nlanternfall_switch_process_cpu_seconds_total 0."), "{metrics}");
+    }
+    drop(again.stdin.take());
+    assert!(again.wait().unwrap().success());
 }
 
 #[test]

@@ -97,11 +97,16 @@ impl Director {
                 .filter(|node| !voters.contains(node))
                 .for_each(|node| *receiving.entry(*node).or_default() += 1);
         }
-        // How often each machine is first in line for another's shards.
+        // How often each machine is first in line for another's shards, of those that are where they belong.
         let address = |node: NodeId| map.node(node).map(|node| &node.address);
         let mut bequests = Map::<_, usize>::default();
         let bequest = |members: &[NodeId]| (address(members[0]), address(members[1]));
-        map.shards.iter().for_each(|shard| *bequests.entry(bequest(&shard.members)).or_default() += 1);
+        let is_placed = |shard: ShardId, members: &[NodeId]| {
+            let wanted = &voters[&map.plan.homes[shard as usize]];
+            members[0] == wanted[0] && wanted.iter().all(|node| members.contains(node))
+        };
+        let placed = map.shards.iter().filter(|shard| is_placed(shard.id, &shard.members));
+        placed.for_each(|shard| *bequests.entry(bequest(&shard.members)).or_default() += 1);
         let mut moves = Vec::new();
         for (at, shard) in map.shards.iter().enumerate() {
             let home = map.plan.homes[shard.id as usize];
@@ -132,11 +137,8 @@ impl Director {
                 members[..=rank].rotate_right(1);
             }
             // A machine's shards name different heirs, so that its load spreads when it fails.
-            if members != shard.members {
-                bequests.entry(bequest(&shard.members)).and_modify(|count| *count -= 1);
-                if members[0] == home {
-                    members[1..].sort_by_key(|heir| bequests.get(&bequest(&[home, *heir])).copied().unwrap_or(0));
-                }
+            if members != shard.members && is_placed(shard.id, &members) {
+                members[1..].sort_by_key(|heir| bequests.get(&bequest(&[home, *heir])).copied().unwrap_or(0));
                 *bequests.entry(bequest(&members)).or_default() += 1;
             }
             moves.push((at, members));

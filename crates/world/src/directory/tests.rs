@@ -63,6 +63,54 @@ fn five_nodes_grow_to_two_hundred_with_no_two_voters_on_a_machine_or_in_a_zone()
     assert!((7..=20).contains(&cells), "{cells} cells");
 }
 
+/// The `rank`th node of a machine with one switch.
+fn sibling(machine: u32, rank: u32) -> NodeInfo {
+    NodeInfo {
+        address: format!("m{machine}:1"),
+        http: format!("http://m{machine}:{rank}"),
+        ..node(0, machine, machine % 4)
+    }
+}
+
+/// For each machine, how many of its shards each other machine is first in line for. Those that only back it have 0.
+fn heirs(map: &ShardMap) -> Map<&str, Map<&str, usize>> {
+    let mut heirs = Map::<_, Map<_, _>>::default();
+    for shard in &map.shards {
+        let machine = |rank: usize| map.node(shard.members[rank]).unwrap().address.as_str();
+        let of_owner = heirs.entry(machine(0)).or_default();
+        (1..VOTERS).for_each(|rank| *of_owner.entry(machine(rank)).or_default() += usize::from(rank == 1));
+    }
+    heirs
+}
+
+#[test]
+fn machines_that_join_keep_to_few_partners_and_get_rows_within_their_zones() {
+    let founders = (0..32).map(|at| NodeInfo { id: at + 1, ..sibling(at % 8, at / 8) });
+    let mut map = ShardMap::founding(founders.collect(), 4);
+    let rows = |map: &ShardMap| map.nodes.iter().map(|node| node.cell).collect::<Set<_>>().len();
+    // Four machines at a time, whose nodes arrive mixed.
+    for first in (8..64).step_by(4) {
+        assert_eq!(rows(&map) == 1, first <= 32);
+        (0..16).for_each(|at| _ = join(&mut map, sibling(first + at % 4, at / 4)).unwrap());
+    }
+    assert_eq!(join(&mut map, sibling(0, 1)), Ok(9));
+    assert!(join(&mut map, NodeInfo { zone: "elsewhere".into(), ..sibling(0, 9) }).is_err());
+    direct(&mut map, 400, |_| 0);
+
+    assert_eq!(owned(&map, |_| 1), [4; 256]);
+    for (machine, heirs) in heirs(&map) {
+        assert!(heirs.len() == 3 && heirs.values().all(|shards| *shards <= 8), "{machine}: {heirs:?}");
+    }
+    let rows_of_machines = map.nodes.iter().map(|node| (&node.address, node.cell)).collect::<Set<_>>();
+    let zones_of_rows = map.nodes.iter().map(|node| (node.cell, &node.zone)).collect::<Set<_>>();
+    assert_eq!((rows_of_machines.len(), zones_of_rows.len(), rows(&map)), (64, 8, 8));
+
+    let leaving = map.nodes[128..].iter().map(|node| node.id).collect::<Vec<_>>();
+    leaving.into_iter().for_each(|node| drain(&mut map, node).unwrap());
+    direct(&mut map, 400, |_| 0);
+    assert_eq!((map.nodes.len(), rows(&map)), (128, 1));
+}
+
 #[test]
 fn hot_shards_on_one_node_are_spread_a_swap_at_a_time() {
     let mut map = ShardMap::founding((1..=8).map(|id| node(id, id, 0)).collect(), 4);
