@@ -17,7 +17,10 @@ pub struct Lane {
 
 type Step = Box<dyn for<'a> FnOnce(&'a mut Lane) -> Pin<Box<dyn Future<Output = ()> + 'a>> + Send>;
 
-pub struct Lanes(Vec<mpsc::UnboundedSender<Step>>);
+pub struct Lanes {
+    lanes: Vec<mpsc::UnboundedSender<Step>>,
+    threads: Vec<std::thread::JoinHandle<()>>,
+}
 
 pub fn runtime() -> Result<tokio::runtime::Runtime> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
@@ -25,13 +28,13 @@ pub fn runtime() -> Result<tokio::runtime::Runtime> {
 
 impl Lanes {
     pub async fn start(folder: &Path, cluster: &ClusterFile, places: impl Iterator<Item = Place>) -> Result<Lanes> {
-        let (mut lanes, mut starts) = (Vec::new(), Vec::new());
+        let (mut lanes, mut threads, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for place in places {
             let (sender, mut steps) = mpsc::unbounded_channel::<Step>();
             let (started, start) = oneshot::channel();
             let (folder, cluster, runtime) = (folder.to_owned(), cluster.clone(), runtime()?);
             let thread = std::thread::Builder::new().name(format!("lane-{}", place.lane + 1));
-            thread.spawn(move || {
+            threads.push(thread.spawn(move || {
                 runtime.block_on(async {
                     match Lane::new(&folder, &cluster, place).await {
                         Err(error) => drop(started.send(Err(error))),
@@ -40,15 +43,22 @@ impl Lanes {
                             while let Some(step) = steps.recv().await {
                                 step(&mut lane).await;
                             }
+                            lane.client.close().await;
                         }
                     }
                 })
-            })?;
+            })?);
             lanes.push(sender);
             starts.push(start);
         }
         gather(starts).await?;
-        Ok(Lanes(lanes))
+        Ok(Lanes { lanes, threads })
+    }
+
+    /// Waits for the lanes' clients to say goodbye, so that nodes do not go on sending to them during the next run.
+    pub fn close(self) {
+        drop(self.lanes);
+        self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 
     /// Starts `step` on every lane at once. The future gives their results.
@@ -62,7 +72,7 @@ impl Lanes {
             drop(lane.send(Box::new(|lane| Box::pin(async move { drop(done.send(step(lane).await)) }))));
             result
         };
-        gather(self.0.iter().map(start).collect())
+        gather(self.lanes.iter().map(start).collect())
     }
 }
 

@@ -134,8 +134,12 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     let auditor =
         Auditor { lanes: &lanes, meeting: &meeting, streams: &streams, before: &before, tally: &tally, progress };
     let audit = auditor.audit().await;
+    let run = meeting.run;
+    drop(meeting);
+    client.close().await;
+    lanes.close();
     Ok(Report {
-        run: meeting.run,
+        run,
         part: *part,
         workload: name,
         objects,
