@@ -7,7 +7,7 @@ use lanternfall_model::{MS, Micros, SECOND};
 
 const SAVED_MAX: Micros = 10 * MS;
 /// Below this many bytes a microsecond, only the packets are paid for.
-const BUSY_RATE: u64 = 2;
+const BUSY_RATE: u64 = 1;
 
 pub struct Pacer {
     gap: Micros,
