@@ -194,7 +194,7 @@ impl Report {
             "conserved": self.audit.conserved,
             "problems": self.problems(),
             "server_cpu_s": rounded(self.server_cpu_s()),
-            "switch_cpu_s": rounded(self.counter("switch_cpu_seconds")),
+            "switch_cpu_s": rounded(self.server(metrics::SWITCH_PROCESS_CPU)),
             "client_cpu_s": rounded(self.client_cpu_s),
             "client_lag_ms": rounded(self.tally.lag_ms),
             "answered_per_core_s": self.answered_per_core_s(&total).map(f64::round),
@@ -237,7 +237,7 @@ impl Report {
         let worked_out = [
             ("worst_p99_ms", worst.unwrap_or_default()),
             ("server_cores", cores(self.server_cpu_s())),
-            ("switch_cores", cores(self.counter("switch_cpu_seconds"))),
+            ("switch_cores", cores(self.server(metrics::SWITCH_PROCESS_CPU))),
             ("driver_cores", cores(self.client_cpu_s)),
             ("max_ms", format!("{:.1}", total.max_ms())),
         ];
@@ -280,7 +280,7 @@ impl fmt::Display for Report {
             ("answers per server core-second", or_unknown(self.answered_per_core_s(&total).map(count))),
             ("handlers per second", count(self.handlers_per_s(&total))),
             ("server cores", format!("{:.2} on {measured} nodes", self.server_cpu_s() / seconds)),
-            ("of which switches", format!("{:.2}", self.counter("switch_cpu_seconds") / seconds)),
+            ("of which switch processes", format!("{:.2}", self.server(metrics::SWITCH_PROCESS_CPU) / seconds)),
             ("driver cores", format!("{:.2}", self.client_cpu_s / seconds)),
             ("driver's worst lateness", format!("{:.1} ms", self.tally.lag_ms)),
             ("server memory", HumanBytes(self.server_memory_bytes()).to_string()),

@@ -125,10 +125,9 @@ impl Page {
         }
     }
 
-    fn switch(&mut self, SwitchStatus { counters, gauges, cpu_s, process }: &SwitchStatus) {
+    fn switch(&mut self, SwitchStatus { counters, gauges, process }: &SwitchStatus) {
         self.fields(("switch_", "_total"), counters);
         self.fields(("switch_", ""), gauges);
-        self.value("lanternfall_switch_cpu_seconds_total", *cpu_s);
         let shared = ProcessUse { cpu_s: 0.0, resident_bytes: Some(0) };
         self.process("lanternfall_switch_", process.as_ref().unwrap_or(&shared));
     }

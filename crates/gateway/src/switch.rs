@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 pub struct SwitchStatus {
     pub counters: lanternfall_grid::Counters,
     pub gauges: SwitchGauges,
-    /// Of its thread, wherever that runs.
-    pub cpu_s: f64,
     /// Unless it runs in a node's process, whose figures then include it.
     pub process: Option<ProcessUse>,
 }

@@ -27,11 +27,6 @@ fn read(clock: ClockId) -> Micros {
     time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1_000
 }
 
-/// The processor time of the calling thread.
-pub fn thread_cpu_s() -> f64 {
-    read(ClockId::ThreadCPUTime) as f64 / SECOND as f64
-}
-
 pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

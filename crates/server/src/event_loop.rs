@@ -5,7 +5,7 @@
 use crate::admission::Admission;
 use crate::mailbox::{Mail, Mailer};
 use crate::net::wait_for_events;
-use crate::{clock, compiler::Compiler, disk::Lanes, port::Port};
+use crate::{clock, compiler::Compiler, disk::Lanes, port::Port, switch::Turns};
 use lanternfall_gateway::LogRing;
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap};
 use lanternfall_world::{Node, Output, Status};
@@ -34,7 +34,8 @@ pub struct EventLoop {
     pub core: Node,
     pub poll: Poll,
     pub port: Port,
-    pub switch: Option<crate::switch::Turns>,
+    /// If the node is alone on its machine. A thread of its own would cost two wake-ups on every hop.
+    pub switch: Option<Turns>,
     pub admission: Admission,
     pub mailer: Mailer,
     pub lanes: Lanes,
@@ -54,8 +55,7 @@ impl EventLoop {
             events.iter().for_each(|event| self.port.note(event));
             if let Some(switch) = &mut self.switch {
                 switch.read(&events);
-                switch.turn(clock::now());
-                self.port.expect_input(switch.connections.nodes.take_has_sent());
+                self.port.expect_input(switch.turn(clock::now()));
             }
             let has_input = self.port.has_input();
             self.port.read();
@@ -63,6 +63,7 @@ impl EventLoop {
 
             let now = clock::now();
             if !has_input && mail.is_empty() && now < self.core.deadline().min(phase_check_at) {
+                // Only the switch had work, or the port has room again.
                 self.port.flush();
                 continue;
             }

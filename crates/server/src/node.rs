@@ -5,7 +5,7 @@ use crate::disk::{Folder, Lanes};
 use crate::door::Door;
 use crate::mailbox::{Mail, Mailer};
 use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
-use crate::switch::{self, Housing};
+use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
 use lanternfall_client::{ClusterFile, ClusterNode, Options};
@@ -60,16 +60,8 @@ pub fn run(config: Config) -> Result<()> {
     }
     let (own_switch, http_listener) = bind()?;
     let poll = Poll::new()?;
-    let mut inner_switch = None;
-    match own_switch {
-        Some(listeners) if std::env::var_os("LANTERNFALL_SWITCH_THREAD").is_some() => {
-            switch::start(switch, listeners, Housing::InNode)?
-        }
-        Some(listeners) => {
-            inner_switch = Some(switch::Turns::new(switch, listeners, Housing::InNode, poll.registry())?)
-        }
-        None => {}
-    }
+    let inner_switch = own_switch.map(|listeners| Turns::new(switch, listeners, Housing::InNode, poll.registry()));
+    let inner_switch = inner_switch.transpose()?;
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;
 

@@ -60,6 +60,7 @@ impl Port {
         }
     }
 
+    /// For a switch on the same thread, whose writes the poller has not reported yet.
     pub fn expect_input(&mut self, is_expected: bool) {
         self.is_readable |= is_expected && self.stream.is_some();
     }

@@ -1,4 +1,5 @@
-//! A machine's switch on real sockets: one thread around `lanternfall_grid::Switch`, which never blocks.
+//! A machine's switch on real sockets, around `lanternfall_grid::Switch`. It never blocks. It has a process of its own, or,
+//! where a node is alone on its machine, takes turns with that node's core.
 //!
 //! Callers start in the `lobby`, and become `machines`, `clients` or `nodes`. A turn reads every socket that has input,
 //! then the clock, hands it all to the grid, steps that, and writes once to each socket. The switch keeps nothing on disk.
@@ -85,7 +86,9 @@ pub fn run(config: Config) -> Result<()> {
     crate::raise_open_files()?;
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
-    start(&config, config.bind()?, Housing::OwnProcess)?;
+    let poll = mio::Poll::new()?;
+    let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess, poll.registry())?;
+    crate::spawn_essential("switch", move || turns.run(poll).expect("the switch's poller failed"))?;
     tracing::info!(cluster = config.credentials.cluster_id(), config.address, listen = %config.listen, "started");
     crate::announce_ready();
 
@@ -97,10 +100,4 @@ pub fn run(config: Config) -> Result<()> {
     }
     tracing::info!("stopping");
     Ok(())
-}
-
-pub(crate) fn start(config: &Config, listeners: Listeners, housing: Housing) -> Result<()> {
-    let poll = mio::Poll::new()?;
-    let mut turns = Turns::new(config, listeners, housing, poll.registry())?;
-    Ok(crate::spawn_essential("switch", move || turns.run(poll).expect("the switch's poller failed"))?)
 }

@@ -1,4 +1,4 @@
-//! The switch's thread, and what its parts share.
+//! The switch's turns, and what its parts share.
 
 use super::clients::Clients;
 use super::lobby::{Caller, Lobby};
@@ -147,8 +147,8 @@ impl Turns {
         self.connections.flush();
     }
 
-    /// `now` must have been read after the input was.
-    pub fn turn(&mut self, now: Micros) {
+    /// `now` must have been read after the input was. Says whether any node was given a batch.
+    pub fn turn(&mut self, now: Micros) -> bool {
         self.connections.nodes.deliver(now, &mut self.grid);
         if self.reviewed != self.grid.map().version {
             self.reviewed = self.grid.map().version;
@@ -166,6 +166,7 @@ impl Turns {
         self.connections.machines.tend(now, &mut self.grid, &mut self.context);
         self.connections.flush();
         self.lobby.tend(now, &mut self.context);
+        self.connections.nodes.take_has_sent()
     }
 
     fn welcome(&mut self, now: Micros, mut stream: Stream, caller: Caller) -> Result<(), (Box<Stream>, Error)> {
@@ -202,7 +203,7 @@ impl Turns {
         let Connections { machines, clients, nodes } = &self.connections;
         let gauges = SwitchGauges { machines: machines.link_count(), clients: clients.count(), nodes: nodes.count() };
         let process = (self.housing == Housing::OwnProcess).then(ProcessUse::read);
-        let status = SwitchStatus { counters: self.grid.counters(), gauges, cpu_s: clock::thread_cpu_s(), process };
+        let status = SwitchStatus { counters: self.grid.counters(), gauges, process };
         Answer { proof: self.context.door.prove(Side::Switch, challenge), clock: now, status }
     }
 }
