@@ -11,17 +11,25 @@ use std::sync::Arc;
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
 const REACH: usize = 64;
 
-/// Adds a node, and returns its id. The same two addresses get the same id again.
+/// Adds a node, and returns its id. It is known by its HTTP address, and gets the same id again.
 pub fn join(map: &mut ShardMap, mut node: NodeInfo) -> Result<NodeId, Error> {
-    let http_port = |node: &NodeInfo| node.http.rsplit(':').next().map(str::to_owned);
-    let mut siblings = map.nodes.iter().filter(|known| known.address == node.address);
-    if let Some(known) = siblings.clone().find(|known| http_port(known) == http_port(&node)) {
+    // The scheme changes when TLS is turned on.
+    fn http_address(node: &NodeInfo) -> &str {
+        node.http.split_once("://").map_or(&node.http, |(_, address)| address)
+    }
+    if let Some(known) = map.nodes.iter().find(|known| http_address(known) == http_address(&node)) {
+        if known.address != node.address {
+            let NodeInfo { id, http, address, .. } = known;
+            return Err(
+                Code::Conflict.because(format!("{http} is node {id}, whose binary address must stay {address}"))
+            );
+        }
         if map.plan.draining.contains(&known.id) {
             return Err(Code::Conflict.because(format!("node {} at {} is being drained", known.id, node.address)));
         }
         return Ok(known.id);
     }
-    let sibling = siblings.next();
+    let sibling = map.nodes.iter().find(|known| known.address == node.address);
     if let Some(NodeInfo { address, machine, zone, .. }) = sibling
         && (machine, zone) != (&node.machine, &node.zone)
     {

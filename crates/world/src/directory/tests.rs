@@ -5,7 +5,7 @@ use lanternfall_model::{NodeInfo, Set, VOTERS};
 
 fn node(id: NodeId, machine: u32, zone: u32) -> NodeInfo {
     let (machine, zone) = (format!("m{machine}"), format!("z{zone}"));
-    NodeInfo { id, address: format!("n{id}:1"), http: String::new(), machine, zone, cell: 0 }
+    NodeInfo { id, address: format!("n{id}:1"), http: format!("http://n{id}:2"), machine, zone, cell: 0 }
 }
 
 /// Runs the director for `rounds` reports, and returns how many maps it made.
@@ -94,6 +94,7 @@ fn machines_that_join_keep_to_few_partners_and_get_rows_within_their_zones() {
         (0..16).for_each(|at| _ = join(&mut map, sibling(first + at % 4, at / 4)).unwrap());
     }
     assert_eq!(join(&mut map, sibling(0, 1)), Ok(9));
+    assert!(join(&mut map, NodeInfo { address: "m0:2".into(), ..sibling(0, 1) }).is_err());
     assert!(join(&mut map, NodeInfo { zone: "elsewhere".into(), ..sibling(0, 9) }).is_err());
     direct(&mut map, 400, |_| 0);
 
