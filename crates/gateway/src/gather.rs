@@ -1,27 +1,20 @@
 //! Asks every node about itself, for the cluster's overview, logs and usage.
 //!
-//! Nothing is exchanged until someone asks. In a large cluster the nodes are split into about √N groups, and one
-//! member asks the rest of each and merges their answers, so no node opens more than about 2√N connections.
+//! Nothing is exchanged until someone asks, and the questions ride the grid, so none opens a connection. In a large
+//! cluster the nodes are split into about √N groups, and one member asks the rest of each and merges their answers, so
+//! that no node takes in more than about 2√N pages of a log.
 
 use crate::Gateway;
-use crate::caller::Caller;
 use crate::cluster::NodeLoad;
-use crate::failure::Answer;
 use crate::log_ring::{Cursor, Entry, Filter};
-use axum::Json;
-use axum::body::Body;
-use axum::http::{Request, header};
 use futures_util::future::join_all;
-use http_body_util::BodyExt;
-use hyper_util::rt::TokioIo;
-use lanternfall_client::{ClusterFile, transport::Dialer};
-use lanternfall_model::{Code, Error, Name, NodeId, Role, ShardMap};
+use lanternfall_model::{Code, Error, Name, NodeId};
 use lanternfall_world::ScriptUse;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
-use tokio::{sync::Semaphore, time::timeout};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
 
-pub const PATH: &str = "/internal/gather";
 /// A node that takes longer counts as down.
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 const GROUP_TIMEOUT: Duration = Duration::from_millis(1_200);
@@ -80,50 +73,64 @@ struct Errand {
     nodes: Vec<NodeId>,
 }
 
+/// Another gateway's errand for this one, in JSON, as is the answer.
+pub struct Inquiry {
+    pub question: String,
+    pub reply: Box<dyn FnOnce(Result<String, Error>) + Send>,
+}
+
 pub struct Gatherer {
-    dialer: Dialer,
     places: Semaphore,
 }
 
-impl Gatherer {
-    pub fn new(cluster: &ClusterFile) -> Result<Gatherer, Error> {
-        Ok(Gatherer { dialer: Dialer::new(cluster.ca.as_deref())?, places: Semaphore::new(GATHERS_AT_ONCE) })
+impl Default for Gatherer {
+    fn default() -> Gatherer {
+        Gatherer { places: Semaphore::new(GATHERS_AT_ONCE) }
     }
 }
 
-pub async fn answer_peer(caller: Caller, body: Body) -> Answer<Json<Gathered>> {
-    caller.require(Role::Operator, "ask nodes about themselves")?;
-    let Errand { question, nodes } = caller.json(body).await?;
-    Ok(Json(caller.gateway.ask_each(&*caller.gateway.map().await?, &question, &nodes).await))
+pub async fn answer_inquiries(gateway: Arc<Gateway>, mut inquiries: mpsc::Receiver<Inquiry>) {
+    while let Some(Inquiry { question, reply }) = inquiries.recv().await {
+        let gateway = gateway.clone();
+        tokio::spawn(async move {
+            reply(match serde_json::from_str(&question) {
+                Ok(Errand { question, nodes }) => Ok(to_json(&gateway.ask_each(&question, &nodes).await)),
+                Err(cause) => Err(Code::Invalid.because(format!("malformed question: {cause}"))),
+            })
+        });
+    }
+}
+
+fn to_json(message: &impl Serialize) -> String {
+    serde_json::to_string(message).expect("every key is a name or a number")
 }
 
 impl Gateway {
     pub async fn gather(&self, question: &Question) -> Result<Gathered, Error> {
         let busy = |_| Code::Overloaded.because("this node is already asking the cluster too many questions");
         let _place = self.gatherer.places.try_acquire().map_err(busy)?;
-        let map = &*self.map().await?;
-        let nodes: Vec<NodeId> = map.nodes.iter().map(|node| node.id).collect();
+        let nodes: Vec<NodeId> = self.map().await?.nodes.iter().map(|node| node.id).collect();
         if nodes.len() <= NODES_ASKED_DIRECTLY {
-            return Ok(self.ask_each(map, question, &nodes).await);
+            return Ok(self.ask_each(question, &nodes).await);
         }
-        let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(map, question, group));
+        let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(question, group));
         Ok(Gathered::merge(join_all(groups).await, question))
     }
 
-    async fn ask_group(&self, map: &ShardMap, question: &Question, group: &[NodeId]) -> Gathered {
+    async fn ask_group(&self, question: &Question, group: &[NodeId]) -> Gathered {
         let delegate = group[self.config.node as usize % group.len()];
-        match timeout(GROUP_TIMEOUT, self.send_errand(map, delegate, question, group)).await {
+        match timeout(GROUP_TIMEOUT, self.send_errand(delegate, question, group)).await {
             Ok(Some(gathered)) => gathered,
-            _ => self.ask_each(map, question, group).await,
+            _ => self.ask_each(question, group).await,
         }
     }
 
-    async fn ask_each(&self, map: &ShardMap, question: &Question, nodes: &[NodeId]) -> Gathered {
+    async fn ask_each(&self, question: &Question, nodes: &[NodeId]) -> Gathered {
         let answers = nodes.iter().map(|&node| async move {
             let answer = async {
                 match node == self.config.node {
                     true => self.answer(question).await.ok(),
-                    false => self.send_errand(map, node, question, &[node]).await,
+                    false => self.send_errand(node, question, &[node]).await,
                 }
             };
             let answer = timeout(NODE_TIMEOUT, answer).await.ok().flatten();
@@ -149,22 +156,12 @@ impl Gateway {
         Ok(own)
     }
 
-    async fn send_errand(&self, map: &ShardMap, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
-        let host = map.node(to)?.http.split_once("://")?.1.trim_end_matches('/');
+    async fn send_errand(&self, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
         let mut question = question.clone();
         if let Question::Logs { after: Some(after), .. } = &mut question {
             after.retain(|node, _| nodes.contains(node));
         }
-        let request = Request::post(PATH)
-            .header(header::HOST, host)
-            .header(header::AUTHORIZATION, format!("Bearer {}", self.config.cluster.token))
-            .header(header::CONNECTION, "close")
-            .body(serde_json::to_string(&Errand { question, nodes: nodes.to_vec() }).ok()?)
-            .ok()?;
-        let stream = self.gatherer.dialer.dial(self.config.via.get(host).map_or(host, String::as_str)).await.ok()?;
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.ok()?;
-        let exchange = async move { sender.send_request(request).await?.into_body().collect().await };
-        let (body, _) = tokio::join!(exchange, connection);
-        serde_json::from_slice(&body.ok()?.to_bytes()).ok()
+        let errand = to_json(&Errand { question, nodes: nodes.to_vec() });
+        serde_json::from_str(&self.client.inquire(to, errand).await.ok()?).ok()
     }
 }

@@ -24,6 +24,7 @@ mod uploads;
 mod views;
 mod watch;
 
+pub use gather::Inquiry;
 pub use log_ring::LogRing;
 pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
@@ -33,6 +34,7 @@ use lanternfall_client::{Client, ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
 use lanternfall_world::Status;
 use std::{io, sync::Arc, time::Duration};
+use tokio::sync::mpsc::Receiver;
 
 /// What the gateway needs from the node that it runs in.
 pub trait LocalNode: Send + Sync + 'static {
@@ -88,7 +90,7 @@ impl Gateway {
 }
 
 /// Serves for ever, on any tokio runtime with I/O and time.
-pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Result<()> {
+pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: Receiver<Inquiry>) -> io::Result<()> {
     let (home, machine) = (Some(config.node), config.cluster.nodes.first().map(|own| own.address.clone()));
     let mut options = Options { home, machine, via: config.via.clone(), ..Options::default() };
     options.grid.uplink_packets_per_s = LOCAL_PACKETS_PER_S;
@@ -102,7 +104,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
     };
     let tls = config.tls.clone();
     let gateway = Gateway {
-        gatherer: gather::Gatherer::new(&config.cluster).map_err(io::Error::other)?,
+        gatherer: Default::default(),
         overview: Default::default(),
         latency: Default::default(),
         errors: Default::default(),
@@ -111,5 +113,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config) -> io::Resul
         config,
         client,
     };
-    listen::accept_for_ever(listener, tls, routes::router(Arc::new(gateway))).await
+    let gateway = Arc::new(gateway);
+    tokio::spawn(gather::answer_inquiries(gateway.clone(), inquiries));
+    listen::accept_for_ever(listener, tls, routes::router(gateway)).await
 }

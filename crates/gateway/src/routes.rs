@@ -1,7 +1,7 @@
 //! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
 
 use crate::failure::Failure;
-use crate::{Gateway, Shared, bulk, cluster, gather, keys, logs, metrics, objects, register, scripts, watch};
+use crate::{Gateway, Shared, bulk, cluster, keys, logs, metrics, objects, register, scripts, watch};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
@@ -40,7 +40,6 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/nodes", get(cluster::nodes))
         .route("/v1/cluster", get(cluster::overview))
         .route("/v1/cluster/nodes/{node}/drain", post(cluster::drain))
-        .route(gather::PATH, post(gather::answer_peer))
         .route("/metrics", get(metrics::scrape))
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))

@@ -49,6 +49,11 @@ pub enum ToNode {
     },
     /// Asks for a `NewOwner` whenever this node hears of one, until the connection closes.
     WantNews,
+    /// An operator's question for the node's gateway, about the node itself. The answer is `Told`.
+    Inquire {
+        number: u64,
+        question: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +96,10 @@ pub enum ToClient {
     Peeked {
         number: u64,
         outcome: Outcome,
+    },
+    Told {
+        number: u64,
+        answer: Result<String, Error>,
     },
     /// `node` has taken the shard over. The map's version is the sender's.
     NewOwner {

@@ -6,9 +6,9 @@ use crate::admission::Admission;
 use crate::mailbox::{Mail, Mailer};
 use crate::net::wait_for_events;
 use crate::{clock, compiler::Compiler, disk::Lanes, port::Port, switch::Turns};
-use lanternfall_gateway::LogRing;
-use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap};
-use lanternfall_world::{Node, Output, Status};
+use lanternfall_gateway::{Inquiry, LogRing};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap, protocol::ToClient, wire};
+use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -41,6 +41,7 @@ pub struct EventLoop {
     pub lanes: Lanes,
     pub compiler: Compiler,
     pub logs: Arc<LogRing>,
+    pub inquiries: tokio::sync::mpsc::Sender<Inquiry>,
     pub map_keeper: mpsc::Sender<Arc<ShardMap>>,
 }
 
@@ -73,6 +74,7 @@ impl EventLoop {
                     Mail::Disk(done) => self.core.handle_disk_done(done),
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
                     Mail::Attached(socket) => self.port.adopt(socket, self.core.map())?,
+                    Mail::ToClient(client, frame) => self.port.commands.send_to_client(client, &frame),
                     Mail::WantStatus(asker) => {
                         let mut status = self.core.status();
                         status.gauges.longest_turn_us = longest_turn;
@@ -114,6 +116,7 @@ impl EventLoop {
             match output {
                 Output::Disk(job) => self.lanes.submit(job),
                 Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
+                Output::Inquiry { client, number, question } => self.inquire(client, number, question),
                 Output::Log(line) => self.logs.push(line),
                 Output::Note(note) => tracing::warn!("{note}"),
                 Output::Map(map) => self.adopt_map(map),
@@ -121,6 +124,13 @@ impl EventLoop {
             }
         }
         self.port.flush();
+    }
+
+    /// A gateway that is too far behind stays silent, as if it were down.
+    fn inquire(&self, client: ClientId, number: u64, question: String) {
+        let mailer = self.mailer.clone();
+        let reply = move |answer| mailer.send(Mail::ToClient(client, wire::encode(&ToClient::Told { number, answer })));
+        drop(self.inquiries.try_send(Inquiry { question, reply: Box::new(reply) }));
     }
 
     fn adopt_map(&mut self, map: Arc<ShardMap>) {

@@ -2,7 +2,7 @@
 
 use lanternfall_model::Error;
 use lanternfall_script::Script;
-use lanternfall_world::{DiskDone, Status};
+use lanternfall_world::{ClientId, DiskDone, Status};
 use std::mem;
 use std::sync::{Arc, Mutex};
 
@@ -14,6 +14,8 @@ pub enum Mail {
     },
     /// A connection that the switch has accepted.
     Attached(socket2::Socket),
+    /// A frame from the gateway.
+    ToClient(ClientId, Vec<u8>),
     WantStatus(tokio::sync::oneshot::Sender<Status>),
     /// Hand the shards over, and stop.
     Retire,

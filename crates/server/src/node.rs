@@ -9,16 +9,17 @@ use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
 use lanternfall_client::{ClusterFile, ClusterNode, Options};
-use lanternfall_gateway::{LocalNode, LogRing, SwitchStatus};
+use lanternfall_gateway::{Inquiry, LocalNode, LogRing, SwitchStatus};
 use lanternfall_world::{Node, Status};
 use mio::{Poll, Token, Waker};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::{io, mem::ManuallyDrop, path::PathBuf, process::Command, sync::Arc};
-use tokio::{runtime, sync::oneshot};
+use tokio::{runtime, sync::mpsc, sync::oneshot};
 
 const MAIL: Token = Token(0);
 const PORT: Token = Token(1);
+const INQUIRIES_WAITING: usize = 1_024;
 const BLOCKING_THREADS: usize = 8;
 
 pub struct Config {
@@ -90,7 +91,7 @@ pub fn run(config: Config) -> Result<()> {
         tls: tls.as_ref().map(|tls| tls.http.clone()),
         via: switch.via.clone().into_iter().chain([(switch.address.clone(), own_address(switch.listen))]).collect(),
     };
-    start_gateway(http_listener, gateway)?;
+    let inquiries = start_gateway(http_listener, gateway)?;
     let port = Port::start(switch.door(), node, layout, poll.registry().try_clone()?, PORT, mailer.clone())?;
     // Never dropped: freeing a large world piece by piece would only delay the exit.
     let mut event_loop = ManuallyDrop::new(EventLoop {
@@ -104,6 +105,7 @@ pub fn run(config: Config) -> Result<()> {
         compiler: Compiler::start(config.compiler, &mailer)?,
         mailer,
         logs,
+        inquiries,
         map_keeper: start_map_keeper(folder)?,
     });
     Ok(event_loop.run()?)
@@ -143,10 +145,12 @@ fn watch_signals(mailer: Mailer) -> io::Result<()> {
     })
 }
 
-fn start_gateway(listener: TcpListener, config: lanternfall_gateway::Config) -> io::Result<()> {
+fn start_gateway(listener: TcpListener, config: lanternfall_gateway::Config) -> io::Result<mpsc::Sender<Inquiry>> {
+    let (inquirer, inquiries) = mpsc::channel(INQUIRIES_WAITING);
     let runtime = runtime::Builder::new_current_thread().enable_all().max_blocking_threads(BLOCKING_THREADS).build()?;
-    let serve = move || runtime.block_on(lanternfall_gateway::serve(listener, config)).expect("the HTTP API failed");
-    spawn_essential("http", serve)
+    let serve =
+        move || runtime.block_on(lanternfall_gateway::serve(listener, config, inquiries)).expect("the HTTP API failed");
+    spawn_essential("http", serve).map(|()| inquirer)
 }
 
 struct Local {

@@ -52,6 +52,12 @@ pub enum Output {
         name: Name,
         source: String,
     },
+    /// For the gateway. The driver sends the client the answer, as `ToClient::Told`.
+    Inquiry {
+        client: ClientId,
+        number: u64,
+        question: String,
+    },
     Log(LogLine),
     /// Something for the operator's log, such as damage found on the disk.
     Note(String),

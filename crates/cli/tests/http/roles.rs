@@ -118,7 +118,6 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("o", "GET /v1/tokens", json!({}), on(MAP_OBJECT, Op::Admin(Box::new(list))));
     row("o", "GET /v1/cluster", json!({}), None);
     row("o", "GET /metrics", json!({}), None);
-    row("o", "POST /internal/gather", json!({ "question": "Load", "nodes": [] }), None);
     table
 }
 
@@ -235,4 +234,17 @@ async fn a_revoked_token_is_refused_everywhere_and_after_a_restart() {
     assert_eq!(Client::connect(&cluster.file.with_token(revoked)).await.err().unwrap().code, Code::Denied);
     let nodes_own = Visitor::operator(&cluster, 1).send("DELETE /v1/tokens/0000000000000001", "");
     assert_eq!(nodes_own.failure(), (400, "invalid"));
+}
+
+#[tokio::test]
+async fn only_an_operator_asks_a_node_about_itself() {
+    let cluster = Cluster::start(4);
+    for role in ["operator", "game", "creator"] {
+        let made = cluster.ok(1, "POST", "/v1/tokens", json!({ "role": role, "name": "cy" }));
+        let client = Client::connect(&cluster.file.with_token(made["token"].as_str().unwrap())).await.unwrap();
+        match client.inquire(3, json!({ "question": "Load", "nodes": [3] }).to_string()).await {
+            Ok(answer) => assert!(role == "operator" && answer.contains(r#""id":3"#), "{role} got {answer}"),
+            Err(error) => assert!(role != "operator" && error.code == Code::Denied, "{role} got {error}"),
+        }
+    }
 }

@@ -88,6 +88,8 @@ pub enum Command {
     Unfollow(Name, Arc<Feed>),
     Announce(Name, Vec<Name>),
     OwnerOf(Name, oneshot::Sender<NodeId>),
+    Inquire(u64, NodeId, String, oneshot::Sender<Result<String, Error>>),
+    EndInquiry(u64),
     Dialled(StationId, Result<Box<Opened>, Error>),
     Packet(LinkId, Vec<u8>),
     Closed(LinkId),
@@ -104,6 +106,7 @@ pub struct Driver {
     /// By the tag that the session knows them by.
     waiters: Slab<Waiter>,
     key_waiters: Map<u64, oneshot::Sender<Key>>,
+    inquirers: Map<u64, oneshot::Sender<Result<String, Error>>>,
     audiences: Audiences,
     /// Why machines are turning this client away, if they are.
     rejection: Option<Error>,
@@ -125,6 +128,7 @@ impl Driver {
             started: Instant::now(),
             waiters: Slab::new(),
             key_waiters: Map::default(),
+            inquirers: Map::default(),
             audiences: Audiences::default(),
             rejection: None,
             is_finishing: false,
@@ -211,6 +215,14 @@ impl Driver {
             Command::Unfollow(id, feed) => self.audiences.leave(session, id, &feed),
             Command::Announce(region, ids) => session.announce(&region, ids),
             Command::OwnerOf(id, asker) => _ = asker.send(session.owner_of(&id)),
+            Command::Inquire(number, node, question, inquirer) => {
+                self.inquirers.insert(number, inquirer);
+                session.inquire(number, node, question);
+            }
+            Command::EndInquiry(number) => {
+                self.inquirers.remove(&number);
+                session.end_inquiry(number);
+            }
             Command::Dialled(machine, Ok(opened)) => {
                 self.rejection = None;
                 self.endpoint.link_opened(now, self.links.adopt(*opened), machine);
@@ -273,6 +285,7 @@ impl Driver {
                     self.audiences.tell(Update::View { id, version, object: object.map(Arc::from) });
                 }
                 Event::Emit { id, name, data } => self.audiences.tell(Update::Emit { id, name, data }),
+                Event::Told { number, answer } => _ = self.inquirers.remove(&number).map(|it| it.send(answer)),
                 Event::Interrupted { id } => self.audiences.tell(Update::Missed { id }),
             }
         }

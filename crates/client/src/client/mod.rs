@@ -267,6 +267,23 @@ impl Client {
         }
     }
 
+    /// How one node's gateway asks another's about its node. Only operators may, and the texts are no public interface.
+    #[doc(hidden)]
+    pub async fn inquire(&self, node: NodeId, question: String) -> Result<String, Error> {
+        /// Posts the end however the future ends.
+        struct Inquiry<'a>(&'a Mailbox<Command>, u64);
+        impl Drop for Inquiry<'_> {
+            fn drop(&mut self) {
+                self.0.post(Command::EndInquiry(self.1));
+            }
+        }
+        let inquiry = Inquiry(&self.shared.mailbox, getrandom::u64().expect("the system has randomness"));
+        let (inquirer, answer) = oneshot::channel();
+        self.shared.mailbox.post(Command::Inquire(inquiry.1, node, question, inquirer));
+        let answer = tokio::time::timeout(Duration::from_millis(self.timeout_ms.into()), answer).await;
+        answer.ok().and_then(Result::ok).ok_or_else(|| Code::Timeout.because(format!("node {node} did not answer")))?
+    }
+
     /// The object's views and emits. More objects can be added to the same stream.
     pub fn follow(&self, id: &str) -> Following {
         let following = Following::new(self.clone());

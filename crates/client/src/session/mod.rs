@@ -3,6 +3,7 @@
 //! Work is kept by shard, in a `Lane`, so that a shard without an owner fills and delays only its own queue.
 
 mod follows;
+mod inquiries;
 mod lane;
 mod news;
 mod outbox;
@@ -61,6 +62,8 @@ pub enum Event {
     Emit { id: Name, name: Name, data: Packed },
     /// Following broke off and is being resumed. Views catch up, but emits may have been missed.
     Interrupted { id: Name },
+    /// The answer to an `inquire`, perhaps more than once.
+    Told { number: u64, answer: Result<String, Error> },
 }
 
 /// A made key whose time the session fills in when it first sends the call.
@@ -84,6 +87,7 @@ pub struct Session {
     informants: Informants,
     reports: Reports,
     peeks: Peeks,
+    inquiries: inquiries::Inquiries,
     marks: Marks,
     overlaps: Overlaps,
     outbox: Outbox,
@@ -107,6 +111,7 @@ impl Session {
             follow_count: 0,
             informants: Informants::default(),
             reports: Reports::default(),
+            inquiries: Default::default(),
             marks: Marks::default(),
             overlaps: Overlaps::default(),
             outbox: Outbox::default(),
@@ -212,6 +217,15 @@ impl Session {
         for ids in ids.chunks(IDS_PER_MESSAGE) {
             self.outbox.put(owner, &ToNode::Announce { ids: ids.to_vec() });
         }
+    }
+
+    /// The question is repeated after each reset, until `end_inquiry`.
+    pub fn inquire(&mut self, number: u64, node: NodeId, question: String) {
+        self.inquiries.ask(number, node, question, &mut self.outbox);
+    }
+
+    pub fn end_inquiry(&mut self, number: u64) {
+        self.inquiries.forget(number);
     }
 
     pub fn step(&mut self, now: Micros) {

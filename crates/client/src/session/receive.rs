@@ -19,6 +19,7 @@ impl Session {
     /// Frames to and from these nodes may have been lost, and the nodes have forgotten what the session follows.
     pub fn handle_reset(&mut self, now: Micros, is_reset: impl Fn(NodeId) -> bool) {
         self.peeks.handle_reset(now, &is_reset);
+        self.inquiries.handle_reset(&is_reset, &mut self.outbox);
         self.informants.handle_reset(now, &is_reset);
         for shard in 0..self.lanes.len() as ShardId {
             if is_reset(self.routes.route(shard).node) {
@@ -71,6 +72,7 @@ impl Session {
                     self.events.push_back(Event::Emit { id, name, data });
                 }
             }
+            ToClient::Told { number, answer } => self.events.push_back(Event::Told { number, answer }),
             ToClient::Peeked { number, outcome } => {
                 if let Some(asked) = self.peeks.answer(number, from, outcome.is_ok()) {
                     self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);

@@ -489,6 +489,8 @@ impl Cluster {
                     self.map = map;
                 }
             }
+            // A simulated node has no gateway.
+            Output::Inquiry { .. } => {}
             Output::Note(note) => self.tell(format!("node {node} notes: {note}")),
         }
     }

@@ -113,6 +113,13 @@ impl Node {
             }
             ToNode::Locate { shard } => self.locate(client, shard),
             ToNode::WantNews => _ = self.clients.listeners.insert(client),
+            ToNode::Inquire { number, question } if holder.role == Role::Operator => {
+                self.cx.link.outputs.push_back(crate::Output::Inquiry { client, number, question });
+            }
+            ToNode::Inquire { number, .. } => {
+                let answer = Err(Code::Denied.because("only an operator can ask nodes about themselves"));
+                self.cx.link.send_to_client(client, &ToClient::Told { number, answer });
+            }
             ToNode::WantMap if !self.clients.given_map.insert(client) => {}
             ToNode::WantMap => self.cx.link.send_to_client(client, &ToClient::Map(self.map().clone())),
             ToNode::Follow { shard, reign, ids } => {
