@@ -9,7 +9,7 @@ use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::*;
-use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_sim::cluster::{Crash, node_on};
 use lanternfall_sim::{Cluster, Setup};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -94,15 +94,21 @@ pub struct SimWorld {
     prints: Vec<(usize, String)>,
 }
 
+/// All nodes share one switch, since links between machines would make virtual time several times dearer. A test's
+/// faults act on nodes, so it sees no difference.
+fn node(id: NodeId) -> NodeInfo {
+    node_on(id, 1)
+}
+
 fn lay_out(apart: &[Name]) -> ShardMap {
-    let mut map = ShardMap::founding((1..=SHARED_NODES).map(node_info).collect(), 1);
+    let mut map = ShardMap::founding((1..=SHARED_NODES).map(node).collect(), 1);
     // The directory must leave this layout alone.
     map.plan = Default::default();
     for region in apart {
         let slot = slot_of(region);
         let (first_node, around) = (map.nodes.len() as NodeId + 1, map.shard_at(slot).members.clone());
         let members: Vec<_> = (first_node..).take(VOTERS).collect();
-        map.nodes.extend(members.iter().copied().map(node_info));
+        map.nodes.extend(members.iter().copied().map(node));
         if slot < map.last_slot(slot) {
             map.shards.push(ShardInfo { id: 0, first_slot: slot + 1, members: around });
         }
