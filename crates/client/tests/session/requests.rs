@@ -70,6 +70,21 @@ fn a_new_owner_is_found_within_100_ms_while_the_old_one_is_paused() {
 }
 
 #[test]
+fn news_of_a_new_owner_spares_the_wait_for_silence() {
+    let mut stage = warm();
+    let (shard, old_owner) = (stage.map.shard_of("a").id, stage.shard("a").owner);
+    stage.paused.insert(old_owner);
+    let tag = stage.submit(event("a", "touch"));
+    stage.run(10 * MS);
+    stage.fail_over("a");
+    let node = stage.shard("a").owner;
+    stage.tell(node % 5 + 1, ToClient::NewOwner { shard, node, reign: 2, map_version: 1 });
+    stage.run(5 * MS);
+    assert_eq!(stage.code(tag), None);
+    assert!(stage.sent.iter().all(|(to, _)| [old_owner, node].contains(to)), "no member was probed");
+}
+
+#[test]
 fn an_answer_from_an_older_reign_is_ignored() {
     let mut stage = warm();
     let (shard, old_owner) = (stage.map.shard_of("a").id, stage.shard("a").owner);

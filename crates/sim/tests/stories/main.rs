@@ -4,6 +4,7 @@ mod backup;
 mod capacities;
 mod failover;
 mod fuzz;
+mod grid;
 mod growth;
 mod order;
 mod overload;
