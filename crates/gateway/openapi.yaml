@@ -191,6 +191,16 @@ paths:
           description: Saved.
           content: { application/json: { schema: { type: object, required: [version], properties: { version: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/key:
+    get:
+      operationId: makeKey
+      summary: A brief idempotency key, for a change in this object's region.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: The key.
+          content: { application/json: { schema: { type: object, required: [key], properties: { key: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/owner:
     get:
       operationId: getOwner
@@ -537,7 +547,7 @@ components:
     key:
       name: Idempotency-Key
       in: header
-      description: Any string, remembered for 24 hours. Without one, the node makes one and returns it in this header.
+      description: Any string, remembered for 24 hours. Without one, the node makes one and returns it in this header, unless an event succeeds and changes nothing.
       schema: { type: string }
     timeout: { name: timeout_ms, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 5000 } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000 } }

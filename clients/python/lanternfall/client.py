@@ -3,13 +3,13 @@
 import json
 import os
 import ssl
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
 
-from .transport import Transport
+from .keys import BriefKeys, lasting_key
+from .transport import FIRST_ATTEMPT_S, Transport
 from .values import Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
 
 
@@ -39,6 +39,7 @@ class Client:
     ) -> None:
         self._transport = Transport(nodes, token, tls)
         self._timeout_s = timeout_s
+        self._keys = BriefKeys(self._fetch_key)
 
     @classmethod
     def from_cluster_file(
@@ -96,7 +97,7 @@ class Client:
     ) -> int:
         """Makes an object and returns its version."""
         body = _present(script=script, state=state, items=items, creator=creator)
-        return int(self._change("PUT", _path("/v1/objects/{}", id), body, key)["version"])
+        return int(self._change("PUT", _path("/v1/objects/{}", id), body, key, id)["version"])
 
     def get(self, id: str, *, max_age_ms: int | None = None, min_version: int | None = None) -> Object:
         """Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0."""
@@ -116,10 +117,10 @@ class Client:
     ) -> int:
         """Changes fields and returns the new version. Setting None removes a field. Only operators mint and burn."""
         body = _present(set=set, add=add, if_version=if_version, mint=mint, burn=burn)
-        return int(self._change("PATCH", _path("/v1/objects/{}", id), body, key)["version"])
+        return int(self._change("PATCH", _path("/v1/objects/{}", id), body, key, id)["version"])
 
     def delete(self, id: str, *, key: str | None = None) -> None:
-        self._change("DELETE", _path("/v1/objects/{}", id), None, key)
+        self._change("DELETE", _path("/v1/objects/{}", id), None, key, id)
 
     def send(
         self,
@@ -133,14 +134,14 @@ class Client:
     ) -> Reply:
         """Runs one of the object's handlers."""
         body = _present(args=args, avatar=avatar, offer=offer and {"give": offer.give, "want": offer.want})
-        return Reply.from_json(self._change("POST", _path("/v1/objects/{}/events/{}", id, event), body, key))
+        return Reply.from_json(self._change("POST", _path("/v1/objects/{}/events/{}", id, event), body, key, id))
 
     def transfer(
         self, from_id: str, to_id: str, give: Items, *, take: Items | None = None, key: str | None = None
     ) -> tuple[int, int]:
         """Moves items, all or nothing, and returns both objects' new versions."""
         body = {"from": from_id, "to": to_id, **_present(give=give, take=take)}
-        answer = self._change("POST", "/v1/transfers", body, key)
+        answer = self._change("POST", "/v1/transfers", body, key, from_id)
         return answer["from_version"], answer["to_version"]
 
     def transfers(self, id: str, *, limit: int | None = None) -> list[Transfer]:
@@ -183,8 +184,15 @@ class Client:
     def _read(self, path: str, **query: Any) -> Any:
         return self._transport.request("GET", path, _present(**query), None, None, self._timeout_s)
 
-    def _change(self, method: str, path: str, body: Mapping[str, Any] | bytes | None, key: str | None) -> Any:
+    def _fetch_key(self, id: str) -> str:
+        timeout_s = min(FIRST_ATTEMPT_S, self._timeout_s / 4)
+        return str(self._transport.request("GET", _path("/v1/objects/{}/key", id), {}, None, None, timeout_s)["key"])
+
+    def _change(
+        self, method: str, path: str, body: Mapping[str, Any] | bytes | None, key: str | None, id: str | None = None
+    ) -> Any:
         if isinstance(body, Mapping):
             body = json.dumps(body, allow_nan=False, default=_plain).encode()
-        key = uuid.uuid4().hex if key is None else key
+        if key is None:
+            key = lasting_key() if id is None else self._keys.make(id)
         return self._transport.request(method, path, {}, body, key, self._timeout_s)

@@ -8,7 +8,7 @@ Items = Mapping[str, int]
 
 
 class LanternfallError(Exception):
-    """A request failed. After `timeout` a change may still apply, once: send it again with `key` to learn."""
+    """A request failed. After `timeout` a change may still apply, once: resend it soon with `key` to learn."""
 
     def __init__(self, code: str, message: str, key: str | None = None) -> None:
         super().__init__(code, message, key)

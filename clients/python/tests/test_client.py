@@ -109,6 +109,18 @@ class HealthyCluster(unittest.TestCase):
         self.client.send("tower:bell", "ring", {"times": 3})
         self.assertEqual(next(one for one in updates if isinstance(one, Emit)), Emit("rang", {"times": 3}))
 
+    def test_a_default_key_is_a_brief_one_that_any_node_knows(self) -> None:
+        self.client.deploy("dozer", "return { doze = function(self) self.state.n += 1 world.sleep(3000) end }")
+        self.client.create("bed:dozer", script="dozer", state={"n": 0})
+        with (
+            Client.from_cluster_file(self.cluster.file, timeout_s=2) as hasty,
+            self.assertRaisesRegex(LanternfallError, "^timeout: ") as raised,
+        ):
+            hasty.send("bed:dozer", "doze")
+        self.assertRegex(str(raised.exception.key), "^lf1-[0-9a-f]+-[0-9a-f]{32}$")
+        self.client.send("bed:dozer", "doze", key=raised.exception.key)
+        self.assertEqual(self.client.get("bed:dozer").state, {"n": 1})
+
     def test_any_string_is_a_key_of_its_own(self) -> None:
         self.client.create("tally")
         keys = ["k", "k ", " k", "k\n", "k\r\nX: 1", "café", "注文-1", "注文-2", "\ud800", "🍎" * 50_000]

@@ -61,7 +61,7 @@ pub async fn load(caller: Caller, body: Body) -> Answer {
     let _place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let upload = caller.gateway.uploads.reserve(&caller.holder, BYTES_IN_FLIGHT + 2 * BODY_BYTES)?;
     let mut load = Load {
-        pipeline: caller.gateway.client.pipeline(),
+        pipeline: caller.client().pipeline(),
         caller,
         in_flight: Map::default(),
         bytes_in_flight: 0,

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, StatusCode, header, request::Parts};
 use axum::response::{IntoResponse, Response};
-use lanternfall_client::Call;
+use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
@@ -120,12 +120,17 @@ impl Caller {
     pub fn call(&self, object: &str, op: Op) -> Call {
         // A transfer gives up on its other side a little early, so that the verdict arrives in time.
         let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
-        let extra = Extra { key: None, acting_for: Some(self.holder.clone()), timeout_ms };
+        let extra = Extra { acting_for: Some(self.holder.clone()), timeout_ms, ..Extra::default() };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
     }
 
+    pub fn client(&self) -> &Client {
+        self.gateway.sessions.shared(self.holder.role)
+    }
+
+    /// Also for a change that is safe to repeat.
     pub async fn read(&self, object: &str, op: Op) -> Result<Reply, Error> {
-        self.gateway.client.request(self.call(object, op)).await
+        self.gateway.sessions.ask(self.holder.role, self.call(object, op), false).await.0
     }
 
     /// Makes a change under the caller's key or a new one, and answers with what `show` makes of the reply.
@@ -135,16 +140,12 @@ impl Caller {
         op: Op,
         show: impl FnOnce(Reply) -> Option<T>,
     ) -> Answer {
-        let (client, call) = (&self.gateway.client, self.call(object, op));
-        let (outcome, made_key) = match &self.key {
-            Some(key) => (client.request(call.key(key.clone())).await, None),
-            None => {
-                let (answer, key) = client.request_with_made_key(call);
-                (answer.await, Some(key.await.unwrap_or_else(|_| keys::unused())))
-            }
-        };
+        let call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
+        let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;
+        let is_kept = self.key.is_none() && !matches!(outcome, Ok(Reply::Unchanged { .. }));
+        let header = is_kept.then(|| [(keys::HEADER, keys::format(&made_key.unwrap_or_else(keys::unused)))]);
         let answer = outcome.and_then(|reply| show(reply).ok_or_else(unexpected)).map(Json).map_err(Failure::from);
-        Ok((made_key.map(|key| [(keys::HEADER, keys::format(&key))]), answer).into_response())
+        Ok((header, answer).into_response())
     }
 }
 

@@ -8,7 +8,7 @@ use crate::Gateway;
 use crate::cluster::NodeLoad;
 use crate::log_ring::{Cursor, Entry, Filter};
 use futures_util::future::join_all;
-use lanternfall_model::{Code, Error, Name, NodeId};
+use lanternfall_model::{Code, Error, Name, NodeId, Role};
 use lanternfall_world::ScriptUse;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -162,6 +162,6 @@ impl Gateway {
             after.retain(|node, _| nodes.contains(node));
         }
         let errand = to_json(&Errand { question, nodes: nodes.to_vec() });
-        serde_json::from_str(&self.client.inquire(to, errand).await.ok()?).ok()
+        serde_json::from_str(&self.sessions.shared(Role::Operator).inquire(to, errand).await.ok()?).ok()
     }
 }

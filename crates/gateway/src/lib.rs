@@ -18,6 +18,7 @@ mod objects;
 mod register;
 mod routes;
 mod scripts;
+mod sessions;
 mod switch;
 mod tokens;
 mod uploads;
@@ -30,7 +31,7 @@ pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens, claims_of};
 
-use lanternfall_client::{Client, ClusterFile, Options};
+use lanternfall_client::{ClusterFile, Options};
 use lanternfall_model::{Code, Error, Map, NodeId, ShardMap};
 use lanternfall_world::Status;
 use std::{io, sync::Arc, time::Duration};
@@ -60,13 +61,12 @@ pub struct Config {
 
 /// How long the core may take to give its status before it counts as stuck.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const CONNECT_RETRY: Duration = Duration::from_millis(20);
 /// Its link to its own switch costs the network nothing.
 const LOCAL_PACKETS_PER_S: u64 = 50_000;
 
 struct Gateway {
     config: Config,
-    client: Client,
+    sessions: sessions::Sessions,
     gatherer: gather::Gatherer,
     overview: cluster::Overview,
     latency: latency::Latency,
@@ -94,14 +94,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     let (home, machine) = (Some(config.node), config.cluster.nodes.first().map(|own| own.address.clone()));
     let mut options = Options { home, machine, via: config.via.clone(), ..Options::default() };
     options.grid.uplink_packets_per_s = LOCAL_PACKETS_PER_S;
-    let client = loop {
-        match Client::connect_with(&config.cluster, options.clone()).await {
-            Ok(client) => break client,
-            // The switch is down, or has no map yet.
-            Err(error) if error.code == Code::Refused => tokio::time::sleep(CONNECT_RETRY).await,
-            Err(error) => return Err(io::Error::other(error)),
-        }
-    };
+    let sessions = sessions::Sessions::open(&config.cluster, &options).await.map_err(io::Error::other)?;
     let tls = config.tls.clone();
     let gateway = Gateway {
         gatherer: Default::default(),
@@ -111,7 +104,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
         streams: Default::default(),
         uploads: Default::default(),
         config,
-        client,
+        sessions,
     };
     let gateway = Arc::new(gateway);
     tokio::spawn(gather::answer_inquiries(gateway.clone(), inquiries));

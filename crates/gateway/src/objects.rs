@@ -2,6 +2,7 @@
 
 use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
+use crate::keys;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
@@ -50,7 +51,7 @@ pub async fn get(caller: Caller, Path(id): Path<Id>, Query(bound): Query<Bound>)
     let view = match (bound.max_age_ms, bound.min_version) {
         (Some(max_age_ms @ 1..), Some(min_version)) => {
             let peek = Peek::new(id, max_age_ms.try_into().unwrap_or(u32::MAX));
-            caller.gateway.client.peek(Peek { min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
+            caller.client().peek(Peek { min_version, timeout_ms: caller.timeout_ms(), ..peek }).await?
         }
         // The caller may have seen a newer version through another node, and only it can say which.
         _ => read_fresh(&caller, id).await?,
@@ -144,8 +145,10 @@ struct Handled {
 
 pub async fn event(caller: Caller, Path((id, name)): Path<(Id, Name)>, body: Body) -> Answer {
     let (id, EventBody { avatar, args, offer }) = (id.checked()?, caller.json(body).await?);
-    let show =
-        |reply| if let Reply::Result { result, version } = reply { Some(Handled { result, version }) } else { None };
+    let show = |reply| match reply {
+        Reply::Result { result, version } | Reply::Unchanged { result, version } => Some(Handled { result, version }),
+        _ => None,
+    };
     caller.change(id, Op::Event { name, args, avatar, offer }, show).await
 }
 
@@ -170,8 +173,17 @@ pub async fn transfer(caller: Caller, body: Body) -> Answer {
     caller.change(from.checked()?, op, show).await
 }
 
+/// A key for a later change. The read is only the way to learn the time on the object's shard.
+pub async fn key(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
+    let read = caller.call(id.checked()?, Op::Get { items: false });
+    match caller.gateway.sessions.ask(caller.holder.role, read, true).await {
+        (Err(error), _) if error.code != Code::NotFound => Err(error.into()),
+        (_, key) => Ok(Json(json!({ "key": keys::format(&key.ok_or_else(unexpected)?) }))),
+    }
+}
+
 pub async fn owner(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
-    let (id, client) = (id.checked()?, caller.gateway.client.with_timeout(caller.timeout()));
+    let (id, client) = (id.checked()?, caller.client().with_timeout(caller.timeout()));
     let node = client.owner(id).await?;
     let mut followers = caller.gateway.map().await?.shard_of(id).members.clone();
     followers.retain(|member| *member != node);
@@ -234,6 +246,6 @@ pub async fn announce(caller: Caller, Path(region): Path<Id>, body: Body) -> Ans
     caller.require(Role::Game, "announce avatars")?;
     let Ids { ids } = caller.json(body).await?;
     check_ids(&ids)?;
-    caller.gateway.client.announce(checked_region(&region)?, ids);
+    caller.client().announce(checked_region(&region)?, ids);
     Ok(Json(json!({})))
 }

@@ -23,6 +23,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
         .route("/v1/objects/{id}/events/{name}", post(objects::event))
         .route("/v1/objects/{id}/script", put(objects::set_script))
+        .route("/v1/objects/{id}/key", get(objects::key))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))
         .route("/v1/objects/{id}/watch", get(watch::one))

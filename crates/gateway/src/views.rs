@@ -47,7 +47,7 @@ pub struct Views {
 impl Views {
     /// `is_resumed` says that the caller had an earlier stream, and so may have missed emits.
     pub fn follow(caller: Arc<Caller>, ids: &[Name], is_resumed: bool) -> Views {
-        let following = caller.gateway.client.follow(&ids[0]);
+        let following = caller.client().follow(&ids[0]);
         ids.iter().for_each(|id| following.add(id));
         let check = || Check { has_missed: is_resumed, ..Check::default() };
         let objects = ids.iter().map(|id| (id.clone(), Watched { check: Some(check()), ..Watched::default() }));

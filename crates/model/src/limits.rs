@@ -31,7 +31,7 @@ pub const SUSPENDED_HANDLERS: usize = 100_000;
 pub const CREATOR_BYTES: usize = 64 << 20;
 pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
 pub const WATCHED_PER_CREATOR: usize = 10_000;
-/// The outcomes that one token holder's keys keep in one shard.
+/// The outcomes that one token holder's keys of one kind keep, for one creator's objects in one shard.
 pub const KEY_OUTCOME_BYTES_PER_HOLDER: usize = 128 << 20;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
 pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
@@ -86,8 +86,9 @@ pub struct Capacities {
     pub settling_requests: usize,
     /// Messages that a backup's freeze puts off. Further ones are dropped, and their senders repeat them.
     pub deferred_messages: usize,
-    /// Remembered idempotency keys of one token holder in one shard.
+    /// Remembered idempotency keys of one token holder, for one creator's objects in one shard.
     pub keys_per_holder: usize,
+    pub made_keys_per_holder: usize,
     /// Requests of one session to one shard whose answers it has not reported as heard, and the memory that they pin.
     pub unheard_requests: usize,
     pub unheard_bytes: usize,
@@ -113,6 +114,7 @@ impl Default for Capacities {
             settling_requests: 100_000,
             deferred_messages: 200_000,
             keys_per_holder: 1_000_000,
+            made_keys_per_holder: 2_000_000,
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
         }

@@ -143,6 +143,9 @@ pub struct Extra {
     pub acting_for: Option<Principal>,
     /// How long a transfer may wait for its other side. The default is `limits::DEFAULT_TIMEOUT_MS`.
     pub timeout_ms: Option<u32>,
+    /// No other request has carried this key, and none will if this one is answered. An event that changes nothing then
+    /// leaves no key and waits for no commit, and is answered with `Reply::Unchanged`.
+    pub is_first_try: bool,
 }
 
 /// Makes requests from any session with the same key, holder and object apply once.
@@ -293,6 +296,11 @@ pub enum Reply {
     Scripts {
         ids: Vec<Name>,
         slots: (Slot, Slot),
+    },
+    /// As `Result`, but the key was not kept.
+    Unchanged {
+        result: Packed,
+        version: u64,
     },
 }
 

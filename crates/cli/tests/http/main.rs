@@ -7,6 +7,7 @@ mod backup;
 mod bulk;
 mod crashes;
 mod input;
+mod keys;
 mod library;
 mod metrics;
 mod objects;

@@ -54,6 +54,7 @@ fn every_documented_operation_answers_as_documented() {
         ("get", "/v1/scripts", "", ""),
         ("put", "/v1/objects/{id}/script", "/v1/objects/r:b/script", r#"{"script": "stall"}"#),
         ("delete", "/v1/scripts/{name}", "/v1/scripts/stall", ""),
+        ("get", "/v1/objects/{id}/key", "/v1/objects/nobody/key", ""),
         ("get", "/v1/nodes", "", ""),
         ("get", "/v1/cluster", "", ""),
         ("get", "/metrics", "", ""),

@@ -115,7 +115,12 @@ impl Chaos {
                 let (object, op) = self.request(rng);
                 let made = Key::Made { born_ms: number(rng, clock_ms), nonce: rng.u128(..4) };
                 let key = rng.choice([None, None, Some(made), Some(Key::Caller("key".into()))]).unwrap();
-                let extra = Extra { key, acting_for: Some(Principal::operator()), timeout_ms: Some(timeout_ms) };
+                let extra = Extra {
+                    key,
+                    acting_for: Some(Principal::operator()),
+                    timeout_ms: Some(timeout_ms),
+                    is_first_try: timeout_ms % 2 == 0,
+                };
                 let [seq, heard] = [0, 20].map(|behind| (head.after + rng.u64(..4)).saturating_sub(behind));
                 let (seq, born_ms, extra) = (number(rng, seq), number(rng, clock_ms), Some(Box::new(extra)));
                 let (session, requests) =

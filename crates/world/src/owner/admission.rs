@@ -81,7 +81,7 @@ impl Owner {
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
-                self.begin(Job { origin, object, op, caller, is_ordered }, extra.key, cx);
+                self.begin(Job { origin, object, op, caller, is_ordered }, extra.key, extra.is_first_try, cx);
             }
         }
         Ok(())
@@ -113,7 +113,7 @@ impl Owner {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
                 let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false };
-                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), cx);
+                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), false, cx);
             }
         }
     }

@@ -23,13 +23,13 @@ impl Owner {
     }
 
     /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
-    pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
+    pub(super) fn answer(&mut self, origin: Origin, mut outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
         let Origin { session: id, seq, key, place } = origin;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.code != Code::Overloaded) {
             cx.link.counters.errors[error.code as usize] += 1;
         }
         let mut needs = unlogged;
-        if let Some(claim) = key {
+        if let Some(claim) = key.filter(|claim| unlogged.is_none() || !self.keys.waive(claim, &mut outcome)) {
             needs = None;
             for repeat in self.save_key(*claim, &outcome, cx) {
                 self.answer_logged(repeat, outcome.clone(), cx);

@@ -4,31 +4,50 @@ use super::Owner;
 use super::queue::{Caller, Job};
 use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, Origin, SavedKey};
-use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::protocol::{Key, Outcome, Reply};
 use lanternfall_model::{Code, Error, Map, limits, slot_of, wire};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// How many resends may wait on one running request.
 const REPEATS: usize = 1_000;
 /// One part of the key table is swept at a time. Made keys live minutes, so a round takes less.
-const PARTS_PER_SWEEP: usize = 2;
+const PARTS_PER_SWEEP: usize = 4;
 
 #[derive(Default)]
 pub struct Keys {
-    /// Requests that are still running: the fingerprint, and the resends that wait for the outcome.
-    running: Map<u128, (u64, Vec<Origin>)>,
+    running: Map<u128, Running>,
     sweeps: usize,
+}
+
+/// A request that has no outcome yet.
+struct Running {
+    fingerprint: u64,
+    /// The resends that wait for it.
+    repeats: Vec<Origin>,
+    is_first_try: bool,
 }
 
 impl Keys {
     /// Returns the resends that were waiting.
     pub fn abandon(&mut self, claim: &KeyClaim) -> Vec<Origin> {
-        self.running.remove(&claim.hash).map(|(_, repeats)| repeats).unwrap_or_default()
+        self.running.remove(&claim.hash).map(|running| running.repeats).unwrap_or_default()
     }
 
-    pub fn mark_running(&mut self, origin: &Origin) {
+    /// Drops the claim, if it is for an event that changed nothing and that no one else can ask about.
+    pub fn waive(&mut self, claim: &KeyClaim, outcome: &mut Outcome) -> bool {
+        let Ok(Reply::Result { result, version }) = outcome else { return false };
+        if !self.running.get(&claim.hash).is_some_and(|running| running.is_first_try && running.repeats.is_empty()) {
+            return false;
+        }
+        self.running.remove(&claim.hash);
+        *outcome = Ok(Reply::Unchanged { result: std::mem::take(result), version: *version });
+        true
+    }
+
+    pub fn mark_running(&mut self, origin: &Origin, is_first_try: bool) {
         if let Some(claim) = &origin.key {
-            self.running.insert(claim.hash, (claim.fingerprint, Vec::new()));
+            self.running
+                .insert(claim.hash, Running { fingerprint: claim.fingerprint, repeats: Vec::new(), is_first_try });
         }
     }
 }
@@ -62,16 +81,17 @@ impl Owner {
             };
         }
         match self.keys.running.get_mut(&hash) {
-            Some((running, _)) if *running != fingerprint => return Err(reused()),
-            Some((_, repeats)) if repeats.len() >= REPEATS => {
+            Some(running) if running.fingerprint != fingerprint => return Err(reused()),
+            Some(Running { repeats, .. }) if repeats.len() >= REPEATS => {
                 return Err(Code::Timeout.because("the request with this key is still running"));
             }
-            Some((_, repeats)) => {
+            Some(Running { repeats, .. }) => {
                 repeats.push(job.origin.clone());
                 return Ok(Claim::Joined);
             }
             None => {}
         }
+        let is_made = matches!(key, Key::Made { .. });
         let life_ms = match key {
             Key::Caller(text) if text.len() > limits::KEY_BYTES => {
                 return Err(Code::Limit.because(format!("an idempotency key may have {} bytes", limits::KEY_BYTES)));
@@ -82,9 +102,15 @@ impl Owner {
             }
             Key::Made { born_ms, .. } => born_ms.saturating_sub(self.clock_ms) + limits::MADE_KEY_LIFE_MS,
         };
+        // The object's creator chooses how large the outcomes are, so it can fill only a quota of its own.
+        let creator = self.ahead.objects.get(&job.object).map_or("", |object| &self.ahead.kind_of(object).creator);
+        let holder = xxh3_64_with_seed(creator.as_bytes(), holder ^ u64::from(is_made));
+        let most = if is_made { self.capacities.made_keys_per_holder } else { self.capacities.keys_per_holder };
         let used = self.ahead.key_use.get(&holder).copied().unwrap_or_default();
-        if used.keys >= self.capacities.keys_per_holder || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
-            return Err(Code::Overloaded.because("this token's quota of idempotency keys is full; none was forgotten"));
+        if used.keys >= most || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
+            return Err(Code::Overloaded.because(
+                "this token's quota of idempotency keys for this creator's objects is full; none was forgotten",
+            ));
         }
         Ok(Claim::New(KeyClaim { hash, holder, slot: slot_of(&job.object), fingerprint, life_ms }))
     }

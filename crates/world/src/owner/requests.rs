@@ -52,7 +52,7 @@ fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
 impl Owner {
     /// Takes a request that its session has not seen before.
     #[inline]
-    pub(super) fn begin(&mut self, mut job: Job, key: Option<Key>, cx: &mut Context) {
+    pub(super) fn begin(&mut self, mut job: Job, key: Option<Key>, is_first_try: bool, cx: &mut Context) {
         self.requests += 1;
         cx.link.counters.requests += 1;
         if let Err(error) = access::check_request(&job.caller, &job.object, &job.op) {
@@ -71,7 +71,7 @@ impl Owner {
             return self.refuse(job, error, 0, cx);
         }
         job.origin.key = claim;
-        self.keys.mark_running(&job.origin);
+        self.keys.mark_running(&job.origin, is_first_try);
         match queue {
             Some(queue) => self.queues.push_request(queue, job, cx.link.now),
             None => {

@@ -268,7 +268,7 @@ impl Owner {
         {
             session.outcomes.insert(at, Taken { seq: origin.seq, ..Taken::default() });
         }
-        self.keys.mark_running(origin);
+        self.keys.mark_running(origin, false);
     }
 
     /// A shard's last report of what it has heard may be lost with a frame, with either owner, or in a split.

@@ -1,0 +1,82 @@
+//! The gateway's sessions with the cluster, which keep one slow request from holding back the others.
+//!
+//! An owner frees a session's outcomes only up to its oldest unanswered request, and takes no more from a session that
+//! has left too many. So no request stays long in a shared session. One that is slow is given up there, and asked again
+//! in a session of slow requests. That is safe because it is a read, or has a key, under which it joins its first try.
+
+use lanternfall_client::{Call, Client, ClusterFile, Options};
+use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::{Code, Error, Role};
+use std::time::{Duration, Instant};
+
+/// Longer than a failover, so that those cost no second try.
+const SHARED_MS: u32 = 1_000;
+/// A client's deadline may come a little early by this clock.
+const SLACK_MS: u32 = 10;
+const CONNECT_RETRY: Duration = Duration::from_millis(20);
+
+pub struct Sessions {
+    /// For operators and game servers.
+    main: Client,
+    creators: Client,
+    slow: Client,
+}
+
+async fn connect(cluster: &ClusterFile, options: &Options) -> Result<Client, Error> {
+    loop {
+        match Client::connect_with(cluster, options.clone()).await {
+            // The switch is down, or has no map yet.
+            Err(error) if error.code == Code::Refused => tokio::time::sleep(CONNECT_RETRY).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The code, if the outcome is only the client giving up: `timeout`, or `refused` if it never found an owner.
+fn given_up(outcome: &Outcome, sent: Instant, timeout_ms: u32) -> Option<Code> {
+    let code =
+        outcome.as_ref().err().map(|error| error.code).filter(|code| matches!(code, Code::Timeout | Code::Refused));
+    code.filter(|_| sent.elapsed().as_millis() >= timeout_ms.saturating_sub(SLACK_MS).into())
+}
+
+impl Sessions {
+    pub async fn open(cluster: &ClusterFile, options: &Options) -> Result<Sessions, Error> {
+        let main = connect(cluster, options).await?;
+        Ok(Sessions { main, creators: connect(cluster, options).await?, slow: connect(cluster, options).await? })
+    }
+
+    pub fn shared(&self, role: Role) -> &Client {
+        if role == Role::Creator { &self.creators } else { &self.main }
+    }
+
+    /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
+    pub async fn ask(&self, role: Role, mut call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
+        let (sent, first_ms) = (Instant::now(), call.timeout_ms.min(SHARED_MS));
+        let (outcome, made_key) = send(self.shared(role), call.clone().timeout_ms(first_ms), needs_key).await;
+        let Some(first) = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms) else {
+            return (outcome, made_key);
+        };
+        if let Some(key) = &made_key {
+            call = call.key(key.clone());
+        }
+        let (sent, rest_ms) = (Instant::now(), call.timeout_ms - first_ms);
+        let (outcome, later_key) = send(&self.slow, call.timeout_ms(rest_ms), needs_key && made_key.is_none()).await;
+        let says_not_done = given_up(&outcome, sent, rest_ms) == Some(Code::Refused)
+            || outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded);
+        // The first try may yet be done.
+        let outcome = match outcome {
+            Err(error) if says_not_done && first == Code::Timeout => Err(Code::Timeout.because(error.message)),
+            outcome => outcome,
+        };
+        (outcome, made_key.or(later_key))
+    }
+}
+
+async fn send(client: &Client, mut call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
+    if !needs_key {
+        return (client.request(call).await, None);
+    }
+    call.extra.get_or_insert_default().is_first_try = true;
+    let (answer, key) = client.request_with_made_key(call);
+    (answer.await, key.await.ok())
+}
