@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use lanternfall_log::{Config, Disk, Event, Founding, Log, Machine};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, wire};
-use std::{hint::black_box, io, time::Instant};
+use std::{collections::HashMap, hint::black_box, io, time::Instant};
 
 const SHARDS: u32 = 16;
 
@@ -19,23 +19,37 @@ impl Machine for Nothing {
     fn decode(_: &[u8]) -> io::Result<Nothing> {
         Ok(Nothing)
     }
+    fn apply(&mut self, _: &[u8]) -> io::Result<Option<Nothing>> {
+        Ok(None)
+    }
+    fn forked_by(_: &[u8]) -> Option<u32> {
+        None
+    }
 }
 
-impl Disk for Nothing {
+/// Keeps only the snapshots, from which the first owners load.
+#[derive(Default)]
+struct Snapshots(HashMap<String, Vec<u8>>);
+
+impl Disk for Snapshots {
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(Vec::new())
     }
-    fn read(&mut self, _: &str) -> io::Result<Vec<u8>> {
-        Err(io::ErrorKind::NotFound.into())
+    fn read(&mut self, file: &str) -> io::Result<Vec<u8>> {
+        self.0.get(file).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
-    fn write_at(&mut self, _: &str, _: u64, bytes: &[u8]) -> io::Result<()> {
-        black_box(bytes);
+    fn write_at(&mut self, file: &str, _: u64, bytes: &[u8]) -> io::Result<()> {
+        if !black_box(bytes).is_empty() && !file.ends_with(".log") {
+            self.0.insert(file.into(), bytes.to_vec());
+        }
         Ok(())
     }
     fn sync(&mut self, _: &str) -> io::Result<()> {
         Ok(())
     }
-    fn rename(&mut self, _: &str, _: &str) -> io::Result<()> {
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        let moved = self.0.remove(from);
+        self.0.extend(moved.map(|bytes| (to.into(), bytes)));
         Ok(())
     }
     fn remove(&mut self, _: &str) -> io::Result<()> {
@@ -48,6 +62,7 @@ impl Disk for Nothing {
 
 struct Cluster {
     logs: Vec<Log<Nothing>>,
+    disks: [Snapshots; 4],
     now: Micros,
     frame: Vec<u8>,
     /// Entries delivered on node 0.
@@ -60,9 +75,15 @@ impl Cluster {
             let members = |shard| (0..4).map(|rank| (shard + rank) % 4).collect();
             let founding = (0..SHARDS).map(|shard| Founding { shard, members: members(shard), machine: Nothing });
             let config = Config { node, boot: node.into(), snapshot_after_bytes: 8 << 20 };
-            Log::open(config, founding.collect(), &mut Nothing, 0).expect("an empty disk")
+            Log::open(config, founding.collect(), &mut Snapshots::default(), 0).expect("an empty disk")
         };
-        let mut cluster = Cluster { logs: (0..4).map(open).collect(), now: 0, frame: Vec::new(), committed: 0 };
+        let mut cluster = Cluster {
+            logs: (0..4).map(open).collect(),
+            disks: Default::default(),
+            now: 0,
+            frame: Vec::new(),
+            committed: 0,
+        };
         (0..1000).for_each(|_| cluster.advance(MS));
         cluster
     }
@@ -81,7 +102,7 @@ impl Cluster {
                 }
             }
             while let Some(job) = log.poll_disk_job() {
-                log.disk_done(self.now, job.run(&mut Nothing));
+                log.disk_done(self.now, job.run(&mut self.disks[at]));
             }
             while let Some((to, message)) = self.logs[at].poll_message() {
                 self.frame.clear();

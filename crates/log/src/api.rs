@@ -1,20 +1,31 @@
 //! What passes between the log and its user.
 
 use bytes::Bytes;
-use lanternfall_model::{NodeId, ShardId};
+use lanternfall_model::{Micros, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// A shard's state. Clones are cheap, so a snapshot is a clone that is encoded beside the core.
+/// A shard's state, which only its owner keeps in memory. Clones are cheap, so a snapshot is a clone that is encoded
+/// beside the core.
 pub trait Machine: Clone + Send + Sized + 'static {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> io::Result<Self>;
+    /// Returns the state of the new shard, if the entry forks one.
+    fn apply(&mut self, entry: &[u8]) -> io::Result<Option<Self>>;
+    /// The shard that the entry forks, which starts with the same members. Every member asks this of every entry.
+    fn forked_by(entry: &[u8]) -> Option<ShardId>;
 }
 
 /// A flat folder of files. The server has a real one, and the simulator one that fails.
 pub trait Disk {
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn read(&mut self, file: &str) -> io::Result<Vec<u8>>;
+    /// The bytes at each offset and length, one after another.
+    fn read_spans(&mut self, file: &str, spans: &[(u64, usize)]) -> io::Result<Vec<u8>> {
+        let bytes = self.read(file)?;
+        let parts = spans.iter().map(|&(offset, len)| bytes.get(offset as usize..offset as usize + len));
+        Ok(parts.collect::<Option<Vec<_>>>().ok_or(io::ErrorKind::UnexpectedEof)?.concat())
+    }
     /// Creates the file if need be. Nothing written is durable before `sync`.
     fn write_at(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self, file: &str) -> io::Result<()>;
@@ -29,6 +40,8 @@ pub trait Disk {
 pub enum Lane {
     Commit,
     Bulk,
+    /// A shard is waiting for each of these. They only read, so they may also run side by side.
+    Load,
 }
 
 #[derive(Clone, Debug)]
@@ -48,19 +61,16 @@ pub struct Founding<M> {
     pub machine: M,
 }
 
+/// Only the shards that this node owns have events.
 pub enum Event<M> {
-    /// This node keeps a copy of the shard, and this is now its state.
-    Restored { shard: ShardId, machine: M },
-    /// The next saved entry. An owner gets its own only once they are on its disk and two others.
+    /// This node owns the shard. `machine` holds every entry of earlier terms, the last of which came `idle` ago.
+    Leading { shard: ShardId, term: u64, machine: M, idle: Micros },
+    /// The owner's next proposal is on its own disk and two others.
     Committed { shard: ShardId, data: Bytes },
-    /// This node owns the shard, and every entry of earlier terms has been delivered.
-    Leading { shard: ShardId, term: u64 },
-    /// Comes before any entry of a later term. Proposals not yet delivered may or may not commit.
+    /// Proposals not yet delivered may or may not commit, so the state is of no further use.
     Deposed { shard: ShardId },
     /// Answer with `Log::snapshot` before taking the next event.
     SnapshotWanted { shard: ShardId },
-    /// This node no longer keeps a copy.
-    Dropped { shard: ShardId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,9 @@
 //! The driver feeds in messages, disk completions and the time, calls [`Log::step`], and then drains events,
 //! messages and disk jobs. Each `now` must be read after the input that it comes with has arrived.
 //!
+//! Only an owner has its shard's state in memory. The other members store bytes: the log, and the snapshots that the
+//! owner sends them (`group::compaction`). One that is about to take over loads the state from those (`group::loading`).
+//!
 //! raft-rs decides what is committed and who may lead. It is never ticked: all timers are ours, and run on the clock.
 //! Five guards around it make it safe when a process is paused or one member's disk goes back in time:
 //!

@@ -23,6 +23,7 @@ struct Link {
     /// A challenge from a boot that has not been accepted, which the next message answers.
     stranger: Option<u64>,
     items: Vec<Item>,
+    bulk_items: Vec<Item>,
     is_queued: bool,
 }
 
@@ -59,6 +60,7 @@ impl Links {
             link.their_challenge = challenge;
             link.health = message.health;
             link.items.clear();
+            link.bulk_items.clear();
             self.queue(from);
             Verdict::NewBoot
         } else {
@@ -80,7 +82,7 @@ impl Links {
     pub fn send(&mut self, to: NodeId, item: Item) {
         let link = self.queue(to);
         if link.boot.is_some() {
-            link.items.push(item);
+            if item.body.is_bulk() { &mut link.bulk_items } else { &mut link.items }.push(item);
         }
     }
 
@@ -109,18 +111,16 @@ impl Links {
                 |answer, items| self.sealed.push_back((to, Message { boot, meetings, answer, disk, health, items }));
             if let Some(challenge) = link.stranger.take() {
                 pack(challenge, Vec::new());
-                if link.items.is_empty() {
-                    continue;
+            } else if link.items.is_empty() && link.bulk_items.is_empty() {
+                // An answer that no challenge can equal by more than chance, even if boot ids are small numbers.
+                pack(if link.boot.is_some() { link.their_challenge } else { !boot }, Vec::new());
+            }
+            for mut items in [std::mem::take(&mut link.items), std::mem::take(&mut link.bulk_items)] {
+                while !items.is_empty() {
+                    let rest = items.split_off(fill(&items).unwrap_or(items.len()));
+                    pack(link.their_challenge, std::mem::replace(&mut items, rest));
                 }
             }
-            let mut items = std::mem::take(&mut link.items);
-            items.extract_if(.., |item| item.is_bulk()).for_each(|chunk| pack(link.their_challenge, vec![chunk]));
-            while let Some(count) = fill(&items) {
-                let rest = items.split_off(count);
-                pack(link.their_challenge, std::mem::replace(&mut items, rest));
-            }
-            // An answer that no challenge can equal by more than chance, even if boot ids are small numbers.
-            pack(if link.boot.is_some() { link.their_challenge } else { !boot }, items);
         }
     }
 

@@ -19,9 +19,9 @@ pub struct Message {
 }
 
 impl Message {
-    /// Whether it carries pieces of snapshots, and so nothing else. Other messages may overtake it.
+    /// Whether it carries pieces of snapshots, and nothing else. It may then be overtaken, and should hold up no other.
     pub fn is_bulk(&self) -> bool {
-        self.items.first().is_some_and(Item::is_bulk)
+        self.items.first().is_some_and(|item| item.body.is_bulk())
     }
 }
 
@@ -43,12 +43,6 @@ pub struct Item {
     pub body: Body,
 }
 
-impl Item {
-    pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Chunk(_))
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Append(Append),
@@ -65,6 +59,13 @@ pub enum Body {
     Report {
         term: u64,
         has_owner: bool,
+    },
+    /// Asks a successor to load the shard, and to say when it has.
+    Prepare {
+        term: u64,
+    },
+    Prepared {
+        term: u64,
     },
     /// Asks the preferred member to check its links, and to `Accept` if it could win an election.
     Offer {
@@ -87,11 +88,19 @@ pub enum Body {
     Standing(Standing),
     /// A committed membership that the sender or the receiver is no longer in.
     Removed(Box<Membership>),
+    /// Asks the owner for a snapshot. `saved` is the index of the one that the sender has.
+    WantSnapshot {
+        saved: u64,
+    },
     Chunk(Chunk),
     ChunkAck(ChunkAck),
 }
 
 impl Body {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Body::Chunk(_))
+    }
+
     pub fn payload_bytes(&self) -> usize {
         match self {
             Body::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
@@ -211,6 +220,8 @@ pub struct Chunk {
     /// Tells this file from others, even at the same index.
     pub file: u64,
     pub index: u64,
+    /// It only shortens the log of a member that is keeping up, and never takes the place of entries that one lacks.
+    pub is_routine: bool,
     pub total: u64,
     pub offset: u64,
     pub data: Bytes,

@@ -28,6 +28,24 @@ pub const MEMBER_SILENT: Micros = SECOND;
 /// A group that counts on a seat writes to it more often than this, with an owner or without.
 pub const SEAT_MISSED: Micros = 500 * MS;
 
+/// The first in line starts to load the shard after this much silence.
+pub const PRELOAD: Micros = 160 * MS;
+const _: () = assert!(TICK + FRESH_STAMP < PRELOAD);
+/// A loaded state that is not wanted is kept this long, in case the owner falls silent again.
+pub const STANDBY: Micros = 2 * SECOND;
+/// A member that is elected gives up after this long without its state, or longer if that is large.
+pub const LOAD_STUCK: Micros = 2 * SECOND;
+/// A member that cannot load stands aside for this long.
+pub const LOAD_RETRY: Micros = 2 * SECOND;
+/// A request to load the shard for a handover lasts this long.
+pub const PREPARED: Micros = 600 * MS;
+/// How long a retiring owner goes on serving while its successor loads.
+pub const RETIRING: Micros = 1500 * MS;
+
+/// A follower that has asked for a snapshot for this long makes its own, and sooner if it has no owner to ask.
+pub const SNAPSHOT_MISSED: Micros = 5 * SECOND;
+pub const OWNERLESS_COMPACTION: Micros = 500 * MS;
+
 /// How long an owner waits for its successor to take over.
 pub const HANDOVER: Micros = 300 * MS;
 /// How long the preferred member must have answered without a gap before it gets the shard back.

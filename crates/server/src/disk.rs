@@ -127,6 +127,18 @@ impl Disk for Folder {
         report("read", file, fs::read(self.path.join(file)))
     }
 
+    fn read_spans(&mut self, file: &str, spans: &[(u64, usize)]) -> io::Result<Vec<u8>> {
+        let read = |open: File| {
+            let mut bytes = vec![0; spans.iter().map(|(_, len)| len).sum()];
+            let mut rest = bytes.as_mut_slice();
+            for &(offset, len) in spans {
+                open.read_exact_at(rest.split_off_mut(..len).expect("there is room for all"), offset)?;
+            }
+            Ok(bytes)
+        };
+        report("read", file, File::open(self.path.join(file)).and_then(read))
+    }
+
     fn write_at(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         report("write", file, self.file(file, true).and_then(|open| open.write_all_at(bytes, offset)))
     }
@@ -157,10 +169,12 @@ impl Disk for Folder {
     }
 }
 
-/// One thread for each lane. The log limits how many jobs it has out, so the queues need no bound of their own.
+/// One thread for each lane, and for each load. The log limits how many jobs it has out, so the queues need no bound of their own.
 pub struct Lanes {
     commit: mpsc::Sender<DiskJob>,
     bulk: mpsc::Sender<DiskJob>,
+    folder: Folder,
+    mailer: Mailer,
 }
 
 impl Lanes {
@@ -171,13 +185,24 @@ impl Lanes {
             let work = move || queue.into_iter().for_each(|job| mailer.send(Mail::Disk(job.run(&mut folder))));
             spawn_essential(name, work).map(|_| jobs)
         };
-        Ok(Lanes { commit: lane("disk-commit")?, bulk: lane("disk-bulk")? })
+        Ok(Lanes {
+            commit: lane("disk-commit")?,
+            bulk: lane("disk-bulk")?,
+            folder: folder.clone(),
+            mailer: mailer.clone(),
+        })
     }
 
     pub fn submit(&self, job: DiskJob) {
         let lane = match job.lane() {
             Lane::Commit => &self.commit,
             Lane::Bulk => &self.bulk,
+            // A thread that ends also leaves the ledger's memory to the core's own heap.
+            Lane::Load => {
+                let (mut folder, mailer) = (self.folder.clone(), self.mailer.clone());
+                let load = move || mailer.send(Mail::Disk(job.run(&mut folder)));
+                return spawn_essential("disk-load", load).expect("a node can start a thread");
+            }
         };
         lane.send(job).expect("disk threads outlive the core");
     }

@@ -87,6 +87,7 @@ impl Run<'_> {
         self.found()?;
         let mut faults = Faults::draw(self.scenario, self.plan, self.cluster, self.rng.fork());
         self.storm(&mut faults)?;
+        self.cluster.audit_owners();
         let ending = self.settle(&mut faults)?;
         by("contract", self.cluster.await_deliveries())?;
         let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);

@@ -16,6 +16,8 @@ const SNAPSHOT_MAGIC: &[u8; 4] = b"LFSN";
 /// The size of the header of a file, and of a frame: four little-endian words.
 pub const HEADER_BYTES: usize = 32;
 const FRAME_ALIGNMENT: usize = 8;
+/// Enough for both headers and the count of records.
+pub const FRAME_ROOM: usize = 2 * HEADER_BYTES + 10;
 
 /// A zeroed file that will become a segment.
 pub const SPARE_NAME: &str = "spare.tmp";
@@ -68,6 +70,11 @@ pub struct GroupRecord {
     /// The entries before `first` are void too: a snapshot has taken their place.
     pub follows_snapshot: bool,
     pub entries: Vec<Entry>,
+}
+
+/// How far into a write its records begin.
+pub fn records_offset(is_first: bool, count: usize) -> usize {
+    HEADER_BYTES * (1 + usize::from(is_first)) + count.max(1).ilog(128) as usize + 1
 }
 
 fn word(bytes: &[u8], at: usize) -> u64 {
@@ -125,20 +132,20 @@ impl SegmentId {
         xxh3_64_with_seed(&self.number.to_le_bytes(), self.disk)
     }
 
-    /// One frame, after the segment's header if it is the first.
-    pub fn encode_frame(self, is_first: bool, sequence: u64, records: &[Record], size_hint: usize) -> Vec<u8> {
-        let start = if is_first { HEADER_BYTES } else { 0 };
-        let mut bytes = Vec::with_capacity(start + HEADER_BYTES + size_hint);
-        bytes.resize(start + HEADER_BYTES, 0);
+    /// Makes a frame of the `count` records, of `len` bytes, that follow `FRAME_ROOM` in `buffer`. Gives where it
+    /// starts, which for a segment's first is at the segment's header.
+    pub fn seal_frame(self, is_first: bool, sequence: u64, count: usize, buffer: &mut Vec<u8>, len: usize) -> usize {
+        let (start, count) = (FRAME_ROOM - records_offset(is_first, count), wire::encode(&count));
+        buffer.resize(start + (FRAME_ROOM - start + len).next_multiple_of(FRAME_ALIGNMENT), 0);
         if is_first {
-            put_file_header(&mut bytes, SEGMENT_MAGIC, [self.disk, self.number]);
+            put_file_header(&mut buffer[start..], SEGMENT_MAGIC, [self.disk, self.number]);
         }
-        wire::put(&mut bytes, records);
-        let (header, payload) = bytes[start..].split_at_mut(HEADER_BYTES);
+        let frame = &mut buffer[FRAME_ROOM - count.len() - HEADER_BYTES..FRAME_ROOM + len];
+        let (header, payload) = frame.split_at_mut(HEADER_BYTES);
+        payload[..count.len()].copy_from_slice(&count);
         let checksum = xxh3_64_with_seed(payload, self.mark() ^ sequence);
         put_words(header, &[self.mark(), sequence, payload.len() as u64, checksum]);
-        bytes.resize(bytes.len().next_multiple_of(FRAME_ALIGNMENT), 0);
-        bytes
+        start
     }
 
     pub fn frame_at(self, bytes: &[u8], offset: usize) -> Option<Frame<'_>> {
@@ -164,16 +171,19 @@ pub struct SnapshotMeta {
 }
 
 impl SnapshotMeta {
-    pub fn encode_with(&self, machine: &impl Machine) -> Vec<u8> {
+    /// The file may become every member's only copy, so it is first shown to decode.
+    pub fn encode_with<M: Machine>(&self, machine: M) -> io::Result<Vec<u8>> {
         let mut head = vec![0; HEADER_BYTES];
         wire::put(&mut head, self);
         let mut bytes = machine.encode();
+        drop(machine);
+        M::decode(&bytes)?;
         bytes.reserve_exact(head.len());
         bytes.splice(..0, head);
         let body = &bytes[HEADER_BYTES..];
         let fields = [body.len() as u64, xxh3_64(body)];
         put_file_header(&mut bytes, SNAPSHOT_MAGIC, fields);
-        bytes
+        Ok(bytes)
     }
 
     /// Gives the machine's bytes too. `None` is damage.

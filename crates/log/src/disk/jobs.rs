@@ -1,6 +1,7 @@
 //! The work that runs beside the core: encoding, checksums, writes and syncs.
 
-use super::format::{DRAFT_NAME, Record, SPARE_NAME, SegmentId, SnapshotMeta, segment_name, snapshot_name};
+use super::format::{DRAFT_NAME, SPARE_NAME, SegmentId, SnapshotMeta, segment_name, snapshot_name};
+use super::recipe::Recipe;
 use crate::{
     Disk, Lane, Machine,
     membership::{Member, Seat},
@@ -20,10 +21,17 @@ pub struct Write {
     pub segment: SegmentId,
     pub offset: u64,
     pub sequence: u64,
-    pub records: Vec<Record>,
-    pub size_hint: usize,
+    /// Encoded, after `FRAME_ROOM`.
+    pub records: Vec<u8>,
+    pub count: usize,
+    pub len: usize,
     /// A file to take over for a new segment. Overwriting needs no change to metadata, and so syncs faster.
     pub recycle: Option<String>,
+}
+
+pub enum Source<M> {
+    Live(M),
+    Stored(Recipe),
 }
 
 pub enum Job<M> {
@@ -36,7 +44,7 @@ pub enum Job<M> {
     Snapshot {
         meta: SnapshotMeta,
         seat: Seat,
-        machine: M,
+        source: Source<M>,
         keep: bool,
         send: bool,
     },
@@ -45,25 +53,63 @@ pub enum Job<M> {
         seat: Seat,
         machine: M,
     },
-    Install {
+    /// Saves a snapshot that another member sent.
+    Receive {
         shard: ShardId,
         member: Member,
-        file: Vec<u8>,
+        index: u64,
+        is_routine: bool,
+        pieces: Vec<Bytes>,
     },
+    Load {
+        shard: ShardId,
+        recipe: Recipe,
+    },
+    Discard(M),
 }
 
 pub enum Done<M> {
-    Written { bytes: u64 },
+    Written {
+        bytes: u64,
+    },
     NotWritten(Write, io::Error),
     SparePrepared(io::Result<()>),
     Removed,
-    Snapshot { meta: SnapshotMeta, seat: Seat, bytes: u64, kept: Option<io::Result<()>>, file: Option<Bytes> },
-    Installed { shard: ShardId, seat: Seat, result: io::Result<(SnapshotMeta, M, u64)> },
+    Snapshot {
+        meta: SnapshotMeta,
+        seat: Seat,
+        result: io::Result<Encoded>,
+    },
+    /// A snapshot that starts a copy, or takes the place of entries that it lacks. The number is its size.
+    Installed {
+        shard: ShardId,
+        seat: Seat,
+        result: io::Result<(SnapshotMeta, u64)>,
+    },
+    Compacted {
+        shard: ShardId,
+        seat: Seat,
+        result: io::Result<(SnapshotMeta, u64)>,
+    },
+    Loaded {
+        shard: ShardId,
+        result: io::Result<M>,
+    },
+}
+
+pub struct Encoded {
+    pub bytes: u64,
+    pub kept: Option<io::Result<()>>,
+    pub file: Option<Bytes>,
 }
 
 impl<M: Machine> DiskJob<M> {
     pub fn lane(&self) -> Lane {
-        if matches!(self.0, Job::Write(_)) { Lane::Commit } else { Lane::Bulk }
+        match self.0 {
+            Job::Write(_) => Lane::Commit,
+            Job::Load { .. } => Lane::Load,
+            _ => Lane::Bulk,
+        }
     }
 
     /// Runs beside the core. The result, failures included, goes to `Log::disk_done`.
@@ -79,19 +125,37 @@ impl<M: Machine> DiskJob<M> {
                 files.iter().for_each(|file| drop(disk.remove(file)));
                 Done::Removed
             }
-            Job::Snapshot { meta, seat, machine, keep, send } => {
-                let file = meta.encode_with(&machine);
-                drop(machine);
-                let kept = keep.then(|| save_snapshot(disk, meta.shard, seat, &file));
-                Done::Snapshot { meta, seat, bytes: file.len() as u64, kept, file: send.then(|| file.into()) }
+            Job::Snapshot { meta, seat, source, keep, send } => {
+                let machine = match source {
+                    Source::Live(machine) => Ok(machine),
+                    Source::Stored(recipe) => recipe.follow(disk),
+                };
+                let result = machine.and_then(|machine| meta.encode_with(machine)).map(|file| Encoded {
+                    bytes: file.len() as u64,
+                    kept: keep.then(|| save_snapshot(disk, meta.shard, seat, &file)),
+                    file: send.then(|| file.into()),
+                });
+                Done::Snapshot { meta, seat, result }
             }
             Job::Found { meta, seat, machine } => {
-                let (shard, file) = (meta.shard, meta.encode_with(&machine));
-                let result = save_snapshot(disk, shard, seat, &file).map(|()| (meta, machine, file.len() as u64));
+                let shard = meta.shard;
+                let result = meta
+                    .encode_with(machine)
+                    .and_then(|file| save_snapshot(disk, shard, seat, &file).map(|()| (meta, file.len() as u64)));
                 Done::Installed { shard, seat, result }
             }
-            Job::Install { shard, member, file } => {
-                Done::Installed { shard, seat: member.replica.seat, result: install(disk, shard, member, &file) }
+            Job::Receive { shard, member, index, is_routine, pieces } => {
+                let (seat, result) = (member.replica.seat, save_received(disk, shard, member, index, pieces));
+                if is_routine {
+                    Done::Compacted { shard, seat, result }
+                } else {
+                    Done::Installed { shard, seat, result }
+                }
+            }
+            Job::Load { shard, recipe } => Done::Loaded { shard, result: recipe.follow(disk) },
+            Job::Discard(machine) => {
+                drop(machine);
+                Done::Removed
             }
         })
     }
@@ -105,8 +169,9 @@ impl Write {
             // If this fails, the write makes a new file.
             drop(disk.rename(&old, &name));
         }
-        let bytes = self.segment.encode_frame(is_first, self.sequence, &self.records, self.size_hint);
-        disk.write_at(&name, self.offset, &bytes)?;
+        let start = self.segment.seal_frame(is_first, self.sequence, self.count, &mut self.records, self.len);
+        let bytes = &self.records[start..];
+        disk.write_at(&name, self.offset, bytes)?;
         disk.sync(&name)?;
         if is_first {
             disk.sync_folder()?;
@@ -115,18 +180,21 @@ impl Write {
     }
 }
 
-fn install<M: Machine>(
+fn save_received(
     disk: &mut dyn Disk,
     shard: ShardId,
     member: Member,
-    file: &[u8],
-) -> io::Result<(SnapshotMeta, M, u64)> {
-    let (meta, body) = SnapshotMeta::read("the snapshot received", file)?
-        .filter(|(meta, _)| meta.shard == shard && meta.membership.seats(member.replica, member.disk))
+    index: u64,
+    pieces: Vec<Bytes>,
+) -> io::Result<(SnapshotMeta, u64)> {
+    let file = pieces.concat();
+    drop(pieces);
+    let (meta, _) = SnapshotMeta::read("the snapshot received", &file)?
+        .filter(|(meta, _)| (meta.shard, meta.position.index) == (shard, index))
+        .filter(|(meta, _)| meta.membership.seats(member.replica, member.disk))
         .ok_or_else(|| io::Error::other("the snapshot received is damaged, or was meant for another disk"))?;
-    let machine = M::decode(body)?;
-    save_snapshot(disk, shard, member.replica.seat, file)?;
-    Ok((meta, machine, file.len() as u64))
+    save_snapshot(disk, shard, member.replica.seat, &file)?;
+    Ok((meta, file.len() as u64))
 }
 
 fn save_snapshot(disk: &mut dyn Disk, shard: ShardId, seat: Seat, file: &[u8]) -> io::Result<()> {

@@ -2,12 +2,16 @@
 
 mod format;
 mod jobs;
+mod places;
+mod recipe;
 mod recovery;
 mod rest;
 mod wal;
 
 pub use format::{GroupRecord, HardState, Record, SnapshotMeta, snapshot_name};
-pub use jobs::{DiskDone, DiskJob, Done, Job};
+pub use jobs::{DiskDone, DiskJob, Done, Encoded, Job, Source};
+pub use places::{Place, Places};
+pub use recipe::{Leg, Recipe};
 pub use recovery::{Recovered, RecoveredLog, recover};
 pub use rest::Rest;
-pub use wal::{Pins, Wal};
+pub use wal::Wal;

@@ -6,29 +6,29 @@
 
 use super::{
     format::{self, DAMAGED_PREFIX, GroupRecord, HEADER_BYTES, HardState, Record, SegmentId, SnapshotMeta},
-    wal::{Pins, Wal},
+    places::{Place, Places},
+    wal::Wal,
 };
 use crate::{
-    Config, Disk, Machine,
+    Config, Disk,
     membership::{Replica, Seat, Tombstone},
     message::{Entry, Position},
 };
 use lanternfall_model::{Micros, NodeId, ShardId, wire};
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::Range};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub struct Recovered<M> {
+pub struct Recovered {
     pub wal: Wal,
-    pub copies: Vec<(Snapshot<M>, RecoveredLog)>,
+    pub copies: Vec<(Snapshot, RecoveredLog)>,
     /// Logs with no snapshot. A forked group is like this until its first, and its parent's replay claims it.
     pub orphans: BTreeMap<ShardId, RecoveredLog>,
     pub tombstones: BTreeMap<ShardId, Tombstone>,
     pub notes: Vec<String>,
 }
 
-pub struct Snapshot<M> {
+pub struct Snapshot {
     pub meta: SnapshotMeta,
-    pub machine: M,
     pub bytes: u64,
 }
 
@@ -37,7 +37,7 @@ pub struct RecoveredLog {
     pub seat: Seat,
     pub hard: HardState,
     pub entries: Vec<Entry>,
-    pub pins: Pins,
+    pub places: Places,
     base: Position,
     flaw: Option<Flaw>,
 }
@@ -52,14 +52,19 @@ enum Flaw {
 
 impl RecoveredLog {
     pub fn empty(seat: Seat, base: Position) -> RecoveredLog {
-        RecoveredLog { seat, hard: HardState::default(), entries: Vec::new(), pins: Pins::default(), base, flaw: None }
+        RecoveredLog {
+            seat,
+            hard: HardState::default(),
+            entries: Vec::new(),
+            places: Places::default(),
+            base,
+            flaw: None,
+        }
     }
 
-    fn replay(&mut self, segment: u64, record: GroupRecord) {
+    fn replay(&mut self, record: GroupRecord, place: Option<Place>) {
         self.hard = record.hard;
-        if record.first == 0 {
-            return;
-        }
+        let Some(place) = place else { return };
         let next = self.base.index + 1;
         if record.follows_snapshot || record.first < next {
             self.flaw = None;
@@ -70,7 +75,7 @@ impl RecoveredLog {
             self.flaw = None;
         }
         self.entries.truncate(record.first.saturating_sub(next) as usize);
-        self.pins.wrote(segment, record.first, record.first - 1 + record.entries.len() as u64);
+        self.places.wrote(place, record.follows_snapshot);
         for (index, entry) in (record.first..).zip(record.entries) {
             if index == self.base.index && entry.term != self.base.term {
                 self.flaw = Some(Flaw::Superseded);
@@ -110,7 +115,7 @@ impl From<io::Error> for Failure {
     }
 }
 
-pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered<M>> {
+pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered> {
     let mut names = disk.list()?;
     names.sort();
     let mut replay = Replay::default();
@@ -121,11 +126,9 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) ->
         let Some(key) = format::parse_snapshot_name(name) else { continue };
         let file = disk.read(name)?;
         match SnapshotMeta::read(name, &file)?.filter(|(meta, _)| meta.shard == key.0) {
-            Some((meta, body)) => {
-                let machine =
-                    M::decode(body).map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+            Some((meta, _)) => {
                 replay.bases.insert(key, meta.position);
-                snapshots.insert(key, Snapshot { meta, machine, bytes: file.len() as u64 });
+                snapshots.insert(key, Snapshot { meta, bytes: file.len() as u64 });
             }
             None => damaged.push(name.clone()),
         }
@@ -150,7 +153,7 @@ pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) ->
     let oldest = span.as_ref().map_or(1, |span| span.oldest);
 
     let mut kept: Vec<String> = (oldest..first_segment.number).map(format::segment_name).collect();
-    let mut copies: Vec<(Snapshot<M>, RecoveredLog)> = Vec::new();
+    let mut copies: Vec<(Snapshot, RecoveredLog)> = Vec::new();
     for ((shard, seat), snapshot) in snapshots.into_iter().rev() {
         let name = format::snapshot_name(shard, seat);
         let is_given_up = tombstones.get(&shard).is_some_and(|tombstone| tombstone.seat >= seat)
@@ -228,7 +231,11 @@ impl Replay {
                 return Err(Failure::Damage(format!("frames are missing before byte {offset} of {name}")));
             }
             self.next_sequence = Some(frame.sequence + 1);
-            decode_records(name, frame.payload)?.into_iter().for_each(|record| self.record(id.number, record));
+            for (record, at) in decode_records(name, frame.payload)? {
+                let place = |it| Place::of(it, &frame.payload[at.clone()], id.number, offset + HEADER_BYTES + at.start);
+                let place = if let Record::Group(record) = &record { place(record) } else { None };
+                self.record(record, place);
+            }
             offset = frame.end;
         }
         if offset == HEADER_BYTES || id.has_frame_after(bytes, offset) {
@@ -237,7 +244,7 @@ impl Replay {
         Ok(())
     }
 
-    fn record(&mut self, segment: u64, record: Record) {
+    fn record(&mut self, record: Record, place: Option<Place>) {
         match record {
             Record::Group(record) => {
                 let key = (record.shard, record.seat);
@@ -246,7 +253,7 @@ impl Replay {
                 if log.seat != record.seat {
                     *log = empty();
                 }
-                log.replay(segment, record);
+                log.replay(record, place);
             }
             Record::Dropped(shard, tombstone) => {
                 if self.logs.get(&shard).is_some_and(|log| log.seat <= tombstone.seat) {
@@ -259,8 +266,15 @@ impl Replay {
     }
 }
 
-fn decode_records(name: &str, payload: &[u8]) -> Result<Vec<Record>, Failure> {
-    wire::decode(payload).map_err(|_| Failure::Damage(format!("unreadable records in {name}")))
+/// Each with where it lies in `payload`.
+fn decode_records(name: &str, payload: &[u8]) -> Result<Vec<(Record, Range<usize>)>, Failure> {
+    let (mut rest, unreadable) = (payload, |_| Failure::Damage(format!("unreadable records in {name}")));
+    let count: usize = wire::take(&mut rest).map_err(unreadable)?;
+    let next = |_| {
+        let start = payload.len() - rest.len();
+        Ok((wire::take(&mut rest).map_err(unreadable)?, start..payload.len() - rest.len()))
+    };
+    (0..count).map(next).collect()
 }
 
 /// Finds the newest checkpoint. Only the last segment can lack one, if the node stopped while opening it.
@@ -279,7 +293,7 @@ fn find_span(node: NodeId, disk: &mut dyn Disk, segments: &[u64]) -> Result<Opti
         {
             return Err(Failure::Damage(format!("bad first frame in {}", format::segment_name(next))));
         }
-        return match decode_records(&name, frame.payload)?.last() {
+        return match decode_records(&name, frame.payload)?.last().map(|(record, _)| record) {
             Some(&Record::Checkpoint { node: owner, .. }) if owner != node => {
                 Err(io::Error::other(format!("this folder holds the data of node {owner}, not node {node}")).into())
             }

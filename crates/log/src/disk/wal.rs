@@ -4,21 +4,30 @@
 //! sync is shared more widely the busier the node is. A frame's sequence number is the receipt for its records.
 
 use super::{
-    format::{Record, SPARE_NAME, SegmentId, segment_name},
+    format::{FRAME_ROOM, Record, SPARE_NAME, SegmentId, records_offset, segment_name},
     jobs::Write,
+    places::Place,
 };
 use crate::{
-    membership::DiskId,
+    membership::{DiskId, Seat},
     timing::{DISK_CALM, DISK_RETRY, DISK_SLOW, DISK_STALLED},
 };
-use lanternfall_model::{Micros, SECOND};
-use std::collections::VecDeque;
+use lanternfall_model::{Micros, SECOND, ShardId, wire};
 
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 const SEGMENT_BYTES_MAX: u64 = 8 << 20;
 /// Segments are freed many at a time. Removing them, only to zero new ones soon after, stalls the disk's commits.
 const SPARES_MAX: usize = 32;
+const BUFFER_BYTES_MAX: usize = 128 << 10;
 const CALM_MAX: Micros = 24 * SECOND;
+
+/// Where a record with a group's entries is.
+pub struct Placed {
+    pub shard: ShardId,
+    pub seat: Seat,
+    pub place: Place,
+    pub replaces_all: bool,
+}
 
 pub struct Wal {
     disk: DiskId,
@@ -33,8 +42,12 @@ pub struct Wal {
     /// The last segment during which a spare was asked for.
     spare_asked_in: u64,
     is_preparing_spare: bool,
-    pending: Vec<Record>,
-    pending_bytes: usize,
+    /// Encoded records, after `FRAME_ROOM`.
+    pending: Vec<u8>,
+    pending_count: usize,
+    /// For `pending`, with offsets that count from its first record, and for the frame in flight.
+    pending_places: Vec<Placed>,
+    writing_places: Vec<Placed>,
     /// The frame that `pending` will become.
     next_sequence: u64,
     durable: u64,
@@ -59,8 +72,10 @@ impl Wal {
             spares: Vec::new(),
             spare_asked_in: 0,
             is_preparing_spare: false,
-            pending: Vec::new(),
-            pending_bytes: 0,
+            pending: vec![0; FRAME_ROOM],
+            pending_count: 0,
+            pending_places: Vec::new(),
+            writing_places: Vec::new(),
             next_sequence: sequence,
             durable: sequence - 1,
             is_identity_durable: oldest < id.number,
@@ -97,7 +112,7 @@ impl Wal {
     }
 
     pub fn backlog_bytes(&self) -> usize {
-        self.pending_bytes
+        self.pending.len() - FRAME_ROOM
     }
 
     pub fn stalled_for(&self, now: Micros) -> Micros {
@@ -115,16 +130,20 @@ impl Wal {
 
     /// Gives the sequence number of the frame that will hold the record.
     pub fn push(&mut self, record: Record) -> u64 {
-        self.pending_bytes += 64;
-        if let Record::Group(group) = &record {
-            self.pending_bytes += group.entries.iter().map(|entry| entry.data.len() + 16).sum::<usize>();
+        let start = self.pending.len();
+        wire::put(&mut self.pending, &record);
+        self.pending_count += 1;
+        if let Record::Group(record) = record
+            && let Some(place) = Place::of(&record, &self.pending[start..], 0, start - FRAME_ROOM)
+        {
+            let (shard, seat, replaces_all) = (record.shard, record.seat, record.follows_snapshot);
+            self.pending_places.push(Placed { shard, seat, place, replaces_all });
         }
-        self.pending.push(record);
         self.next_sequence
     }
 
     pub fn can_write(&self) -> bool {
-        self.writing_since.is_none() && (self.offset == 0 || !self.pending.is_empty())
+        self.writing_since.is_none() && (self.offset == 0 || self.pending_count > 0)
     }
 
     /// Whether the next frame opens a segment, and so must hold a checkpoint.
@@ -142,14 +161,28 @@ impl Wal {
     pub fn start_write(&mut self, now: Micros) -> Write {
         self.writing_since = Some(now);
         self.next_sequence += 1;
+        let (len, count) = (self.backlog_bytes(), std::mem::take(&mut self.pending_count));
+        let records_at = self.offset as usize + records_offset(self.offset == 0, count);
+        for Placed { place, .. } in &mut self.pending_places {
+            (place.segment, place.offset) = (self.segment, place.offset + records_at as u32);
+        }
+        self.writing_places.append(&mut self.pending_places);
+        let mut next = Vec::with_capacity(FRAME_ROOM + (2 * len).min(BUFFER_BYTES_MAX));
+        next.resize(FRAME_ROOM, 0);
         Write {
             segment: SegmentId { disk: self.disk, number: self.segment },
             offset: self.offset,
             sequence: self.next_sequence - 1,
-            records: std::mem::take(&mut self.pending),
-            size_hint: std::mem::take(&mut self.pending_bytes),
+            records: std::mem::replace(&mut self.pending, next),
+            count,
+            len,
             recycle: if self.offset == 0 { self.spares.pop() } else { None },
         }
+    }
+
+    /// The records of the frame that has just been written.
+    pub fn take_places(&mut self) -> impl Iterator<Item = Placed> {
+        self.writing_places.drain(..)
     }
 
     /// Gives the files that are no longer needed.
@@ -197,28 +230,5 @@ impl Wal {
         if succeeded {
             self.spares.push(SPARE_NAME.into());
         }
-    }
-}
-
-/// The segments that hold one group's entries, each with the last index that it holds.
-#[derive(Debug, Default)]
-pub struct Pins(VecDeque<(u64, u64)>);
-
-impl Pins {
-    /// Notes a record that replaces the log from `first` on, and ends it at `last`.
-    pub fn wrote(&mut self, segment: u64, first: u64, last: u64) {
-        self.0.iter_mut().rev().take_while(|pin| pin.1 >= first).for_each(|pin| pin.1 = first - 1);
-        match self.0.back_mut() {
-            Some(pin) if pin.0 == segment => pin.1 = last,
-            _ => self.0.push_back((segment, last)),
-        }
-    }
-
-    pub fn release_through(&mut self, index: u64) {
-        while self.0.pop_front_if(|pin| pin.1 <= index).is_some() {}
-    }
-
-    pub fn oldest(&self) -> Option<u64> {
-        self.0.front().map(|pin| pin.0)
     }
 }

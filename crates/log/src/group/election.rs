@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     membership::{Membership, Replica},
     message::{Ballot, Body, COUNTER_MAX, Canvass, Health, Round},
-    timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PROMISE, STAGGER},
+    timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PRELOAD, PROMISE, STAGGER},
 };
 use lanternfall_model::{MS, Micros};
 use raft::{
@@ -73,7 +73,9 @@ impl Group {
     }
 
     pub(super) fn await_owner(&mut self, cx: &Context) {
-        self.election.due_at = cx.now + ELECTION + self.rank() * STAGGER;
+        let rank = self.rank();
+        self.election.due_at = cx.now + ELECTION + rank * STAGGER;
+        self.loading.due_at = if rank == 0 { cx.now + PRELOAD } else { Micros::MAX };
         (self.election.trials, self.election.elections, self.election.yields) = (0, 0, 0);
     }
 
@@ -112,7 +114,8 @@ impl Group {
     pub(super) fn can_campaign(&self, cx: &Context) -> bool {
         self.election.may_vote
             && self.membership.is_voter(self.me)
-            && !self.snapshots.is_installing
+            && !self.compaction.is_installing
+            && cx.now >= self.loading.stands_aside_until
             && !cx.is_retiring
             && cx.disk_stall() < DISK_STALLED
     }

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Body, Health},
-    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, RETURN_AFTER},
+    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, RETIRING, RETURN_AFTER},
 };
 use lanternfall_model::Micros;
 use raft::{
@@ -36,7 +36,12 @@ impl Group {
         let stall = cx.disk_stall();
         if cx.is_retiring || stall >= DISK_STUCK {
             match self.successor(cx, owner, Health::Working) {
-                Some(successor) => self.hand_over(cx, successor),
+                Some(successor) => {
+                    let can_serve = owner.is_reigning && stall < DISK_STALLED;
+                    if !can_serve || self.prepare(cx, successor, RETIRING) {
+                        self.hand_over(cx, successor);
+                    }
+                }
                 None if cx.since(owner.since) > HANDOVER => self.abdicate(cx),
                 None => {}
             }
@@ -56,8 +61,9 @@ impl Group {
             && !self.is_reconfiguring()
             && owner.peer(preferred).is_some_and(|peer| cx.since(peer.answering_since) >= RETURN_AFTER)
             && owner.offered_at.is_none_or(|at| cx.since(at) > HANDOVER)
+            && self.prepare(cx, preferred, Micros::MAX)
         {
-            self.send(cx, preferred, Body::Offer { term: owner.term });
+            self.send(cx, preferred, Body::Offer { term: self.raft.term });
             self.owner.as_mut().expect("checked above").offered_at = Some(cx.now);
         }
     }

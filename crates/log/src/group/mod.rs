@@ -1,8 +1,10 @@
 //! This node's member of one shard's group: raft-rs, and what must reach the disk before what is said.
 
+mod compaction;
 mod election;
 mod follower;
 mod handover;
+mod loading;
 mod owner;
 mod reconfigure;
 mod snapshots;
@@ -11,19 +13,22 @@ mod store;
 use crate::{
     GroupStatus,
     context::Context,
-    disk::{GroupRecord, HardState, Pins, Record, RecoveredLog, SnapshotMeta},
+    disk::{GroupRecord, HardState, Places, Record, RecoveredLog, SnapshotMeta},
     membership::{Membership, Replica, Tombstone},
     message::{Append, Appended, Ballot, Body, COUNTER_MAX, Canvass, EntryKind, Item, Position, Round},
 };
 use bytes::Bytes;
+use compaction::Compaction;
+pub use compaction::Plan;
 use election::Election;
 use lanternfall_model::{Micros, NodeId, ShardId};
+use loading::Loading;
 use owner::Owner;
 use raft::{
     CAMPAIGN_TRANSFER, Raft, StateRole,
     eraftpb::{self, MessageType},
 };
-use snapshots::Snapshots;
+use snapshots::Transfers;
 use std::collections::VecDeque;
 use store::Store;
 
@@ -41,7 +46,11 @@ pub struct Group {
     owner: Option<Owner>,
     lease_until: Micros,
     election: Election,
-    snapshots: Snapshots,
+    compaction: Compaction,
+    transfers: Transfers,
+    loading: Loading,
+    /// How far the state goes that the node has loaded in case of a takeover. The entries after it stay in memory.
+    pub standby_index: Option<u64>,
     /// The term and newest stamp of the owner last heard.
     heard_stamp: (u64, Micros),
     /// The commit index that the first owner to be heard named.
@@ -52,7 +61,7 @@ pub struct Group {
     last_frame: u64,
     /// The frame that records the last change of members as committed.
     membership_frame: u64,
-    pins: Pins,
+    places: Places,
     /// The end of the log as of each frame that is not yet durable.
     unsynced: VecDeque<(u64, Position)>,
     /// Votes and acknowledgements, each waiting for a frame.
@@ -60,11 +69,6 @@ pub struct Group {
     /// Set once this member is out of the group. From then on it only waits to be dropped.
     pub ending: Option<Tombstone>,
     pub is_dirty: bool,
-}
-
-pub enum Delivery {
-    Entry(Bytes),
-    Leading { term: u64 },
 }
 
 fn start_raft(me: Replica, meta: &SnapshotMeta, hard: HardState, entries: Vec<crate::message::Entry>) -> Raft<Store> {
@@ -96,7 +100,10 @@ impl Group {
             owner: None,
             lease_until: 0,
             election: Election::default(),
-            snapshots: Snapshots::new(meta.position.index, snapshot_bytes),
+            compaction: Compaction::new(meta.position.index, snapshot_bytes),
+            transfers: Transfers::default(),
+            loading: Loading::default(),
+            standby_index: None,
             membership: meta.membership,
             heard_stamp: (0, 0),
             catch_up_to: None,
@@ -104,7 +111,7 @@ impl Group {
             logged: (0, 0),
             last_frame: 0,
             membership_frame: 0,
-            pins: log.pins,
+            places: log.places,
             unsynced: VecDeque::new(),
             held: VecDeque::new(),
             ending: None,
@@ -113,7 +120,8 @@ impl Group {
         if is_empty {
             group.log_fresh_start(cx);
         }
-        group.pins.release_through(meta.position.index);
+        group.places.release_through(meta.position.index);
+        group.loading.delivered_at = cx.now;
         group.await_owner(cx);
         group.greet_members(cx);
         group
@@ -131,7 +139,7 @@ impl Group {
         self.raft.raft_log.committed
     }
 
-    fn applied(&self) -> u64 {
+    pub fn applied(&self) -> u64 {
         self.raft.raft_log.applied
     }
 
@@ -189,6 +197,9 @@ impl Group {
             Body::Ballot(ballot) => self.on_ballot(cx, from, ballot),
             Body::Inquire { term, has_owner } => self.on_inquire(cx, from, term, has_owner),
             Body::Report { term, has_owner } => self.on_report(cx, from, term, has_owner),
+            Body::Prepare { term } => self.on_prepare(cx, from, term),
+            Body::Prepared { term } => self.on_prepared(cx, from, term),
+            Body::WantSnapshot { saved } => self.on_want_snapshot(cx, from, saved),
             Body::Offer { term } => self.on_offer(cx, from, term),
             Body::Accept { term } => self.on_accept(cx, from, term),
             Body::Resign { term } => self.on_resign(from, term),
@@ -234,7 +245,7 @@ impl Group {
     pub fn peer_rebooted(&mut self, node: NodeId) {
         self.held.retain(|(_, to, _)| to.node != node);
         self.raft.msgs.retain(|message| Replica::from_raft_id(message.to).node != node);
-        self.snapshots.forget(node);
+        self.transfers.forget(node);
         self.probe_afresh(node);
     }
 
@@ -246,14 +257,18 @@ impl Group {
             self.run_owner(cx, is_tick);
         } else {
             self.run_election(cx, is_tick);
+            if is_tick {
+                self.ask_for_snapshot(cx);
+            }
         }
     }
 
     /// The next timer that cannot wait for a tick.
-    pub fn deadline(&self) -> Micros {
+    pub fn deadline(&self, now: Micros) -> Micros {
         match &self.owner {
             _ if self.ending.is_some() => Micros::MAX,
             Some(owner) => owner.handover.as_ref().map_or(Micros::MAX, |handover| handover.expires_at),
+            None if now < self.loading.due_at => self.election.due_at.min(self.loading.due_at),
             None => self.election.due_at,
         }
     }
@@ -332,9 +347,6 @@ impl Group {
     }
 
     fn log(&mut self, cx: &mut Context, record: GroupRecord) {
-        if record.first > 0 {
-            self.pins.wrote(cx.wal.segment(), record.first, record.first - 1 + record.entries.len() as u64);
-        }
         self.logged = (record.hard.term, record.hard.vote);
         self.last_frame = cx.wal.push(Record::Group(record));
     }
@@ -342,7 +354,6 @@ impl Group {
     /// Voids whatever entries the disk holds for this group, now that its log is only a snapshot.
     fn log_fresh_start(&mut self, cx: &mut Context) {
         self.log(cx, GroupRecord { first: self.last_index() + 1, follows_snapshot: true, ..self.record() });
-        self.pins = Pins::default();
     }
 
     fn translate(&self, now: Micros, message: eraftpb::Message) -> Option<Body> {
@@ -374,27 +385,29 @@ impl Group {
     /// Guard 5: an entry is delivered once it is committed and on this node's own disk.
     pub fn can_deliver(&self) -> bool {
         let log = &self.raft.raft_log;
-        log.applied < log.committed.min(log.persisted) && self.ending.is_none() && !self.snapshots.is_installing
+        log.applied < log.committed.min(log.persisted) && self.ending.is_none() && !self.compaction.is_installing
     }
 
-    /// Entries take effect only as the user takes them, so a snapshot or a fork sees exactly what was delivered.
-    pub fn deliver(&mut self, cx: &mut Context) -> Option<Delivery> {
-        while self.can_deliver() {
-            let index = self.applied() + 1;
-            let entry = self.raft.store().entry(index).clone();
-            self.raft.commit_apply(index);
-            self.snapshots.grown_bytes += store::cost(&entry);
-            self.check_caught_up();
-            match entry.kind {
-                EntryKind::Data => return Some(Delivery::Entry(entry.data)),
-                EntryKind::Membership => self.adopt(cx, entry.membership()),
-                EntryKind::Opening if self.begin_reign(cx, entry.term) => {
-                    return Some(Delivery::Leading { term: entry.term });
-                }
-                EntryKind::Opening => {}
+    /// Delivers one entry, and gives it if it is the user's. A snapshot or a fork sees exactly what was delivered.
+    pub fn deliver(&mut self, cx: &mut Context) -> Option<Bytes> {
+        let index = self.applied() + 1;
+        let entry = self.raft.store().entry(index).clone();
+        self.raft.commit_apply(index);
+        self.check_caught_up();
+        match entry.kind {
+            EntryKind::Data => {
+                self.loading.delivered_at = cx.now;
+                return Some(entry.data);
             }
+            EntryKind::Membership => self.adopt(cx, entry.membership()),
+            EntryKind::Opening => self.owner.iter_mut().for_each(|owner| owner.is_opened = owner.term == entry.term),
         }
         None
+    }
+
+    /// How long ago the user's last entry was delivered.
+    pub fn idle(&self, cx: &Context) -> Micros {
+        cx.since(self.loading.delivered_at)
     }
 
     /// Whether delivering has left work for the next step.

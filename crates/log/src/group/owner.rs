@@ -4,7 +4,7 @@
 //! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
 //! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
 
-use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, store};
+use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, loading::Preparation, store};
 use crate::{
     context::Context,
     membership::Replica,
@@ -24,8 +24,11 @@ const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 12;
 pub struct Owner {
     pub term: u64,
     pub since: Micros,
+    /// The first entry of its term has been delivered, and so have all of earlier terms.
+    pub is_opened: bool,
     /// True from `Leading` to `Deposed`.
     pub is_reigning: bool,
+    pub preparation: Option<Preparation>,
     pub handover: Option<Handover>,
     pub peers: Vec<Peer>,
     /// What nodes have said of their disks since they last started.
@@ -79,7 +82,9 @@ impl Group {
         self.owner = Some(Owner {
             term: self.raft.term,
             since: cx.now,
+            is_opened: false,
             is_reigning: false,
+            preparation: None,
             handover: None,
             peers: Vec::new(),
             standings: BTreeMap::new(),
@@ -110,17 +115,15 @@ impl Group {
         self.renew_lease();
     }
 
-    /// Called as the opening entry of `term` is delivered. Gives whether that makes this node the owner.
-    pub(super) fn begin_reign(&mut self, cx: &mut Context, term: u64) -> bool {
-        let Some(owner) = self.owner.as_mut().filter(|owner| owner.term == term && owner.handover.is_none()) else {
-            return false;
-        };
+    /// Called when the state is ready. Gives the term, if this node can now be the owner.
+    pub(super) fn begin_reign(&mut self, cx: &mut Context) -> Option<u64> {
+        let owner = self.owner.as_mut().filter(|it| it.is_opened && !it.is_reigning && it.handover.is_none())?;
         owner.is_reigning = true;
         self.is_caught_up = true;
         self.renew_lease();
         // So that the followers count as caught up without waiting for a tick.
         self.beat(cx, true);
-        true
+        Some(self.raft.term)
     }
 
     /// Ends the lease and the reign. Neither comes back in this term.
@@ -270,6 +273,7 @@ impl Group {
         self.find_stragglers(cx);
         self.reconfigure(cx);
         self.consider_handover(cx);
+        self.give_up_stuck_load(cx);
         let committed = self.committed();
         if let Some(owner) = &mut self.owner {
             owner.recent_commit = committed;

@@ -10,7 +10,7 @@ use crate::{
     message::{Body, EntryKind, Health, Position, Standing},
     timing::MEMBER_SILENT,
 };
-use lanternfall_model::{NodeId, VOTERS, wire};
+use lanternfall_model::{Micros, NodeId, VOTERS, wire};
 
 enum Step {
     Change(Membership),
@@ -86,8 +86,8 @@ impl Group {
                 self.raft.pending_conf_index = next.since.index;
                 self.propose(EntryKind::Membership, wire::encode(&next).into());
             }
-            Some(Step::HandOver(successor)) => self.hand_over(cx, successor),
-            None => {}
+            Some(Step::HandOver(to)) if self.prepare(cx, to, Micros::MAX) => self.hand_over(cx, to),
+            Some(Step::HandOver(_)) | None => {}
         }
     }
 
@@ -115,7 +115,7 @@ impl Group {
         // One newcomer at a time, unless it has gone silent.
         let is_filling = |learner: &Member| {
             owner.peer(learner.replica).is_some_and(|peer| cx.since(peer.last_sign()) < MEMBER_SILENT)
-                || self.snapshots.is_sending_to(learner.replica)
+                || self.transfers.is_copying_to(learner.replica)
         };
         if current.learners.iter().any(is_filling) {
             return None;

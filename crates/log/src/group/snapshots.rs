@@ -1,4 +1,4 @@
-//! When a group needs a snapshot, for its own disk or for a member, and which entries it keeps in memory meanwhile.
+//! Snapshots on their way to other members, the entries that are kept in memory meanwhile, and a copy's fresh starts.
 //!
 //! A snapshot holds only committed state, so any member may send one. That matters for a new group, which cannot
 //! elect an owner until three members have a copy.
@@ -6,13 +6,13 @@
 use super::{Group, start_raft};
 use crate::{
     context::Context,
-    disk::{GroupRecord, RecoveredLog, SnapshotMeta},
+    disk::{RecoveredLog, SnapshotMeta},
     membership::{Membership, Replica},
     message::{Body, ChunkAck, Health, Position},
     transfer::Sending,
 };
 use bytes::Bytes;
-use lanternfall_model::{MS, Micros, NodeId, ShardId};
+use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId};
 
 /// Every member keeps this much of the delivered log, so that a new owner can serve those a little behind.
 const TAIL_BYTES_MAX: u64 = 256 << 10;
@@ -23,48 +23,35 @@ const REBUILD_BYTES_MAX: u64 = 64 << 20;
 /// How long members get to reach a split by themselves before they are sent the child.
 const FORK_GRACE: Micros = 500 * MS;
 
-pub struct Snapshots {
-    /// The index of the snapshot on disk, or of the fork.
-    saved_index: u64,
-    /// `None` until a forked group has a snapshot of its own.
-    saved_bytes: Option<u64>,
-    /// How much has been delivered since.
-    pub grown_bytes: u64,
-    /// Its entries keep a segment that should go.
-    is_overdue: bool,
-    /// Delivery waits while a received snapshot is being saved.
-    pub is_installing: bool,
-    /// The group whose log this one would be rebuilt from, until it has a snapshot.
-    parent: Option<ShardId>,
+/// A member that has just had a routine snapshot may still be saving it, and asking for one.
+const SAVING_GRACE: Micros = SECOND;
+
+#[derive(Default)]
+pub struct Transfers {
     no_copies_before: Micros,
+    /// The members that cannot go on without a snapshot.
     waiting: Vec<Replica>,
     sending: Vec<Sending>,
+    /// Who has had the latest routine snapshot, its index, and when.
+    sent: Vec<(Replica, u64, Micros)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    Compaction,
-    Member,
-    FirstOfFork,
-}
-
-impl Snapshots {
-    pub fn new(saved_index: u64, saved_bytes: Option<u64>) -> Snapshots {
-        Snapshots {
-            saved_index,
-            saved_bytes,
-            grown_bytes: 0,
-            is_overdue: false,
-            is_installing: false,
-            parent: None,
-            no_copies_before: 0,
-            waiting: Vec::new(),
-            sending: Vec::new(),
-        }
+impl Transfers {
+    /// Whether the member is waiting for a snapshot that it cannot go on without.
+    pub fn is_copying_to(&self, replica: Replica) -> bool {
+        self.waiting.contains(&replica)
+            || self.sending.iter().any(|sending| sending.to == replica && !sending.is_routine)
     }
 
-    pub fn is_sending_to(&self, replica: Replica) -> bool {
-        self.waiting.contains(&replica) || self.sending.iter().any(|sending| sending.to == replica)
+    /// Whether a member waits for a snapshot that could be sent now.
+    pub fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() && self.sending.iter().all(|sending| sending.is_routine)
+    }
+
+    /// Whether a snapshot later than `saved` is on its way to the member, or has only just arrived.
+    pub fn has_lately_sent(&self, cx: &Context, to: Replica, saved: u64) -> bool {
+        self.sending.iter().any(|sending| sending.to == to)
+            || self.sent.iter().any(|&(whom, index, at)| whom == to && index > saved && cx.since(at) < SAVING_GRACE)
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -74,77 +61,8 @@ impl Snapshots {
 }
 
 impl Group {
-    pub fn snapshot_bytes(&self) -> u64 {
-        self.snapshots.saved_bytes.unwrap_or(0)
-    }
-
     pub fn sending_bytes(&self) -> usize {
-        self.snapshots.sending.first().map_or(0, |sending| sending.file.len())
-    }
-
-    pub fn unsaved_parent(&self) -> Option<ShardId> {
-        self.snapshots.parent.filter(|_| self.snapshots.saved_bytes.is_none())
-    }
-
-    pub fn oldest_segment(&self) -> Option<u64> {
-        self.pins.oldest()
-    }
-
-    pub fn set_installing(&mut self, is_installing: bool) {
-        self.snapshots.is_installing = is_installing;
-    }
-
-    /// `may_send` is false while the node holds enough snapshots in memory. The number breaks ties.
-    pub fn snapshot_urgency(&self, cx: &Context, may_send: bool) -> Option<(Urgency, u64)> {
-        let snapshots = &self.snapshots;
-        let has_grown = snapshots.grown_bytes >= cx.snapshot_after_bytes.max(self.snapshot_bytes());
-        let urgency = match snapshots.saved_bytes {
-            _ if snapshots.is_installing || self.ending.is_some() => return None,
-            None => Urgency::FirstOfFork,
-            _ if may_send && !snapshots.waiting.is_empty() && snapshots.sending.is_empty() => Urgency::Member,
-            _ if !cx.rest.is_over(cx.now) => return None,
-            _ if (has_grown || snapshots.is_overdue) && self.applied() > snapshots.saved_index => Urgency::Compaction,
-            _ => return None,
-        };
-        Some((urgency, u64::MAX - self.oldest_segment().unwrap_or(u64::MAX)))
-    }
-
-    /// Describes the delivered state, and says whether to keep it and whether to send it.
-    pub fn plan_snapshot(&mut self, cx: &Context, may_send: bool) -> Option<(SnapshotMeta, bool, bool)> {
-        self.snapshot_urgency(cx, may_send)?;
-        let index = self.applied();
-        let position = Position { term: self.raft.raft_log.term(index).ok()?, index };
-        let keep = index > self.snapshots.saved_index || self.snapshots.saved_bytes.is_none();
-        let send = may_send && !self.snapshots.waiting.is_empty() && self.snapshots.sending.is_empty();
-        (self.snapshots.grown_bytes, self.snapshots.is_overdue) = (0, false);
-        Some((SnapshotMeta { shard: self.shard, position, membership: self.membership.clone() }, keep, send))
-    }
-
-    pub fn snapshot_saved(&mut self, index: u64, bytes: u64) {
-        (self.snapshots.saved_index, self.snapshots.saved_bytes) = (index, Some(bytes));
-        self.pins.release_through(index);
-    }
-
-    pub fn snapshot_failed(&mut self) {
-        self.snapshots.is_overdue = true;
-    }
-
-    /// Stops needing the segments before `segment`. Logging a few entries again is cheaper than a snapshot, and it is
-    /// the only way for entries that are not committed.
-    pub fn leave_segments_before(&mut self, cx: &mut Context, segment: u64) {
-        if self.ending.is_some() || self.oldest_segment().is_none_or(|oldest| oldest >= segment) {
-            return;
-        }
-        self.log_changes(cx);
-        let (store, saved) = (self.raft.store(), self.snapshots.saved_index);
-        let is_cheap = self.snapshots.grown_bytes < self.snapshot_bytes() / 8 || self.applied() == saved;
-        if is_cheap && store.base_index() <= saved && !self.snapshots.is_installing {
-            let entries = store.after(saved).cloned().collect();
-            self.log(cx, GroupRecord { first: saved + 1, follows_snapshot: true, entries, ..self.record() });
-            self.pins.release_through(saved);
-        } else {
-            self.snapshots.is_overdue = true;
-        }
+        self.transfers.sending.iter().map(|sending| sending.file.len()).max().unwrap_or(0)
     }
 
     pub(super) fn trim_entries(&mut self, cx: &Context) {
@@ -154,6 +72,9 @@ impl Group {
         }
         let (applied, base) = (self.applied(), self.raft.store().base_index());
         let (mut needed_after, mut limit) = (applied, BACKLOG_BYTES_MAX.min(cx.snapshot_after_bytes));
+        if let Some(index) = self.standby_index {
+            (needed_after, limit) = (index.min(applied), REBUILD_BYTES_MAX);
+        }
         for peer in self.owner.iter().flat_map(|owner| &owner.peers) {
             if peer.is_rebuilding {
                 limit = REBUILD_BYTES_MAX.max(self.snapshot_bytes());
@@ -173,7 +94,7 @@ impl Group {
         let Some(owner) = &mut self.owner else { return };
         for peer in &mut owner.peers {
             let Some(progress) = self.raft.prs().get(peer.replica.raft_id()) else { continue };
-            if self.snapshots.is_sending_to(peer.replica) {
+            if self.transfers.is_copying_to(peer.replica) {
                 continue;
             }
             if progress.matched >= owner.recent_commit || cx.since(peer.last_sign()) > 2000 * MS {
@@ -183,7 +104,7 @@ impl Group {
                 && peer.is_live(cx)
                 && cx.links.health(peer.replica.node) > Health::Unfit
             {
-                self.snapshots.waiting.push(peer.replica);
+                self.transfers.waiting.push(peer.replica);
             }
         }
     }
@@ -194,50 +115,62 @@ impl Group {
             Some(owner) => owner.peer(to).is_some_and(|peer| peer.heard_at.is_none()),
             None => !self.has_owner(cx),
         };
-        if is_up_to_us && cx.now >= self.snapshots.no_copies_before && !self.snapshots.is_sending_to(to) {
-            self.snapshots.waiting.push(to);
+        if is_up_to_us && cx.now >= self.transfers.no_copies_before && !self.transfers.is_copying_to(to) {
+            self.transfers.waiting.push(to);
         }
     }
 
     /// Keeps the entries after the snapshot that is about to be encoded for those who wait.
-    pub fn hold_entries_for_copies(&mut self) {
+    pub(super) fn hold_entries_for_copies(&mut self) {
         let applied = self.applied();
         for peer in self.owner.iter_mut().flat_map(|owner| &mut owner.peers) {
-            if self.snapshots.waiting.contains(&peer.replica) {
+            if self.transfers.waiting.contains(&peer.replica) {
                 (peer.is_rebuilding, peer.holds) = (true, applied);
             }
         }
     }
 
+    /// Sends the file to those who wait for one. An owner also sends it to all who are keeping up.
     pub fn start_sending(&mut self, cx: &mut Context, meta: &SnapshotMeta, file: Bytes) {
-        self.snapshots.waiting.retain(|&to| self.membership.contains(to));
-        for to in self.snapshots.waiting.extract_if(.., |to| meta.membership.contains(*to)) {
-            let id = cx.jitter(u64::MAX);
-            self.snapshots.sending.push(Sending::new(to, meta.position.index, file.clone(), id, cx.now));
+        let index = meta.position.index;
+        self.compaction.is_requested = false;
+        self.transfers.sent.clear();
+        self.transfers.sending.retain(|sending| !sending.is_routine);
+        self.transfers.waiting.retain(|&to| self.membership.contains(to));
+        for to in self.transfers.waiting.extract_if(.., |to| meta.membership.contains(*to)) {
+            self.transfers.sending.push(Sending::new(to, index, file.clone(), false, cx.jitter(u64::MAX), cx.now));
             if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(to)) {
-                (peer.is_rebuilding, peer.holds) = (true, meta.position.index);
+                (peer.is_rebuilding, peer.holds) = (true, index);
+            }
+        }
+        for peer in self.owner.iter().flat_map(|owner| &owner.peers) {
+            let to = peer.replica;
+            if peer.is_live(cx) && meta.membership.contains(to) && !self.transfers.is_copying_to(to) {
+                self.transfers.sending.push(Sending::new(to, index, file.clone(), true, cx.jitter(u64::MAX), cx.now));
             }
         }
     }
 
     pub(super) fn send_chunks(&mut self, cx: &mut Context) {
-        self.snapshots.sending.retain(|sending| !sending.is_hopeless(cx.now));
-        for at in 0..self.snapshots.sending.len() {
-            while let Some(chunk) = self.snapshots.sending[at].poll(cx.now) {
-                self.send(cx, self.snapshots.sending[at].to, Body::Chunk(chunk));
+        self.transfers.sending.retain(|sending| !sending.is_hopeless(cx.now));
+        for at in 0..self.transfers.sending.len() {
+            while let Some(chunk) = self.transfers.sending[at].poll(cx.now) {
+                self.send(cx, self.transfers.sending[at].to, Body::Chunk(chunk));
             }
         }
     }
 
     pub(super) fn on_chunk_ack(&mut self, cx: &mut Context, from: Replica, ack: ChunkAck) {
-        let Some(at) = self.snapshots.sending.iter().position(|sending| sending.is_answered_by(from, &ack)) else {
+        let Some(at) = self.transfers.sending.iter().position(|sending| sending.is_answered_by(from, &ack)) else {
             return;
         };
         if !ack.done {
-            return self.snapshots.sending[at].acknowledge(cx.now, &ack);
+            return self.transfers.sending[at].acknowledge(cx.now, &ack);
         }
-        let index = self.snapshots.sending.remove(at).index;
-        if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(from))
+        let Sending { index, is_routine, .. } = self.transfers.sending.remove(at);
+        if is_routine {
+            self.transfers.sent.push((from, index, cx.now));
+        } else if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(from))
             && let Some(progress) = self.raft.mut_prs().get_mut(from.raft_id())
         {
             peer.heard_at = Some(cx.now);
@@ -267,7 +200,7 @@ impl Group {
         self.membership = meta.membership;
         self.unsynced.clear();
         self.snapshot_saved(index, bytes);
-        self.snapshots.grown_bytes = 0;
+        self.loading.delivered_at = cx.now;
         if !agrees {
             self.log_fresh_start(cx);
         }
@@ -284,8 +217,8 @@ impl Group {
         let is_new = earlier.is_none() && self.may_vote();
         let log = earlier.unwrap_or_else(|| RecoveredLog::empty(self.me.seat, Position::ORIGIN));
         let mut child = Group::new(cx, SnapshotMeta { shard, position: Position::ORIGIN, membership }, None, log);
-        child.snapshots.parent = Some(self.shard);
-        child.snapshots.no_copies_before = cx.now + FORK_GRACE;
+        child.compaction.fork = Some((self.shard, self.applied()));
+        child.transfers.no_copies_before = cx.now + FORK_GRACE;
         if is_new {
             child.start_new(cx, self.is_reigning().then_some(FORK_GRACE));
         }

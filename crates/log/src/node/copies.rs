@@ -2,7 +2,7 @@
 
 use super::Log;
 use crate::{
-    Event, Machine,
+    Machine,
     disk::{Job, Record, RecoveredLog, SnapshotMeta, snapshot_name},
     group::Group,
     membership::{Member, Replica, Seat, Tombstone},
@@ -59,7 +59,8 @@ impl<M: Machine> Log<M> {
 
     /// Whether some group can be rebuilt only by replaying this shard's log, which must then stay as it is.
     pub(super) fn is_needed_for_replay(&self, shard: ShardId) -> bool {
-        !self.orphans.is_empty() || self.groups.all.values().any(|group| group.unsaved_parent() == Some(shard))
+        !self.orphans.is_empty()
+            || self.groups.all.values().any(|group| group.unsaved_fork().is_some_and(|(parent, _)| parent == shard))
     }
 
     pub(super) fn on_chunk(&mut self, shard: ShardId, from: Replica, seat: Seat, chunk: Chunk) {
@@ -69,8 +70,12 @@ impl<M: Machine> Log<M> {
             return;
         }
         let is_installing = self.installing.contains(&shard);
-        if !is_installing && group.is_some_and(|group| group.committed() >= chunk.index) {
-            self.receiving.remove(&shard);
+        let is_needless = match group {
+            Some(group) if chunk.is_routine => !group.has_use_for_snapshot(chunk.index),
+            Some(group) => group.committed() >= chunk.index,
+            None => chunk.is_routine,
+        };
+        if !is_installing && is_needless {
             return self.reply(
                 shard,
                 seat,
@@ -84,46 +89,66 @@ impl<M: Machine> Log<M> {
         let current = self.receiving.get(&shard);
         if current.is_none_or(|current| current.id != chunk.file) {
             let others = self.receiving.iter().filter(|(other, _)| **other != shard);
-            let is_full = others.fold(0, |sum, (_, other)| other.total().saturating_add(sum)) >= RECEIVING_BYTES_MAX;
-            if is_installing || is_full || current.is_some_and(|current| current.from != from) {
+            let is_full =
+                others.fold(0, |sum, (_, other)| other.reserved_bytes().saturating_add(sum)) >= RECEIVING_BYTES_MAX;
+            if is_installing || is_full || current.is_some_and(|current| current.from != from && !current.is_spent()) {
                 let wait = ChunkAck { file: chunk.file, received: 0, done: false };
                 // Only a sender that has stalled and asks is answered, so that it tries again slowly.
                 return if chunk.data.is_empty() {
                     self.reply(shard, seat, from, Body::ChunkAck(wait))
                 };
             }
-            self.receiving.insert(shard, Receiving::new(from, &chunk, now));
+            self.receiving.insert(shard, Receiving::new(from, seat, &chunk, now));
         }
         let receiving = self.receiving.get_mut(&shard).expect("found or inserted above");
-        let (file, ack) = (receiving.accept(now, chunk), receiving.ack(false));
+        receiving.accept(now, chunk);
+        // Its sender has no reason to wait until a routine snapshot is saved.
+        let ack = receiving.ack(receiving.is_routine && receiving.is_complete());
         self.reply(shard, seat, from, Body::ChunkAck(ack));
-        if let Some(file) = file {
-            self.installing.insert(shard);
-            if let Some(group) = self.groups.touch(shard) {
-                group.set_installing(true);
-            }
-            let member = Member { replica: Replica { node: self.cx.node, seat }, disk: self.cx.wal.disk() };
-            self.jobs.push_back(Job::Install { shard, member, file });
-        }
+        self.save_received(shard);
     }
 
-    pub(super) fn installed(&mut self, shard: ShardId, seat: Seat, result: io::Result<(SnapshotMeta, M, u64)>) {
+    /// Saves the file if it is whole. A routine one waits until its entries, which may hold a fork, are delivered.
+    pub(super) fn save_received(&mut self, shard: ShardId) {
+        if !self.receiving.get(&shard).is_some_and(Receiving::is_complete) || self.is_needed_for_replay(shard) {
+            return;
+        }
+        let (receiving, group) = (self.receiving.get_mut(&shard).expect("just found"), self.groups.touch(shard));
+        let Receiving { seat, index, is_routine, .. } = *receiving;
+        let may_compact = |group: &&mut Group| {
+            group.replica().seat == seat
+                && group.applied() >= index
+                && group.can_save_snapshot(&self.cx)
+                && group.has_use_for_snapshot(index)
+        };
+        if is_routine && !group.as_ref().is_some_and(may_compact) {
+            return;
+        }
+        let Some(pieces) = receiving.take_file() else { return };
+        if is_routine {
+            group.into_iter().for_each(|group| group.set_saving(true));
+        } else {
+            group.into_iter().for_each(|group| group.set_installing(true));
+            self.installing.insert(shard);
+        }
+        let member = Member { replica: Replica { node: self.cx.node, seat }, disk: self.cx.wal.disk() };
+        self.jobs.push_back(Job::Receive { shard, member, index, is_routine, pieces });
+    }
+
+    pub(super) fn installed(&mut self, shard: ShardId, seat: Seat, result: io::Result<(SnapshotMeta, u64)>) {
         self.installing.remove(&shard);
         let receiving = self.receiving.remove(&shard);
         let mut group = self.groups.touch(shard);
         if let Some(group) = &mut group {
             group.set_installing(false);
         }
-        let (meta, machine, bytes) = match result {
+        let (meta, bytes) = match result {
             Ok(installed) => installed,
             Err(error) => return self.bulk_failed(format!("cannot save a new copy of shard {shard}: {error}")),
         };
         match group {
             Some(group) if group.ending.is_some() || !group.is_behind(meta.position) => return,
-            Some(group) => {
-                group.install(&mut self.cx, meta, bytes);
-                self.events.push_back(Event::Restored { shard, machine });
-            }
+            Some(group) => group.install(&mut self.cx, meta, bytes),
             None => {
                 let (position, is_preferred) = (meta.position, meta.membership.target[0] == self.cx.node);
                 let mut group = Group::new(&mut self.cx, meta, Some(bytes), RecoveredLog::empty(seat, position));
@@ -132,7 +157,7 @@ impl<M: Machine> Log<M> {
                     // The other founders answer that they have no copy, and are sent one.
                     group.inquire(&mut self.cx);
                 }
-                self.add_group(shard, group, machine);
+                self.add_group(shard, group);
             }
         }
         if let Some(receiving) = receiving {
@@ -140,9 +165,8 @@ impl<M: Machine> Log<M> {
         }
     }
 
-    /// Starts group `child` with the members of `parent`. Every member calls it, straight after the `Committed` event
-    /// that splits the shard, and again if it replays that entry. `Restored` follows if the group is new here.
-    pub fn fork(&mut self, parent: ShardId, child: ShardId, machine: M) {
+    /// Starts group `child` with the members of `parent`, whose last delivered entry forks it. A restart may replay it.
+    pub(super) fn fork(&mut self, parent: ShardId, child: ShardId) {
         let is_known = self.groups.all.contains_key(&child) || self.installing.contains(&child);
         let dropped = self.dropped_seat(child);
         let Some(group) = self.groups.touch(parent).filter(|_| !is_known) else { return };
@@ -150,14 +174,14 @@ impl<M: Machine> Log<M> {
         let is_seated = group.membership().voters.iter().any(|voter| voter.replica == me) && me.seat > dropped;
         if is_seated && self.orphans.get(&child).is_none_or(|log| log.seat == me.seat) {
             let group = group.fork(&mut self.cx, child, self.orphans.remove(&child));
-            self.add_group(child, group, machine);
+            self.add_group(child, group);
             self.may_need_snapshot = true;
         }
     }
 
     /// Once all that the disk held has been replayed, a log that no fork has claimed has lost its snapshot.
     pub(super) fn settle_orphans(&mut self) {
-        if !self.orphans.is_empty() && self.deliverable.is_empty() && self.events.is_empty() {
+        if !self.orphans.is_empty() && self.deliverable.is_empty() {
             for (shard, log) in std::mem::take(&mut self.orphans) {
                 self.bury(shard, Tombstone { seat: log.seat, removed_by: None });
             }
@@ -177,7 +201,6 @@ impl<M: Machine> Log<M> {
                 self.receiving.remove(&shard);
                 self.jobs.push_back(Job::Remove(vec![snapshot_name(shard, tombstone.seat)]));
                 self.bury(shard, tombstone);
-                self.events.push_back(Event::Dropped { shard });
             }
         }
     }

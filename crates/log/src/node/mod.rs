@@ -3,12 +3,13 @@
 mod copies;
 mod founding;
 mod saving;
+mod standby;
 
 use crate::{
     Config, Disk, DiskDone, DiskJob, Event, Founding, GroupStatus, Machine, Message,
     context::Context,
     disk::{self, Job, Recovered, RecoveredLog},
-    group::{Delivery, Group},
+    group::Group,
     links::Verdict,
     membership::{DiskId, Replica, Tombstone},
     message::{Body, EntryKind, Item, Standing},
@@ -18,6 +19,7 @@ use crate::{
 use bytes::Bytes;
 use founding::Awaited;
 use lanternfall_model::{Micros, NodeId, ShardId};
+use standby::{CATCH_UP_BYTES, Standby};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
@@ -61,7 +63,9 @@ pub struct Log<M> {
     awaited: BTreeMap<ShardId, Awaited<M>>,
     receiving: BTreeMap<ShardId, Receiving>,
     installing: BTreeSet<ShardId>,
-    events: VecDeque<Event<M>>,
+    standbys: BTreeMap<ShardId, Standby<M>>,
+    /// How much more this step may apply to them.
+    catch_up_bytes: usize,
     deliverable: VecDeque<ShardId>,
     jobs: VecDeque<Job<M>>,
     /// One snapshot is encoded at a time, since each holds on to an old state.
@@ -76,7 +80,7 @@ pub struct Log<M> {
 }
 
 impl<M: Machine> Log<M> {
-    /// Reads the disk, before the core starts. What it held comes out as events.
+    /// Reads the disk, before the core starts.
     ///
     /// `founding` is the same at every start. An empty disk founds those groups only if the cluster is new.
     pub fn open(config: Config, founding: Vec<Founding<M>>, disk: &mut dyn Disk, now: Micros) -> io::Result<Log<M>> {
@@ -89,7 +93,8 @@ impl<M: Machine> Log<M> {
             awaited: BTreeMap::new(),
             receiving: BTreeMap::new(),
             installing: BTreeSet::new(),
-            events: VecDeque::new(),
+            standbys: BTreeMap::new(),
+            catch_up_bytes: 0,
             deliverable: VecDeque::new(),
             jobs: VecDeque::new(),
             is_snapshotting: false,
@@ -104,17 +109,16 @@ impl<M: Machine> Log<M> {
         for (snapshot, recovered) in copies {
             let shard = snapshot.meta.shard;
             let group = Group::new(&mut log.cx, snapshot.meta, Some(snapshot.bytes), recovered);
-            log.add_group(shard, group, snapshot.machine);
+            log.add_group(shard, group);
         }
         log.await_founding(founding)?;
         Ok(log)
     }
 
-    fn add_group(&mut self, shard: ShardId, group: Group, machine: M) {
+    fn add_group(&mut self, shard: ShardId, group: Group) {
         self.groups.all.insert(shard, Box::new(group));
         self.groups.touch(shard);
         self.awaited.remove(&shard);
-        self.events.push_back(Event::Restored { shard, machine });
         self.deliverable.push_back(shard);
     }
 
@@ -201,17 +205,20 @@ impl<M: Machine> Log<M> {
             self.run_timers();
         }
         self.settle_orphans();
-        let mut has_ending = false;
+        self.catch_up_bytes = CATCH_UP_BYTES;
+        let (mut has_ending, mut wanting) = (false, Vec::new());
         for shard in self.groups.dirty.drain(..) {
             let Some(group) = self.groups.all.get_mut(&shard) else { continue };
             group.is_dirty = false;
             group.flush(&mut self.cx);
             has_ending |= group.ending.is_some();
-            self.next_timer = self.next_timer.min(group.deadline());
+            self.next_timer = self.next_timer.min(group.deadline(self.cx.now));
+            wanting.extend(group.wants_machine(&self.cx).then_some(shard));
             if group.can_deliver() && !self.deliverable.contains(&shard) {
                 self.deliverable.push_back(shard);
             }
         }
+        wanting.into_iter().for_each(|shard| self.keep_standby(shard));
         if has_ending {
             self.drop_ended();
         }
@@ -230,6 +237,7 @@ impl<M: Machine> Log<M> {
         if is_tick {
             self.next_tick = now + TICK;
             self.may_need_snapshot = true;
+            self.receiving.keys().copied().collect::<Vec<_>>().into_iter().for_each(|shard| self.save_received(shard));
             self.receiving.retain(|shard, receiving| self.installing.contains(shard) || !receiving.is_abandoned(now));
             self.ask_founders();
             self.tend_disk();
@@ -247,7 +255,7 @@ impl<M: Machine> Log<M> {
 
     /// The events that cannot wait for a later step. Saved entries can, and `deadline` then asks for that step.
     pub fn poll_urgent_event(&mut self) -> Option<Event<M>> {
-        self.cx.deposed.pop_front().map(|shard| Event::Deposed { shard }).or_else(|| self.events.pop_front())
+        self.cx.deposed.pop_front().map(|shard| Event::Deposed { shard })
     }
 
     pub fn has_undelivered(&self) -> bool {
@@ -260,19 +268,26 @@ impl<M: Machine> Log<M> {
             if let Some(event) = self.poll_urgent_event() {
                 return Some(event);
             }
-            let Some(shard) = self.deliverable.pop_front() else { return self.poll_snapshot_wanted() };
-            let Some(group) = self.groups.all.get_mut(&shard) else { continue };
-            let delivery = group.deliver(&mut self.cx);
+            let Some(shard) = self.deliverable.pop_front() else {
+                return self
+                    .poll_standbys()
+                    .or_else(|| self.poll_urgent_event())
+                    .or_else(|| self.poll_snapshot_wanted());
+            };
+            let Some(group) = self.groups.all.get_mut(&shard).filter(|group| group.can_deliver()) else { continue };
+            let (data, is_reigning) = (group.deliver(&mut self.cx), group.is_reigning());
             if group.can_deliver() {
                 self.deliverable.push_back(shard);
             }
             if group.needs_flush() || group.ending.is_some() {
                 self.groups.touch(shard);
             }
-            match delivery {
-                Some(Delivery::Entry(data)) => return Some(Event::Committed { shard, data }),
-                Some(Delivery::Leading { term }) => return Some(Event::Leading { shard, term }),
-                None => {}
+            let Some(data) = data else { continue };
+            if let Some(child) = M::forked_by(&data) {
+                self.fork(shard, child);
+            }
+            if is_reigning {
+                return Some(Event::Committed { shard, data });
             }
         }
     }

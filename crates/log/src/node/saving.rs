@@ -2,10 +2,13 @@
 
 use super::Log;
 use crate::{
-    Event, Machine,
-    disk::{Done, Job, Record, Rest},
+    Disk, DiskJob, Event, Machine,
+    disk::{Done, Encoded, Job, Record, Rest, SnapshotMeta, Source},
+    group::{Group, Plan},
+    membership::Seat,
 };
 use lanternfall_model::{MS, Micros, ShardId};
+use std::io;
 
 const BULK_RETRY: Micros = 500 * MS;
 /// No further snapshot is encoded for sending while this many bytes are on their way.
@@ -48,6 +51,13 @@ impl<M: Machine> Log<M> {
         match done {
             Done::Written { bytes } => {
                 self.may_need_snapshot |= self.cx.rest.shorten(bytes);
+                for placed in self.cx.wal.take_places() {
+                    if let Some(group) = self.groups.all.get_mut(&placed.shard)
+                        && group.replica().seat == placed.seat
+                    {
+                        group.wrote(placed.place, placed.replaces_all);
+                    }
+                }
                 let unneeded = self.cx.wal.written(self.cx.now, bytes);
                 if !unneeded.is_empty() {
                     self.jobs.push_back(Job::Remove(unneeded));
@@ -63,25 +73,42 @@ impl<M: Machine> Log<M> {
             }
             Done::SparePrepared(result) => self.cx.wal.spare_prepared(result.is_ok()),
             Done::Removed => {}
-            Done::Snapshot { meta, seat, bytes, kept, file } => {
-                (self.is_snapshotting, self.may_need_snapshot) = (false, true);
+            Done::Snapshot { meta, seat, result } => self.snapshot_made(meta, seat, result),
+            Done::Installed { shard, seat, result } => self.installed(shard, seat, result),
+            Done::Compacted { shard, seat, result } => {
+                self.snapshot_kept(shard, seat, Some(result.map(|(meta, bytes)| (meta.position.index, bytes))))
+            }
+            Done::Loaded { shard, result } => self.loaded(shard, result),
+        }
+    }
+
+    fn snapshot_made(&mut self, meta: SnapshotMeta, seat: Seat, result: io::Result<Encoded>) {
+        (self.is_snapshotting, self.may_need_snapshot) = (false, true);
+        let group = self.groups.touch(meta.shard).filter(|group| group.replica().seat == seat);
+        let kept = match result {
+            Ok(Encoded { bytes, kept, file }) => {
                 self.cx.rest = Rest::after_snapshot(self.cx.now, bytes);
-                let Some(group) = self.groups.touch(meta.shard).filter(|group| group.replica().seat == seat) else {
-                    return;
-                };
-                if let Some(file) = file {
+                if let Some((group, file)) = group.zip(file) {
                     group.start_sending(&mut self.cx, &meta, file);
                 }
-                match kept {
-                    Some(Ok(())) => group.snapshot_saved(meta.position.index, bytes),
-                    Some(Err(error)) => {
-                        group.snapshot_failed();
-                        self.bulk_failed(format!("cannot save a snapshot of shard {}: {error}", meta.shard));
-                    }
-                    None => {}
-                }
+                kept.map(|kept| kept.map(|()| (meta.position.index, bytes)))
             }
-            Done::Installed { shard, seat, result } => self.installed(shard, seat, result),
+            Err(error) => {
+                group.into_iter().for_each(Group::distrust_snapshot);
+                Some(Err(error))
+            }
+        };
+        self.snapshot_kept(meta.shard, seat, kept);
+    }
+
+    /// `kept` has the snapshot's index and size.
+    fn snapshot_kept(&mut self, shard: ShardId, seat: Seat, kept: Option<io::Result<(u64, u64)>>) {
+        let Some(group) = self.groups.touch(shard).filter(|group| group.replica().seat == seat) else { return };
+        group.set_saving(false);
+        match kept {
+            Some(Ok((index, bytes))) => group.snapshot_saved(index, bytes),
+            Some(Err(error)) => self.bulk_failed(format!("cannot save a snapshot of shard {shard}: {error}")),
+            None => {}
         }
     }
 
@@ -102,22 +129,40 @@ impl<M: Machine> Log<M> {
         let wishes =
             self.groups.all.iter().filter_map(|(&shard, it)| Some((it.snapshot_urgency(&self.cx, may_send)?, shard)));
         let (_, shard) = wishes.filter(|&(_, shard)| !self.is_needed_for_replay(shard)).max()?;
-        Some(Event::SnapshotWanted { shard })
+        let group = &self.groups.all[&shard];
+        if group.is_reigning() {
+            return Some(Event::SnapshotWanted { shard });
+        }
+        self.start_snapshot(shard, Source::Stored(self.recipe(shard, group.applied())?));
+        None
     }
 
     /// Answers `SnapshotWanted`. `machine` holds exactly the entries delivered so far.
     pub fn snapshot(&mut self, shard: ShardId, machine: M) {
+        self.start_snapshot(shard, Source::Live(machine));
+    }
+
+    fn start_snapshot(&mut self, shard: ShardId, source: Source<M>) {
         let may_send = self.may_send_snapshot();
         if !self.is_snapshotting
             && !self.is_needed_for_replay(shard)
-            && let Some(group) = self.groups.all.get_mut(&shard)
-            && let Some((meta, keep, send)) = group.plan_snapshot(&self.cx, may_send)
+            && let Some(group) = self.groups.all.get_mut(&shard).filter(|group| group.can_save_snapshot(&self.cx))
+            && let Some(Plan { meta, keep, send }) = group.plan_snapshot(may_send)
         {
-            if send {
-                group.hold_entries_for_copies();
-            }
             self.is_snapshotting = true;
-            self.jobs.push_back(Job::Snapshot { meta, seat: group.replica().seat, machine, keep, send });
+            self.jobs.push_back(Job::Snapshot { meta, seat: group.replica().seat, source, keep, send });
         }
+    }
+
+    /// Has every shard that this node owns take a snapshot soon.
+    pub fn request_snapshots(&mut self) {
+        self.groups.all.values_mut().for_each(|group| group.request_snapshot());
+    }
+
+    /// If the job is to encode an owner's state, gives that and the one that this node's files make. They should be the
+    /// same, and no follower would notice if they were not. It is for checks, and does I/O.
+    pub fn audit<'a>(&self, job: &'a DiskJob<M>, disk: &mut dyn Disk) -> Option<(&'a M, io::Result<M>)> {
+        let Job::Snapshot { meta, source: Source::Live(machine), .. } = &job.0 else { return None };
+        Some((machine, self.recipe(meta.shard, meta.position.index)?.follow(disk)))
     }
 }

@@ -160,6 +160,9 @@ fn an_idle_folder_stays_small() {
 fn snapshots_that_fall_due_together_are_spread_out_and_keep_up() {
     // A node logs about 100 KB a second, so each snapshot earns a rest of about 100 ms.
     let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 4, snapshot_bytes: 20 << 10, ..Setup::default() });
+    // Owners make the snapshots, so one node owns all four.
+    (1..4).for_each(|shard| sim.process(shard).log.set_members(shard, vec![0, 1, 2, 3]));
+    sim.wait(5 * SECOND, MS, |sim| (0..4).all(|shard| sim.owner(shard) == Some(0)));
     let saved = |sim: &mut Sim| {
         Vec::from_iter(files(sim, 0, ".snapshot").iter().map(|name| sim.node(0).disk.read(name).unwrap()))
     };

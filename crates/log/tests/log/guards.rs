@@ -130,7 +130,7 @@ fn an_owner_is_given_nothing_that_is_not_on_its_own_disk() {
     let acknowledged = sim.histories[&0].acknowledged;
     sim.run_for(300 * MS);
     assert_eq!(sim.histories[&0].acknowledged, acknowledged);
-    assert!(sim.process(1).chains[&0].count > acknowledged);
+    assert!(sim.stored_count(1, 0) > acknowledged);
 }
 
 #[test]
@@ -139,5 +139,5 @@ fn a_paused_owner_has_no_lease_when_it_wakes() {
     sim.node(0).paused_until = sim.now + SECOND;
     sim.run_for(SECOND + MS);
     assert_eq!(sim.owner(0), Some(1));
-    assert!(sim.process(0).owned.is_empty());
+    assert!(sim.process(0).chains.is_empty());
 }

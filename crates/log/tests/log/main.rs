@@ -2,6 +2,7 @@
 
 mod disks;
 mod guards;
+mod loading;
 mod members;
 mod owners;
 mod random;

@@ -65,9 +65,11 @@ fn a_follower_that_was_away_briefly_gets_the_backlog_a_little_at_a_time() {
     sim.cut_both_ways(0, 3);
     sim.run_for(SECOND);
     sim.cuts.clear();
-    let (owner, follower) = (0, 3);
-    let count = |sim: &Sim, id: usize| sim.nodes[id].process.as_ref().unwrap().chains[&0].count;
-    sim.wait(SECOND, MS, |sim| count(sim, follower) + 60 > count(sim, owner));
+    let has_caught_up = |_| {
+        sim.run_for(20 * MS);
+        sim.stored_count(3, 0) + 60 > sim.process(0).chains[&0].count
+    };
+    assert!((0..50).any(has_caught_up));
     // A snapshot of this state would fit in one small burst.
     assert!((1 << 20..2 << 20).contains(&sim.largest_burst), "{} bytes at once", sim.largest_burst);
 }
@@ -100,7 +102,7 @@ fn a_member_that_skipped_the_split_is_sent_the_child() {
     sim.run_for(5 * SECOND);
     sim.start(2);
     sim.settle();
-    assert!(sim.process(2).chains[&9].count > 300);
+    assert!(sim.stored_count(2, 9) > 300);
 }
 
 #[test]

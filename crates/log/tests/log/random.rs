@@ -32,6 +32,7 @@ fn setup(random: &mut Random) -> Setup {
         snapshot_bytes: random.pick(&[10, 10, 5_000, 300_000]),
         proposal_gap: random.pick(&[5 * MS, 30 * MS, 500 * MS]),
         entry_bytes: random.pick(&[10, 700]),
+        load_time: random.pick(&[MS, MS, 50 * MS, 400 * MS]),
     }
 }
 
@@ -39,6 +40,7 @@ impl Storm {
     fn strike(&mut self) {
         let sim = &mut self.sim;
         let nodes = sim.setup.nodes;
+        sim.check_copies();
         let shards: Vec<ShardId> = sim.histories.keys().copied().chain([0]).collect();
         let shard = sim.random.pick(&shards);
         let [any, other] = [(); 2].map(|()| sim.random.below(nodes.into()) as NodeId);
@@ -128,6 +130,7 @@ fn run(seed: u64) {
             before.iter().all(|(shard, was)| sim.histories[shard].acknowledged > *was)
         });
         sim.settle();
+        sim.wait_for_copies();
     }
 }
 

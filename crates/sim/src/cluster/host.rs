@@ -73,7 +73,7 @@ struct Process {
     wake_at: Micros,
     rests_until: Micros,
     /// The first job of each lane is running.
-    lanes: [VecDeque<DiskJob>; 2],
+    lanes: [VecDeque<DiskJob>; 3],
     paused_until: Micros,
     /// A pause that will begin in the next step that has something to send.
     pause_in_step: Option<Micros>,
@@ -153,7 +153,24 @@ fn compile(name: Name, source: String) -> Result<Script, Error> {
     })
 }
 
+/// Rebuilds the ledger of an owner's snapshot from the owner's files. No follower would notice a difference.
+fn audit(node: &mut Node, output: &Output, disk: &mut SimDisk) {
+    if let Output::Disk(job) = output
+        && let Some((live, rebuilt)) = node.log().audit(job, disk)
+    {
+        let difference = live.difference_from(&rebuilt.expect("an owner's files make a ledger"));
+        assert_eq!(difference, None, "an owner's ledger is not the one that its log makes");
+    }
+}
+
 impl Cluster {
+    /// Has every owner's ledger compared with its log, as happens at each snapshot.
+    pub fn audit_owners(&mut self) {
+        for node in self.nodes() {
+            self.host_mut(node).node_mut().into_iter().for_each(|node| node.log().request_snapshots());
+        }
+    }
+
     /// Every node that has not been scrapped, up or down.
     pub fn nodes(&self) -> Vec<NodeId> {
         self.hosts.iter().filter(|(_, host)| !host.is_scrapped).map(|(node, _)| *node).collect()
@@ -386,7 +403,7 @@ impl Cluster {
         if !self.is_attached(id) {
             self.attach(id);
         }
-        let Some(Host { machine, process: Some(process), .. }) = self.hosts.get_mut(&id) else { return };
+        let Some(Host { machine, disk, process: Some(process), .. }) = self.hosts.get_mut(&id) else { return };
         let clock = &self.machines[*machine as usize - 1].clock;
         let stamp = clock.monotonic(now);
         (process.rests_until, process.unread_bytes) = (now + self.setup.step_gap, 0);
@@ -411,6 +428,7 @@ impl Cluster {
         }
         process.node.step();
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
+        outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
         let next_step = clock.when(process.node.deadline());
         outputs.iter_mut().for_each(|output| self.tag(id, output));
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it has just stepped");
@@ -496,7 +514,7 @@ impl Cluster {
     }
 
     fn begin_disk_job(&mut self, node: NodeId, lane: Lane) {
-        let usual = self.setup.disk_delay * if lane == Lane::Bulk { 10 } else { 1 };
+        let usual = self.setup.disk_delay * if lane == Lane::Commit { 1 } else { 10 };
         let time = self.now + self.rng.u64(usual / 2..=usual * 3 / 2) + self.host(node).disk_slowness;
         self.schedule(time, Event::DiskReady { node, life: self.host(node).life, lane });
     }

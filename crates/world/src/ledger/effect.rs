@@ -1,10 +1,14 @@
-//! The changes that a log entry holds, and how each applies. Backups run these and no scripts.
+//! The changes that a log entry holds, and how each applies. A new owner runs these and no scripts.
 
 use super::*;
 use bytes::Bytes;
 use lanternfall_model::Packed;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::{Outcome, Reply};
+
+/// An entry's first byte. Followers look inside only the first kind, which 0.1.0 wrote for every entry.
+const MAY_SPLIT: u8 = 1;
+const WITHOUT_SPLIT: u8 = 2;
 
 /// Opens a log entry. The entry's effects follow, and are saved all together or not at all.
 #[derive(Serialize, Deserialize)]
@@ -15,8 +19,28 @@ pub struct EntryHeader {
 
 impl EntryHeader {
     pub fn put(&self, entry: &mut Vec<u8>) {
-        wire::put(entry, &(FORMAT, self));
+        wire::put(entry, &(WITHOUT_SPLIT, self));
     }
+
+    /// Must be done to the entry that holds an `Effect::Split`.
+    pub fn allow_split(entry: &mut [u8]) {
+        entry[0] = MAY_SPLIT;
+    }
+
+    fn take(entry: &mut &[u8]) -> io::Result<EntryHeader> {
+        *entry = check_format(entry, MAY_SPLIT..=WITHOUT_SPLIT)?;
+        wire::take(entry).map_err(io::Error::other)
+    }
+}
+
+/// The new shard, if the entry splits its own.
+pub fn split_in(mut entry: &[u8]) -> Option<ShardId> {
+    if entry.first() != Some(&MAY_SPLIT) {
+        return None;
+    }
+    EntryHeader::take(&mut entry).ok()?;
+    let mut effects = std::iter::from_fn(|| wire::take(&mut entry).ok());
+    effects.find_map(|effect| if let Effect::Split { child, .. } = effect { Some(child) } else { None })
 }
 
 /// The owner has checked every effect against its ledger, so only a damaged one can fail to apply.
@@ -146,7 +170,7 @@ pub enum Delta {
 }
 
 impl Delta {
-    /// A small state is logged whole, which spares every backup the merge.
+    /// A small state is logged whole, which spares a new owner the merge.
     pub fn between(state: Packed, patch: &Packed) -> Delta {
         if state.bytes().len() <= 128 + patch.bytes().len() { Delta::Whole(state) } else { Delta::Patch(patch.clone()) }
     }
@@ -183,9 +207,12 @@ const WARMED_EFFECTS: usize = 64;
 
 impl Ledger {
     /// Applies a saved entry, and names each object whose view changes. Returns the new shard, if it splits this one.
-    pub(crate) fn apply_entry(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> io::Result<Option<Ledger>> {
-        let mut entry = check_format(entry)?;
-        let header: EntryHeader = wire::take(&mut entry).map_err(io::Error::other)?;
+    pub(crate) fn apply_entry(
+        &mut self,
+        mut entry: &[u8],
+        mut changed: impl FnMut(&Name),
+    ) -> io::Result<Option<Ledger>> {
+        let header = EntryHeader::take(&mut entry)?;
         (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
         let mut effects = Vec::with_capacity(WARMED_EFFECTS.min(entry.len() / 8));
         while !entry.is_empty() {

@@ -3,6 +3,7 @@
 //! Only [`Effect`]s change it. Every member applies the saved ones, and the owner also keeps a second ledger that runs
 //! ahead of the log. Losing ownership is then just dropping that copy.
 
+mod compare;
 mod effect;
 mod history;
 mod records;
@@ -22,9 +23,9 @@ use lanternfall_model::protocol::TransferRecord;
 use lanternfall_model::{Items, Map, Name, ShardId, Slot, wire};
 use lanternfall_script::Script;
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
-/// The first byte of every snapshot and log entry.
+/// The first byte of every snapshot.
 pub const FORMAT: u8 = 1;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -113,12 +114,12 @@ impl Ledger {
     }
 }
 
-fn check_format(bytes: &[u8]) -> io::Result<&[u8]> {
+fn check_format(bytes: &[u8], known: RangeInclusive<u8>) -> io::Result<&[u8]> {
     match bytes {
-        [FORMAT, rest @ ..] => Ok(rest),
+        [format, rest @ ..] if known.contains(format) => Ok(rest),
         _ => Err(io::Error::new(
             io::ErrorKind::Unsupported,
-            format!("shard data has format {:?}, and this version reads format {FORMAT}", bytes.first()),
+            format!("shard data has format {:?}, and this version reads {known:?}", bytes.first()),
         )),
     }
 }
@@ -132,7 +133,15 @@ impl lanternfall_log::Machine for Box<Ledger> {
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let mut ledger: Self = wire::decode(check_format(bytes)?).map_err(io::Error::other)?;
+        let mut ledger: Self = wire::decode(check_format(bytes, FORMAT..=FORMAT)?).map_err(io::Error::other)?;
         ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))
+    }
+
+    fn apply(&mut self, entry: &[u8]) -> io::Result<Option<Self>> {
+        Ok(self.apply_entry(entry, |_| {})?.map(Box::new))
+    }
+
+    fn forked_by(entry: &[u8]) -> Option<ShardId> {
+        effect::split_in(entry)
     }
 }

@@ -10,6 +10,7 @@ mod time_shares;
 use crate::context::{Context, Link, Usage};
 use crate::directory::MAP_ID;
 use crate::ledger::Ledger;
+use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
 use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
@@ -163,31 +164,26 @@ impl Node {
             match event {
                 Event::Committed { shard, data } => {
                     allowance.spend_on_entry(data.len());
-                    if let Some(child) = self.shards.apply(shard, &data, &mut self.feeds, self.cx.link.now)? {
-                        self.log.fork(shard, child.shard, Box::new(child));
-                        if let Some(&term) = self.shards.terms.get(&shard) {
-                            self.begin_reign(shard, term);
-                        }
+                    if let Some(child) = self.shards.apply(shard, &data, &mut self.feeds)? {
+                        self.log.preload(child.shard, Box::new(child));
+                        let parent = self.shards.splitting.remove(&shard).expect("it has just been split");
+                        self.begin_reign(*parent, self.shards.terms[&shard], 0);
                     }
                 }
-                Event::Restored { shard, machine } => {
-                    self.end_reign(shard);
-                    self.shards.restore(*machine, self.cx.link.now);
-                }
-                Event::Leading { shard, term } => self.begin_reign(shard, term),
+                Event::Leading { term, machine, idle, .. } => self.begin_reign(*machine, term, idle),
                 Event::Deposed { shard } => self.end_reign(shard),
-                Event::SnapshotWanted { shard } => self.log.snapshot(shard, Box::new(self.shards.saved(shard).clone())),
-                Event::Dropped { shard } => {
-                    self.end_reign(shard);
-                    self.shards.drop_copy(shard);
+                Event::SnapshotWanted { shard } => {
+                    if let Some(owner) = self.shards.owned(shard) {
+                        self.log.snapshot(shard, Box::new(owner.saved.clone()));
+                    }
                 }
             }
         }
     }
 
-    fn begin_reign(&mut self, shard: ShardId, term: u64) {
-        self.end_reign(shard);
-        let reign = self.shards.take_over(shard, term, &mut self.cx);
+    fn begin_reign(&mut self, ledger: Ledger, term: u64, idle: Micros) {
+        let shard = ledger.shard;
+        let reign = self.shards.owners.push_mut(Owner::take_over(ledger, term, idle, &mut self.cx)).reign;
         self.cx.link.counters.takeovers += 1;
         self.shards.terms.insert(shard, term);
         self.placement.next_check = 0;
@@ -197,14 +193,16 @@ impl Node {
 
     fn end_reign(&mut self, shard: ShardId) {
         self.shards.terms.remove(&shard);
-        self.stop_serving(shard);
+        if let Some(ledger) = self.stop_serving(shard).or_else(|| self.shards.splitting.remove(&shard)) {
+            self.log.discard(ledger);
+        }
     }
 
-    fn stop_serving(&mut self, shard: ShardId) {
-        if self.shards.step_down(shard, &mut self.cx) {
-            self.feeds.end_shard(shard, self.cx.link.now);
-            self.cx.link.counters.depositions += 1;
-        }
+    fn stop_serving(&mut self, shard: ShardId) -> Option<Box<Ledger>> {
+        let ledger = self.shards.step_down(shard, &mut self.cx)?;
+        self.feeds.end_shard(shard, self.cx.link.now);
+        self.cx.link.counters.depositions += 1;
+        Some(ledger)
     }
 
     fn wake_fetchers(&mut self) {
@@ -278,6 +276,11 @@ impl Node {
     /// Gives the node a map that its driver kept from an earlier run or got from a seed. An old one is ignored.
     pub fn handle_map(&mut self, map: Arc<ShardMap>) {
         self.set_map(map);
+    }
+
+    /// For checks of what the node stores.
+    pub fn log(&mut self) -> &mut Log<Box<Ledger>> {
+        &mut self.log
     }
 
     pub fn map(&self) -> &Arc<ShardMap> {

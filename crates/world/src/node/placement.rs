@@ -131,7 +131,8 @@ impl Node {
         for entry in owner.split(child, first_slot, &self.cx) {
             self.log.propose(shard, entry);
         }
-        self.stop_serving(shard);
+        let ledger = self.stop_serving(shard).expect("it was being served");
+        self.shards.splitting.insert(shard, ledger);
     }
 
     fn report(&mut self, mut shards: Vec<ShardReport>) {

@@ -1,4 +1,4 @@
-//! The copies of shards that a node keeps: those it owns, and those it backs.
+//! The shards that a node owns. Of those that it follows, only the log knows.
 
 use crate::context::Context;
 use crate::ledger::Ledger;
@@ -8,17 +8,12 @@ use crate::{Leases, View};
 use lanternfall_log::Log;
 use lanternfall_model::{Map, Micros, Name, Reign, ShardId, slot_of};
 
-struct Backup {
-    ledger: Ledger,
-    /// When it last applied an entry. The shard's clock has run on since.
-    applied: Micros,
-}
-
 #[derive(Default)]
 pub struct Shards {
     /// A handful, so a scan is the quickest way to find one.
     pub owners: Vec<Owner>,
-    backups: Map<ShardId, Backup>,
+    /// The ledgers of shards that are not served until their splits are saved.
+    pub splitting: Map<ShardId, Box<Ledger>>,
     /// The term of each group that this node leads. It leads one without serving it while the shard splits.
     pub terms: Map<ShardId, u64>,
     turns: u64,
@@ -27,14 +22,13 @@ pub struct Shards {
 
 /// How many turns other shards may take ahead of one that has just been taken over.
 const TURNS_YIELDED: u64 = 8;
-const KEPT: &str = "the log restores a shard before it reports anything else of it";
 
 impl Shards {
     pub fn owner(&mut self, shard: ShardId) -> Option<&mut Owner> {
         self.owners.iter_mut().find(|owner| owner.shard == shard)
     }
 
-    fn owned(&self, shard: ShardId) -> Option<&Owner> {
+    pub fn owned(&self, shard: ShardId) -> Option<&Owner> {
         self.owners.iter().find(|owner| owner.shard == shard)
     }
 
@@ -53,48 +47,21 @@ impl Shards {
         Some(owner)
     }
 
-    pub fn saved(&self, shard: ShardId) -> &Ledger {
-        self.owned(shard).map_or_else(|| &self.backups.get(&shard).expect(KEPT).ledger, |owner| &owner.saved)
-    }
-
-    pub fn restore(&mut self, ledger: Ledger, now: Micros) {
-        self.backups.insert(ledger.shard, Backup { ledger, applied: now });
-    }
-
-    pub fn drop_copy(&mut self, shard: ShardId) {
-        self.backups.remove(&shard);
-    }
-
     /// Returns the new shard, if the entry splits this one.
-    pub fn apply(
-        &mut self,
-        shard: ShardId,
-        entry: &[u8],
-        feeds: &mut Feeds,
-        now: Micros,
-    ) -> std::io::Result<Option<Ledger>> {
+    pub fn apply(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds) -> std::io::Result<Option<Ledger>> {
         if let Some(owner) = self.owners.iter_mut().find(|owner| owner.shard == shard) {
             self.changed.clear();
             owner.handle_saved(entry, |id| self.changed.push(id.clone()))?;
             feeds.mark_all(&self.changed);
             return Ok(None);
         }
-        let backup = self.backups.get_mut(&shard).expect(KEPT);
-        backup.applied = now;
-        backup.ledger.apply_entry(entry, |_| {})
+        self.splitting.get_mut(&shard).expect("only an owner is given entries").apply_entry(entry, |_| {})
     }
 
-    pub fn take_over(&mut self, shard: ShardId, term: u64, cx: &mut Context) -> Reign {
-        let Backup { ledger, applied } = self.backups.remove(&shard).expect(KEPT);
-        self.owners.push_mut(Owner::take_over(ledger, term, cx.link.now - applied, cx)).reign
-    }
-
-    /// Says whether this node owned the shard.
-    pub fn step_down(&mut self, shard: ShardId, cx: &mut Context) -> bool {
-        let Some(at) = self.owners.iter().position(|owner| owner.shard == shard) else { return false };
-        let ledger = self.owners.remove(at).step_down(cx);
-        self.restore(ledger, cx.link.now);
-        true
+    /// Gives the ledger, if this node was serving the shard.
+    pub fn step_down(&mut self, shard: ShardId, cx: &mut Context) -> Option<Box<Ledger>> {
+        let at = self.owners.iter().position(|owner| owner.shard == shard)?;
+        Some(Box::new(self.owners.remove(at).step_down(cx)))
     }
 }
 
@@ -121,6 +88,6 @@ impl Sources for Leased<'_> {
     }
 
     fn saved_view(&self, shard: ShardId, id: &Name) -> View {
-        self.shards.saved(shard).view(id)
+        self.shards.owned(shard).expect("the caller found it").saved.view(id)
     }
 }

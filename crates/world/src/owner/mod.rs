@@ -104,7 +104,7 @@ pub struct Owner {
 }
 
 impl Owner {
-    /// `idle` is how long ago this node applied the shard's last entry.
+    /// `idle` is how long ago this node heard of the shard's last entry.
     pub fn take_over(saved: Ledger, term: u64, idle: Micros, cx: &mut Context) -> Owner {
         // Any longer, and the shard had no owner. Members that restarted cannot count that time, so none may, or the
         // clock would leap past clients' stamps from one owner to the next.
@@ -234,6 +234,7 @@ impl Owner {
     /// The reign's last entries.
     pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
         self.record(Effect::Split { child, first_slot }, cx);
+        EntryHeader::allow_split(&mut self.entry);
         self.take_entries().collect()
     }
 

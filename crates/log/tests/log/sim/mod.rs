@@ -50,6 +50,7 @@ pub struct Setup {
     /// Each owner proposes to each of its shards about this often. 0 is never.
     pub proposal_gap: Micros,
     pub entry_bytes: u64,
+    pub load_time: Micros,
 }
 
 impl Default for Setup {
@@ -65,6 +66,7 @@ impl Default for Setup {
             snapshot_bytes: 100,
             proposal_gap: 10 * MS,
             entry_bytes: 200,
+            load_time: MS,
         }
     }
 }
@@ -80,6 +82,10 @@ pub struct Sim {
     pub messages_sent: u64,
     /// The most bytes that any node has sent in one step.
     pub largest_burst: usize,
+    pub bulk_bytes: usize,
+    /// Loses every piece of a snapshot.
+    pub is_bulk_cut: bool,
+    pub loads: u64,
     /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
@@ -98,6 +104,9 @@ impl Sim {
             histories: BTreeMap::new(),
             messages_sent: 0,
             largest_burst: 0,
+            bulk_bytes: 0,
+            is_bulk_cut: false,
+            loads: 0,
             garble: None,
             network: BTreeMap::new(),
             next_proposal: 0,
@@ -140,8 +149,8 @@ impl Sim {
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
         let log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
-        let (chains, owned, inbox, lanes) = Default::default();
-        (node.process, node.paused_until) = (Some(Process { log, chains, owned, inbox, lanes }), 0);
+        let (chains, inbox, lanes) = Default::default();
+        (node.process, node.paused_until) = (Some(Process { log, chains, inbox, lanes }), 0);
         Ok(())
     }
 
@@ -199,10 +208,16 @@ impl Sim {
         self.status(self.owner(shard)?).into_iter().find(|group| group.shard == shard)
     }
 
+    /// A fork counts from when any node has it, which may be before it has an owner.
+    fn shards(&self) -> BTreeSet<ShardId> {
+        let held = (0..self.setup.nodes).flat_map(|id| self.status(id)).map(|group| group.shard);
+        (0..self.setup.shards).chain(self.histories.keys().copied()).chain(held).collect()
+    }
+
     /// Whether every shard has an owner and four full copies, and no other node thinks that it has a part in it.
     pub fn is_whole(&self) -> bool {
         let statuses: Vec<_> = (0..self.setup.nodes).map(|id| self.status(id)).collect();
-        (0..self.setup.shards).chain(self.histories.keys().copied()).all(|shard| {
+        self.shards().into_iter().all(|shard| {
             let Some(truth) = self.owner_status(shard) else { return false };
             truth.learners.is_empty()
                 && (0..).zip(&statuses).all(|(id, groups)| match groups.iter().find(|group| group.shard == shard) {
@@ -214,9 +229,39 @@ impl Sim {
         })
     }
 
+    /// What a node's files make of a shard, checked against all other copies.
+    pub fn stored(&mut self, id: NodeId, shard: ShardId) -> Option<io::Result<Chain>> {
+        let Node { process, disk, .. } = &mut self.nodes[id as usize];
+        let mut stored = process.as_ref()?.log.rebuild(shard, disk)?;
+        stored.iter_mut().for_each(|chain| self.histories.entry(shard).or_default().check(shard, chain));
+        Some(stored)
+    }
+
+    pub fn stored_count(&mut self, id: NodeId, shard: ShardId) -> usize {
+        self.stored(id, shard).unwrap().unwrap().count
+    }
+
+    /// Says whether every copy could be loaded.
+    pub fn check_copies(&mut self) -> bool {
+        let copies = (0..self.setup.nodes).flat_map(|id| self.status(id).into_iter().map(move |it| (id, it.shard)));
+        let failures = Vec::from_iter(copies).into_iter().filter_map(|(id, shard)| self.stored(id, shard)?.err());
+        failures.count() == 0
+    }
+
+    /// A copy cannot be loaded in the moment between a snapshot's being saved and its node's hearing so.
+    pub fn wait_for_copies(&mut self) {
+        let is_loadable = |_| {
+            self.check_copies() || {
+                self.run_for(7 * MS);
+                false
+            }
+        };
+        assert!((0..20).any(is_loadable), "a copy cannot be loaded");
+    }
+
     pub fn is_settled(&self) -> bool {
         let is_home = |shard| self.owner_status(shard).is_some_and(|it| it.leader == Some(it.voters[0]));
-        self.histories.keys().copied().all(is_home) && self.is_whole()
+        self.shards().into_iter().all(is_home) && self.is_whole()
     }
 
     pub fn settle(&mut self) {
@@ -269,7 +314,7 @@ impl Sim {
         self.next_proposal = self.now + 1 + self.random.below(2 * self.setup.proposal_gap);
         let running = self.nodes.iter_mut().filter(|node| node.paused_until <= self.now);
         for process in running.filter_map(|node| node.process.as_mut()) {
-            for &shard in &process.owned {
+            for &shard in process.chains.keys() {
                 let mut data = self.random.below(u64::MAX).to_le_bytes().to_vec();
                 data.resize(8 + self.random.below(2 * self.setup.entry_bytes) as usize, 0);
                 process.log.propose(shard, if self.random.chance(1) { Vec::new() } else { data }.into());
@@ -310,22 +355,26 @@ impl Sim {
             node.notes.push(note);
         }
         while let Some(job) = process.log.poll_disk_job() {
-            let (lane, syncs) = if job.lane() == Lane::Commit { (0, 1) } else { (1, 3) };
-            let lane = &mut process.lanes[lane];
-            let took = syncs * (node.sync_time / 2 + self.random.below(node.sync_time));
+            self.loads += u64::from(job.lane() == Lane::Load);
+            let sync_time = node.sync_time / 2 + self.random.below(node.sync_time);
+            let took = match job.lane() {
+                Lane::Commit => sync_time,
+                Lane::Bulk => 3 * sync_time,
+                Lane::Load => self.setup.load_time + node.load_delay,
+            };
+            let lane = &mut process.lanes[job.lane() as usize];
             lane.push_back((lane.back().map_or(now, |(at, _)| now.max(*at)) + took, job));
         }
         let mut burst = 0;
         while let Some((to, message)) = process.log.poll_message() {
             for _ in 0..1 + u64::from(self.random.chance(self.setup.repeat_percent)) {
                 self.messages_sent += 1;
-                if to < self.setup.nodes
-                    && !self.cuts.contains(&(id, to))
-                    && !self.random.chance(self.setup.loss_percent)
-                {
+                let is_cut = self.cuts.contains(&(id, to)) || (self.is_bulk_cut && message.is_bulk());
+                if to < self.setup.nodes && !is_cut && !self.random.chance(self.setup.loss_percent) {
                     let is_very_late = self.setup.repeat_percent > 0 && self.random.below(200) == 0;
                     let extra = self.random.below(if is_very_late { 3 * SECOND } else { self.setup.jitter + 1 });
                     let mut frame = wire::encode(&message);
+                    self.bulk_bytes += if message.is_bulk() { frame.len() } else { 0 };
                     burst += frame.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     self.garble.inspect(|garble| garble(&mut self.random, &mut frame));
@@ -341,10 +390,8 @@ impl Sim {
     fn check_leases(&self, id: NodeId) {
         let node = &self.nodes[id as usize];
         let process = node.process.as_ref().unwrap();
-        for (&shard, chain) in
-            process.chains.iter().filter(|(shard, _)| process.log.holds_lease(**shard, node.clock(self.now)))
-        {
-            assert!(process.owned.contains(&shard), "a lease without `Leading`");
+        for &shard in self.histories.keys().filter(|shard| process.log.holds_lease(**shard, node.clock(self.now))) {
+            let chain = process.chains.get(&shard).expect("a lease without `Leading`");
             assert_eq!(self.lease_holders(shard).count(), 1, "leases of shard {shard} overlap");
             assert!(chain.count >= self.histories[&shard].acknowledged, "shard {shard} lost an acknowledged entry");
         }

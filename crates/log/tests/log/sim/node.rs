@@ -4,7 +4,7 @@ use super::{MemoryDisk, Setup};
 use lanternfall_log::{DiskJob, Event, Log, Machine, Message};
 use lanternfall_model::{Micros, NodeId, ShardId, wire};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,11 +17,14 @@ pub struct Chain {
     pub count: usize,
     hash: u64,
     padding: usize,
+    pub is_undecodable: bool,
+    /// Its hash at each count since it was decoded or last checked.
+    trail: Vec<(usize, u64)>,
 }
 
 impl Chain {
     pub fn new(hash: u64, setup: &Setup) -> Chain {
-        Chain { count: 0, hash, padding: setup.snapshot_bytes }
+        Chain { count: 0, hash, padding: setup.snapshot_bytes, is_undecodable: false, trail: Vec::new() }
     }
 }
 
@@ -29,40 +32,50 @@ impl Machine for Chain {
     fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(&(self.count, self.hash, self.padding));
         bytes.resize(bytes.len() + self.padding, 7);
+        bytes.truncate(if self.is_undecodable { 1 } else { bytes.len() });
         bytes
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Chain> {
         let (count, hash, padding) = wire::decode(bytes).map_err(|_| io::ErrorKind::InvalidData)?;
-        Ok(Chain { count, hash, padding })
+        Ok(Chain { count, hash, padding, is_undecodable: false, trail: vec![(count, hash)] })
+    }
+
+    fn apply(&mut self, entry: &[u8]) -> io::Result<Option<Chain>> {
+        (self.count, self.hash) = (self.count + 1, xxh3_64_with_seed(entry, self.hash));
+        self.trail.push((self.count, self.hash));
+        Ok(Chain::forked_by(entry).map(|_| Chain { count: 0, trail: vec![(0, self.hash)], ..*self }))
+    }
+
+    fn forked_by(entry: &[u8]) -> Option<ShardId> {
+        if let [SPLIT, child] = *entry { Some(child.into()) } else { None }
     }
 }
 
 /// What has been delivered for one shard, anywhere.
 #[derive(Default)]
 pub struct History {
-    hashes: Vec<u64>,
+    hashes: BTreeMap<usize, u64>,
     /// How many entries an owner has been given, and so may have acknowledged.
     pub acknowledged: usize,
     pub reigns: BTreeMap<u64, NodeId>,
 }
 
 impl History {
-    fn check(&mut self, shard: ShardId, chain: &Chain) {
-        if chain.count == self.hashes.len() {
-            self.hashes.push(chain.hash);
+    pub fn check(&mut self, shard: ShardId, chain: &mut Chain) {
+        for (count, hash) in chain.trail.drain(..) {
+            assert_eq!(*self.hashes.entry(count).or_insert(hash), hash, "shard {shard} diverged at {count}");
         }
-        assert_eq!(self.hashes.get(chain.count), Some(&chain.hash), "shard {shard} diverged at {}", chain.count);
     }
 }
 
 pub struct Process {
     pub log: Log<Chain>,
+    /// The owned shards' states.
     pub chains: BTreeMap<ShardId, Chain>,
-    pub owned: BTreeSet<ShardId>,
     pub inbox: Vec<(NodeId, Message)>,
     /// For each lane, the jobs and when each finishes.
-    pub lanes: [VecDeque<(Micros, DiskJob<Chain>)>; 2],
+    pub lanes: [VecDeque<(Micros, DiskJob<Chain>)>; 3],
 }
 
 #[derive(Default)]
@@ -72,6 +85,7 @@ pub struct Node {
     pub paused_until: Micros,
     pub disk_stuck_until: Micros,
     pub sync_time: Micros,
+    pub load_delay: Micros,
     pub clock_offset: Micros,
     /// In thousandths of true time.
     pub clock_rate: u64,
@@ -98,8 +112,7 @@ impl Process {
     pub fn take_events_unchecked(&mut self) {
         while let Some(event) = self.log.poll_event() {
             match event {
-                Event::Restored { shard, machine } => drop(self.chains.insert(shard, machine)),
-                Event::Leading { shard, .. } => drop(self.owned.insert(shard)),
+                Event::Leading { shard, machine, .. } => drop(self.chains.insert(shard, machine)),
                 Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.chains[&shard].clone()),
                 _ => {}
             }
@@ -109,39 +122,31 @@ impl Process {
     pub fn take_events(&mut self, id: NodeId, histories: &mut BTreeMap<ShardId, History>, trace: impl Fn(String)) {
         while let Some(event) = self.log.poll_event() {
             match event {
-                Event::Restored { shard, machine } => {
-                    trace(format!("restored {shard} at {}", machine.count));
-                    assert!(!self.owned.contains(&shard), "an owner's state was replaced");
-                    assert!(self.chains.get(&shard).is_none_or(|old| old.count <= machine.count), "state went back");
-                    histories.entry(shard).or_default().check(shard, &machine);
-                    self.chains.insert(shard, machine);
+                Event::Leading { shard, term, mut machine, .. } => {
+                    trace(format!("leads {shard} in term {term}, from {}", machine.count));
+                    let history = histories.entry(shard).or_default();
+                    history.check(shard, &mut machine);
+                    assert!(self.chains.insert(shard, machine).is_none(), "an owner's state was replaced");
+                    assert_eq!(history.reigns.insert(term, id), None, "term {term} of shard {shard} was won twice");
                 }
                 Event::Committed { shard, data } => {
                     let (chain, history) = (self.chains.get_mut(&shard).unwrap(), histories.get_mut(&shard).unwrap());
-                    (chain.count, chain.hash) = (chain.count + 1, xxh3_64_with_seed(&data, chain.hash));
+                    let child = chain.apply(&data).unwrap();
                     history.check(shard, chain);
-                    if self.owned.contains(&shard) {
-                        history.acknowledged = history.acknowledged.max(chain.count);
+                    history.acknowledged = history.acknowledged.max(chain.count);
+                    if let Some((child, mut machine)) = Chain::forked_by(&data).zip(child) {
+                        histories.entry(child).or_default().check(child, &mut machine);
+                        // The others are left to be loaded.
+                        if child % 2 == 1 {
+                            self.log.preload(child, machine);
+                        }
                     }
-                    if let [SPLIT, child] = data[..] {
-                        self.log.fork(shard, child.into(), Chain { count: 0, ..chain.clone() });
-                    }
-                }
-                Event::Leading { shard, term } => {
-                    trace(format!("leads {shard} in term {term}"));
-                    assert!(self.owned.insert(shard));
-                    let earlier = histories.get_mut(&shard).unwrap().reigns.insert(term, id);
-                    assert_eq!(earlier, None, "term {term} of shard {shard} was won twice");
                 }
                 Event::Deposed { shard } => {
                     trace(format!("deposed from {shard}"));
-                    assert!(self.owned.remove(&shard));
+                    self.log.discard(self.chains.remove(&shard).unwrap());
                 }
                 Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.chains[&shard].clone()),
-                Event::Dropped { shard } => {
-                    trace(format!("dropped {shard}"));
-                    assert!(!self.owned.contains(&shard) && self.chains.remove(&shard).is_some());
-                }
             }
         }
     }

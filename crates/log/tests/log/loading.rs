@@ -1,0 +1,112 @@
+//! Followers that store only bytes: when they load, where their snapshots come from, and what damage does.
+
+use crate::sim::{SPLIT, Setup, Sim};
+use lanternfall_log::Disk;
+use lanternfall_model::{MS, NodeId, SECOND};
+
+fn slow_loads() -> Sim {
+    Sim::settled(1, Setup { load_time: 120 * MS, ..Setup::default() })
+}
+
+fn file(sim: &mut Sim, id: NodeId, suffix: &str) -> String {
+    sim.node(id).disk.names().into_iter().rfind(|name| name.ends_with(suffix)).unwrap()
+}
+
+fn snapshot(sim: &mut Sim, id: NodeId) -> Vec<u8> {
+    let name = file(sim, id, ".snapshot");
+    sim.node(id).disk.read(&name).unwrap()
+}
+
+#[test]
+fn followers_load_nothing_and_keep_the_owners_snapshots() {
+    let mut sim = slow_loads();
+    let (first, loads) = (snapshot(&mut sim, 0), sim.loads);
+    sim.run_for(10 * SECOND);
+    sim.setup.proposal_gap = 0;
+    sim.run_for(SECOND);
+    let last = snapshot(&mut sim, 0);
+    assert!(last != first && (1..4).all(|id| snapshot(&mut sim, id) == last));
+    assert!(sim.loads == loads && sim.check_copies());
+}
+
+#[test]
+fn only_the_next_in_line_loads_and_it_is_done_before_its_election() {
+    let mut sim = slow_loads();
+    let loads = sim.loads;
+    sim.kill(0);
+    sim.wait(320 * MS, MS, |sim| sim.owner(0) == Some(1));
+    sim.run_for(SECOND);
+    assert_eq!(sim.loads, loads + 1);
+}
+
+#[test]
+fn an_owner_serves_until_its_successor_has_loaded() {
+    let handovers: [fn(&mut Sim); 3] = [
+        |sim| sim.process(0).log.retire(),
+        |sim| sim.process(0).log.set_members(0, vec![2, 1, 0, 3]),
+        |sim| sim.process(0).log.set_members(0, vec![1, 2, 3, 4]),
+    ];
+    for handover in handovers {
+        let mut sim = slow_loads();
+        handover(&mut sim);
+        sim.wait(5 * SECOND, MS, |sim| sim.owner(0) != Some(0));
+        sim.wait(10 * MS, MS, |sim| sim.owner(0).is_some_and(|owner| owner != 0));
+    }
+}
+
+#[test]
+fn a_member_that_cannot_load_steps_aside_and_is_mended() {
+    for suffix in [".snapshot", ".log"] {
+        let mut sim = Sim::settled(1, Setup { snapshot_after_bytes: 1 << 20, ..Setup::default() });
+        sim.run_for(SECOND);
+        let name = file(&mut sim, 1, suffix);
+        sim.node(1).disk.edit(&name, |bytes| bytes.iter_mut().skip(40).step_by(50).for_each(|byte| *byte ^= 1));
+        sim.kill(0);
+        sim.wait(500 * MS, MS, |sim| sim.owner(0) == Some(2));
+        assert!(sim.node(1).notes[0].starts_with("cannot load shard 0"));
+        sim.run_for(SECOND);
+        assert!(sim.stored_count(1, 0) > 150);
+    }
+}
+
+#[test]
+fn a_winner_whose_load_hangs_makes_way() {
+    let mut sim = slow_loads();
+    sim.node(1).load_delay = 60 * SECOND;
+    sim.kill(0);
+    sim.wait(3 * SECOND, MS, |sim| sim.owner(0) == Some(2));
+}
+
+#[test]
+fn a_follower_that_gets_no_snapshots_makes_its_own_and_commits_go_on() {
+    let mut sim = slow_loads();
+    sim.is_bulk_cut = true;
+    let first = snapshot(&mut sim, 1);
+    sim.run_for(10 * SECOND);
+    assert!(snapshot(&mut sim, 1) != first && sim.stored_count(1, 0) > 900);
+    assert_eq!(sim.histories[&0].reigns.len(), 1);
+}
+
+#[test]
+fn a_snapshot_that_does_not_decode_replaces_nothing() {
+    let mut sim = slow_loads();
+    sim.setup.proposal_gap = 0;
+    sim.run_for(SECOND);
+    let before: Vec<_> = (0..4).map(|id| snapshot(&mut sim, id)).collect();
+    sim.process(0).chains.get_mut(&0).unwrap().is_undecodable = true;
+    sim.setup.proposal_gap = 10 * MS;
+    sim.run_for(3 * SECOND);
+    assert!(sim.node(0).notes[0].starts_with("cannot save a snapshot of shard 0"));
+    assert!((0..4).all(|id| snapshot(&mut sim, id) == before[id as usize]) && sim.check_copies());
+}
+
+#[test]
+fn a_fork_is_loaded_from_its_parents_files() {
+    let mut sim = Sim::settled(1, Setup::default());
+    (0..4).for_each(|id| sim.node(id).sync_time = 20 * MS);
+    sim.process(0).log.propose(0, vec![SPLIT, 8].into());
+    sim.wait(SECOND, MS, |sim| sim.status(1).len() == 2);
+    assert!(sim.node(1).disk.names().iter().all(|name| !name.starts_with("shard-8")));
+    assert_eq!(sim.stored_count(1, 8), 0);
+    sim.settle();
+}

@@ -1,0 +1,45 @@
+//! Whether two ledgers hold the same. Their encodings may differ, since tables have no order.
+
+use super::Ledger;
+use lanternfall_model::wire;
+use serde::Serialize;
+
+fn sorted<T: Serialize>(rows: impl Iterator<Item = T>) -> Vec<Vec<u8>> {
+    let mut rows: Vec<_> = rows.map(|row| wire::encode(&row)).collect();
+    rows.sort_unstable();
+    rows
+}
+
+impl Ledger {
+    /// Names a part in which they differ.
+    pub fn difference_from(&self, other: &Ledger) -> Option<&'static str> {
+        let mut parts = self.parts().into_iter().zip(other.parts());
+        parts.find(|(own, other)| own != other).map(|((name, _), _)| name)
+    }
+
+    fn parts(&self) -> [(&'static str, Vec<Vec<u8>>); 14] {
+        // With no `..`, a new field cannot be forgotten here.
+        #[rustfmt::skip]
+        let Ledger {
+            shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
+            plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, sizes, is_ahead: _,
+        } = self;
+        let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms);
+        [
+            ("counters", vec![wire::encode(&counters)]),
+            ("objects", sorted(objects.iter())),
+            ("kinds", vec![wire::encode(kinds)]),
+            ("scripts", sorted(scripts.iter())),
+            ("plans", sorted(plans.iter())),
+            ("handlers", sorted(handlers.iter())),
+            ("outbox", sorted(outbox.iter())),
+            ("holds", sorted(holds.iter())),
+            ("verdicts", sorted(verdicts.iter())),
+            ("sessions", sorted(sessions.iter())),
+            ("keys", sorted(keys.iter())),
+            ("key_use", sorted(key_use.iter())),
+            ("history", vec![wire::encode(history)]),
+            ("sizes", sorted(sizes.iter().filter(|(_, size)| **size > 0))),
+        ]
+    }
+}
