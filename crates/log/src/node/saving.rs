@@ -133,7 +133,9 @@ impl<M: Machine> Log<M> {
         if group.is_reigning() {
             return Some(Event::SnapshotWanted { shard });
         }
-        self.start_snapshot(shard, Source::Stored(self.recipe(shard, group.applied())?));
+        let stored = Source::Stored(self.recipe(shard, group.applied())?);
+        let source = self.standby_now(shard).map_or(stored, Source::Live);
+        self.start_snapshot(shard, source);
         None
     }
 
