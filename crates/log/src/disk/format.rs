@@ -171,11 +171,13 @@ pub struct SnapshotMeta {
 }
 
 impl SnapshotMeta {
+    /// The file may become every member's only copy, so it is first shown to decode.
     pub fn encode_with<M: Machine>(&self, machine: M) -> io::Result<Vec<u8>> {
         let mut head = vec![0; HEADER_BYTES];
         wire::put(&mut head, self);
         let mut bytes = machine.encode();
         drop(machine);
+        M::decode(&bytes)?;
         bytes.reserve_exact(head.len());
         bytes.splice(..0, head);
         let body = &bytes[HEADER_BYTES..];

@@ -122,7 +122,7 @@ impl Group {
             return;
         }
         self.compaction.asking_since.get_or_insert(cx.now);
-        if self.raft.leader_id != raft::INVALID_ID && self.compaction.is_distrusted {
+        if self.raft.leader_id != raft::INVALID_ID {
             let want = Body::WantSnapshot { saved: self.compaction.saved_index };
             self.send(cx, Replica::from_raft_id(self.raft.leader_id), want);
         }
@@ -136,7 +136,7 @@ impl Group {
 
     fn is_due_for_compaction(&self, cx: &Context, may_send: bool) -> bool {
         let Compaction { is_requested, is_overdue, is_distrusted, asking_since, .. } = self.compaction;
-        if self.is_reigning() || self.standby_index.is_some() {
+        if self.is_reigning() {
             return (is_requested || is_distrusted || self.has_outgrown(cx, 2)) && (may_send || is_overdue);
         }
         let patience = if self.has_owner(cx) { SNAPSHOT_MISSED } else { OWNERLESS_COMPACTION };
@@ -159,11 +159,11 @@ impl Group {
         let index = self.applied();
         let position = Position { term: self.raft.raft_log.term(index).ok()?, index };
         let meta = SnapshotMeta { shard: self.shard, position, membership: self.membership.clone() };
-        let send = may_send && self.transfers.is_awaited();
+        let send = may_send && (self.is_reigning() || self.transfers.is_awaited());
         if send {
             self.hold_entries_for_copies();
         }
-        (self.compaction.is_saving, self.compaction.is_requested) = (true, false);
+        self.compaction.is_saving = true;
         Some(Plan { meta, keep: self.has_use_for_snapshot(index), send })
     }
 

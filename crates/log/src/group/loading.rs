@@ -42,18 +42,8 @@ pub struct Preparation {
 }
 
 impl Group {
-    /// Every member keeps the state, and applies entries to it in bulk.
     #[inline]
     pub fn wants_machine(&self, cx: &Context) -> bool {
-        !self.is_reigning() && self.ending.is_none() && cx.now >= self.loading.stands_aside_until
-    }
-
-    /// Whether the state, which goes as far as `index`, should be brought up to date.
-    pub fn is_due_to_apply(&self, cx: &Context, index: u64) -> bool {
-        self.applied().saturating_sub(index) * self.raft.store().mean_entry_bytes() >= 250_000 || self.may_take_over(cx)
-    }
-
-    fn may_take_over(&self, cx: &Context) -> bool {
         match &self.owner {
             Some(owner) => !owner.is_reigning && owner.handover.is_none(),
             None => {
@@ -123,7 +113,7 @@ impl Group {
 
     pub(super) fn give_up_stuck_load(&mut self, cx: &mut Context) {
         if self.owner.as_ref().is_some_and(|owner| owner.is_opened && cx.since(owner.since) > self.load_patience())
-            && self.may_take_over(cx)
+            && self.wants_machine(cx)
         {
             self.stand_aside(cx);
         }

@@ -133,9 +133,7 @@ impl<M: Machine> Log<M> {
         if group.is_reigning() {
             return Some(Event::SnapshotWanted { shard });
         }
-        let stored = Source::Stored(self.recipe(shard, group.applied())?);
-        let source = self.standby_now(shard).map_or(stored, Source::Live);
-        self.start_snapshot(shard, source);
+        self.start_snapshot(shard, Source::Stored(self.recipe(shard, group.applied())?));
         None
     }
 

@@ -12,7 +12,7 @@ use lanternfall_model::{Micros, ShardId};
 use std::io;
 
 /// What was delivered during a load is applied on the core, so a step takes only this much of it.
-pub const CATCH_UP_BYTES: usize = 512 << 10;
+pub const CATCH_UP_BYTES: usize = 128 << 10;
 
 pub struct Standby<M> {
     seat: Seat,
@@ -64,19 +64,6 @@ impl<M: Machine> Log<M> {
         }
     }
 
-    /// A follower's own state, with all that has been delivered.
-    pub(super) fn standby_now(&mut self, shard: ShardId) -> Option<M> {
-        let (Standby { machine, index, .. }, group) = (self.standbys.get_mut(&shard)?, &self.groups.all[&shard]);
-        let machine = machine.as_mut().filter(|_| group.remembers_after(*index))?;
-        while let Some(entry) = group.delivered_entry(*index + 1) {
-            if entry.kind == EntryKind::Data {
-                machine.apply(&entry.data).expect("a saved entry applies");
-            }
-            *index += 1;
-        }
-        Some(machine.clone())
-    }
-
     /// Frees a state away from the core, which a large one would hold up.
     pub fn discard(&mut self, machine: M) {
         self.jobs.push_back(Job::Discard(machine));
@@ -124,9 +111,6 @@ impl<M: Machine> Log<M> {
             self.drop_standby(shard);
             return Ok(None);
         };
-        if !group.is_due_to_apply(&self.cx, *index) {
-            return Ok(None);
-        }
         while let Some(entry) = group.delivered_entry(*index + 1) {
             if self.catch_up_bytes == 0 {
                 self.groups.touch(shard);
