@@ -69,7 +69,7 @@ pub enum Event<M> {
     Committed { shard: ShardId, data: Bytes },
     /// Proposals not yet delivered may or may not commit, so the state is of no further use.
     Deposed { shard: ShardId },
-    /// Answer with `Log::snapshot` before taking the next event.
+    /// Answer with `Log::snapshot` before taking the next event, or be asked again later.
     SnapshotWanted { shard: ShardId },
 }
 

@@ -42,6 +42,8 @@ pub const PREPARED: Micros = 600 * MS;
 /// How long a retiring owner goes on serving while its successor loads.
 pub const RETIRING: Micros = 1500 * MS;
 
+/// An owner whose latest entries are not saved within this time makes its snapshot from its files instead.
+pub const EARLY_SNAPSHOT: Micros = 300 * MS;
 /// A follower that has asked for a snapshot for this long makes its own, and sooner if it has no owner to ask.
 pub const SNAPSHOT_MISSED: Micros = 5 * SECOND;
 pub const OWNERLESS_COMPACTION: Micros = 500 * MS;

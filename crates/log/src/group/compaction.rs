@@ -146,7 +146,7 @@ impl Group {
     /// `may_send` is false while the node holds enough snapshots in memory. The number breaks ties.
     pub fn snapshot_urgency(&self, cx: &Context, may_send: bool) -> Option<(Urgency, u64)> {
         let urgency = match self.compaction.saved_bytes {
-            _ if !self.can_save_snapshot(cx) || self.stored_index() < self.applied() => return None,
+            _ if !self.can_save_snapshot(cx) => return None,
             None => Urgency::FirstOfFork,
             _ if may_send && self.transfers.is_awaited() => Urgency::Member,
             _ if cx.rest.is_over(cx.now) && self.is_due_for_compaction(cx, may_send) => Urgency::Compaction,

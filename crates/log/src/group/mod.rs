@@ -147,6 +147,14 @@ impl Group {
         self.raft.raft_log.last_index()
     }
 
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn last_position(&self) -> Position {
+        Position { term: self.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
     pub fn holds_lease(&self, now: Micros) -> bool {
         now < self.lease_until
     }

@@ -19,6 +19,7 @@ use crate::{
 use bytes::Bytes;
 use founding::Awaited;
 use lanternfall_model::{Micros, NodeId, ShardId};
+use saving::EarlySnapshot;
 use standby::{CATCH_UP_BYTES, Standby};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -70,6 +71,7 @@ pub struct Log<M> {
     jobs: VecDeque<Job<M>>,
     /// One snapshot is encoded at a time, since each holds on to an old state.
     is_snapshotting: bool,
+    early_snapshot: Option<EarlySnapshot<M>>,
     may_need_snapshot: bool,
     /// No large file is attempted before this, after one has failed.
     bulk_retry_at: Micros,
@@ -98,6 +100,7 @@ impl<M: Machine> Log<M> {
             deliverable: VecDeque::new(),
             jobs: VecDeque::new(),
             is_snapshotting: false,
+            early_snapshot: None,
             may_need_snapshot: false,
             bulk_retry_at: 0,
             missed_until: 0,
@@ -253,26 +256,19 @@ impl<M: Machine> Log<M> {
         });
     }
 
-    /// The events that cannot wait for a later step. Saved entries can, and `deadline` then asks for that step.
-    pub fn poll_urgent_event(&mut self) -> Option<Event<M>> {
+    fn poll_deposed(&mut self) -> Option<Event<M>> {
         self.cx.deposed.pop_front().map(|shard| Event::Deposed { shard })
-    }
-
-    pub fn has_undelivered(&self) -> bool {
-        !self.deliverable.is_empty()
     }
 
     /// Groups take turns to deliver, an entry at a time.
     pub fn poll_event(&mut self) -> Option<Event<M>> {
         loop {
-            if let Some(event) = self.poll_urgent_event() {
+            if let Some(event) = self.poll_deposed() {
                 return Some(event);
             }
+            self.release_early_snapshot();
             let Some(shard) = self.deliverable.pop_front() else {
-                return self
-                    .poll_standbys()
-                    .or_else(|| self.poll_urgent_event())
-                    .or_else(|| self.poll_snapshot_wanted());
+                return self.poll_standbys().or_else(|| self.poll_deposed()).or_else(|| self.poll_snapshot_wanted());
             };
             let Some(group) = self.groups.all.get_mut(&shard).filter(|group| group.can_deliver()) else { continue };
             let (data, is_reigning) = (group.deliver(&mut self.cx), group.is_reigning());
@@ -308,7 +304,7 @@ impl<M: Machine> Log<M> {
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
         let has_work = !self.groups.dirty.is_empty() || self.cx.links.has_unsealed() || self.cx.wal.can_write();
-        if has_work || self.has_undelivered() { self.cx.now } else { self.next_timer }
+        if has_work || !self.deliverable.is_empty() { self.cx.now } else { self.next_timer }
     }
 
     /// Whether no other node can own the shard at `now`.

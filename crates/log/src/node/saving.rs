@@ -6,6 +6,8 @@ use crate::{
     disk::{Done, Encoded, Job, Record, Rest, SnapshotMeta, Source},
     group::{Group, Plan},
     membership::Seat,
+    message::Position,
+    timing::EARLY_SNAPSHOT,
 };
 use lanternfall_model::{MS, Micros, ShardId};
 use std::io;
@@ -15,6 +17,15 @@ const BULK_RETRY: Micros = 500 * MS;
 const SENDING_BYTES_MAX: usize = 32 << 20;
 /// The log may grow to this many segments even if snapshots would be smaller.
 const SEGMENTS_MIN: u64 = 4;
+
+/// An owner's state that holds entries which are not yet saved. It becomes a snapshot only if they all are.
+pub struct EarlySnapshot<M> {
+    shard: ShardId,
+    /// The owner's last entry.
+    through: Position,
+    taken_at: Micros,
+    machine: M,
+}
 
 impl<M: Machine> Log<M> {
     /// Every group must have been flushed.
@@ -122,24 +133,54 @@ impl<M: Machine> Log<M> {
     }
 
     pub(super) fn poll_snapshot_wanted(&mut self) -> Option<Event<M>> {
-        if !std::mem::take(&mut self.may_need_snapshot) || self.is_snapshotting || self.cx.now < self.bulk_retry_at {
+        let is_busy = self.is_snapshotting || self.early_snapshot.is_some() || self.cx.now < self.bulk_retry_at;
+        if !std::mem::take(&mut self.may_need_snapshot) || is_busy {
             return None;
         }
         let may_send = self.may_send_snapshot();
         let wishes =
             self.groups.all.iter().filter_map(|(&shard, it)| Some((it.snapshot_urgency(&self.cx, may_send)?, shard)));
         let (_, shard) = wishes.filter(|&(_, shard)| !self.is_needed_for_replay(shard)).max()?;
-        let group = &self.groups.all[&shard];
-        if group.is_reigning() {
+        if self.groups.all[&shard].is_reigning() {
             return Some(Event::SnapshotWanted { shard });
         }
-        self.start_snapshot(shard, Source::Stored(self.recipe(shard, group.applied())?));
+        self.start_stored_snapshot(shard);
         None
     }
 
-    /// Answers `SnapshotWanted`. `machine` holds exactly the entries delivered so far.
+    /// Answers `SnapshotWanted`. `machine` holds exactly the entries proposed so far.
     pub fn snapshot(&mut self, shard: ShardId, machine: M) {
-        self.start_snapshot(shard, Source::Live(machine));
+        if let Some(group) = self.groups.all.get(&shard).filter(|group| group.is_reigning()) {
+            self.early_snapshot =
+                Some(EarlySnapshot { shard, through: group.last_position(), taken_at: self.cx.now, machine });
+        }
+    }
+
+    /// Must be called after each entry that is delivered, so that none comes between the state and its index.
+    #[inline]
+    pub(super) fn release_early_snapshot(&mut self) {
+        let Some(EarlySnapshot { shard, through, taken_at, .. }) = self.early_snapshot else { return };
+        let reigning = self.groups.all.get(&shard).filter(|it| it.is_reigning() && it.term() == through.term);
+        let applied = reigning.map(|group| group.applied());
+        if applied.is_some_and(|applied| applied < through.index) && self.cx.since(taken_at) < EARLY_SNAPSHOT {
+            return;
+        }
+        let machine = self.early_snapshot.take().expect("just seen").machine;
+        if applied == Some(through.index) {
+            return self.start_snapshot(shard, Source::Live(machine));
+        }
+        // The entries may be waiting for the very member that needs this snapshot.
+        self.discard(machine);
+        if applied.is_some() {
+            self.start_stored_snapshot(shard);
+        }
+    }
+
+    fn start_stored_snapshot(&mut self, shard: ShardId) {
+        let applied = self.groups.all[&shard].applied();
+        if let Some(recipe) = self.recipe(shard, applied).filter(|recipe| recipe.through() == applied) {
+            self.start_snapshot(shard, Source::Stored(recipe));
+        }
     }
 
     fn start_snapshot(&mut self, shard: ShardId, source: Source<M>) {

@@ -104,9 +104,21 @@ fn a_snapshot_that_does_not_decode_replaces_nothing() {
 fn a_fork_is_loaded_from_its_parents_files() {
     let mut sim = Sim::settled(1, Setup::default());
     (0..4).for_each(|id| sim.node(id).sync_time = 20 * MS);
-    sim.process(0).log.propose(0, vec![SPLIT, 8].into());
+    sim.process(0).propose(0, vec![SPLIT, 8]);
     sim.wait(SECOND, MS, |sim| sim.status(1).len() == 2);
     assert!(sim.node(1).disk.names().iter().all(|name| !name.starts_with("shard-8")));
     assert_eq!(sim.stored_count(1, 8), 0);
     sim.settle();
+}
+
+#[test]
+fn a_member_without_which_nothing_commits_is_sent_a_snapshot() {
+    let mut sim = Sim::settled(1, Setup::default());
+    sim.kill(3);
+    sim.run_for(3 * SECOND);
+    sim.node(2).disk_stuck_until = sim.now + 60 * SECOND;
+    sim.run_for(50 * MS);
+    let acknowledged = sim.histories[&0].acknowledged;
+    sim.start(3);
+    sim.wait(SECOND, MS, |sim| sim.histories[&0].acknowledged > acknowledged);
 }

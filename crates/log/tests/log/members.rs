@@ -77,7 +77,7 @@ fn a_follower_that_was_away_briefly_gets_the_backlog_a_little_at_a_time() {
 #[test]
 fn a_forked_group_has_an_owner_before_it_has_a_snapshot() {
     let mut sim = Sim::settled(1, Setup::default());
-    sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+    sim.process(0).propose(0, vec![SPLIT, 9]);
     let took = sim.wait(30 * MS, 100, |sim| sim.owner(9) == Some(0));
     println!("the child had an owner {took} µs after the split was proposed");
 }
@@ -86,7 +86,7 @@ fn a_forked_group_has_an_owner_before_it_has_a_snapshot() {
 fn a_fork_survives_a_power_cut_at_any_moment() {
     for seed in 0..120 {
         let mut sim = Sim::settled(seed, Setup { proposal_gap: MS, snapshot_after_bytes: 1000, ..Setup::default() });
-        sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+        sim.process(0).propose(0, vec![SPLIT, 9]);
         sim.run_for(seed * 250);
         (0..5).for_each(|id| sim.cut_power(id));
         sim.start_all();
@@ -98,7 +98,7 @@ fn a_fork_survives_a_power_cut_at_any_moment() {
 fn a_member_that_skipped_the_split_is_sent_the_child() {
     let mut sim = Sim::settled(1, Setup::default());
     sim.kill(2);
-    sim.process(0).log.propose(0, vec![SPLIT, 9].into());
+    sim.process(0).propose(0, vec![SPLIT, 9]);
     sim.run_for(5 * SECOND);
     sim.start(2);
     sim.settle();

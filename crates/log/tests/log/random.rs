@@ -84,7 +84,7 @@ impl Storm {
             18 => {
                 self.next_shard += 1;
                 let split = vec![SPLIT, self.next_shard];
-                sim.owner(shard).inspect(|&owner| sim.process(owner).log.propose(shard, split.into()));
+                sim.owner(shard).inspect(|&owner| sim.process(owner).propose(shard, split));
             }
             19 => sim.node(id).process.iter_mut().for_each(|process| process.log.retire()),
             _ => heal(sim),

@@ -1,7 +1,7 @@
 //! Taking a running world's backup, with no transfer in half and no send lost or repeated, and restoring it.
 //!
 //! The taker *freezes* every shard, which then puts off the messages of trades and letters that would change its ledger.
-//! Once all are frozen it *captures* each one's saved ledger, which also thaws it. So each step that a capture holds
+//! Once all are frozen it *captures* each one's ledger, which also thaws it. So each step that a capture holds
 //! was caused before all were frozen, and the other side's capture holds its cause.
 //!
 //! A trade goes: hold (participant), `Vote`, verdict (coordinator), `Commit`, release (participant), `Settled`, and

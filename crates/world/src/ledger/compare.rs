@@ -22,7 +22,7 @@ impl Ledger {
         #[rustfmt::skip]
         let Ledger {
             shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
-            plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, sizes, is_ahead: _,
+            plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, sizes,
         } = self;
         let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms);
         [

@@ -22,9 +22,9 @@ impl EntryHeader {
         wire::put(entry, &(WITHOUT_SPLIT, self));
     }
 
-    /// Must be done to the entry that holds an `Effect::Split`.
-    pub fn allow_split(entry: &mut [u8]) {
-        entry[0] = MAY_SPLIT;
+    /// The entry that splits a shard.
+    pub fn split(self, child: ShardId, first_slot: Slot) -> Vec<u8> {
+        wire::encode(&(MAY_SPLIT, self, Effect::Split { child, first_slot }))
     }
 
     fn take(entry: &mut &[u8]) -> io::Result<EntryHeader> {
@@ -187,7 +187,8 @@ pub struct TurnRecord {
 
 impl Effect {
     /// The object whose view this changes.
-    fn subject(&self) -> Option<&Name> {
+    #[inline]
+    pub fn subject(&self) -> Option<&Name> {
         match self {
             Effect::Create { id, .. }
             | Effect::State { id, .. }
@@ -206,14 +207,9 @@ impl Effect {
 const WARMED_EFFECTS: usize = 64;
 
 impl Ledger {
-    /// Applies a saved entry, and names each object whose view changes. Returns the new shard, if it splits this one.
-    pub(crate) fn apply_entry(
-        &mut self,
-        mut entry: &[u8],
-        mut changed: impl FnMut(&Name),
-    ) -> io::Result<Option<Ledger>> {
-        let header = EntryHeader::take(&mut entry)?;
-        (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
+    /// Applies a saved entry. Returns the new shard, if it splits this one.
+    pub(crate) fn apply_entry(&mut self, mut entry: &[u8]) -> io::Result<Option<Ledger>> {
+        self.set_time(EntryHeader::take(&mut entry)?);
         let mut effects = Vec::with_capacity(WARMED_EFFECTS.min(entry.len() / 8));
         while !entry.is_empty() {
             while !entry.is_empty() && effects.len() < WARMED_EFFECTS {
@@ -221,9 +217,6 @@ impl Ledger {
             }
             self.warm(&effects);
             for effect in effects.drain(..) {
-                if let Some(id) = effect.subject() {
-                    changed(id);
-                }
                 if let Effect::Split { child, first_slot } = effect {
                     return self.split_off(child, first_slot).map(Some).ok_or_else(|| self.misfit());
                 }
@@ -242,6 +235,10 @@ impl Ledger {
                 .flat_map(|plans| &mut plans.timers)
                 .for_each(|it| it.keep_beat(lost_ms));
         }
+    }
+
+    pub(crate) fn set_time(&mut self, header: EntryHeader) {
+        (self.clock_ms, self.unix_ms) = (self.clock_ms.max(header.clock_ms), header.unix_ms);
     }
 
     #[cold]
@@ -327,7 +324,6 @@ impl Ledger {
                 self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))?
             }
 
-            Effect::Suspend(_) | Effect::Finish { .. } if self.is_ahead => {}
             Effect::Suspend(turn) => self.suspend(*turn)?,
             Effect::Finish { handler } => drop(self.handlers.remove(&handler)),
 
@@ -347,7 +343,6 @@ impl Ledger {
             }
             Effect::Confirmed(trade) => drop(self.verdicts.remove(&trade)),
 
-            Effect::Session { .. } | Effect::Outcome { .. } | Effect::ForgetSession(_) if self.is_ahead => {}
             Effect::Session { session, heard, expires_ms, sender } => {
                 let session = self.sessions.get_or_insert_with(&session, SavedSession::default);
                 (session.heard, session.expires_ms, session.sender) = (heard, expires_ms, sender);
@@ -370,7 +365,6 @@ impl Ledger {
             Effect::MapVersion(version) => self.map_version = version,
             Effect::Split { .. } => {}
             Effect::SkipTo { revision: least } => self.revision = revision.max(least),
-            Effect::History(_) if self.is_ahead => {}
             Effect::History(transfers) => transfers.iter().for_each(|transfer| self.history.restore(transfer)),
         }
         Some(())
@@ -386,9 +380,7 @@ impl Ledger {
         let object = self.change(id)?;
         object.items.try_remove(gave)?;
         object.items.add(got);
-        if !self.is_ahead {
-            self.history.push(id, with, gave, got, self.revision, self.unix_ms);
-        }
+        self.history.push(id, with, gave, got, self.revision, self.unix_ms);
         Some(())
     }
 

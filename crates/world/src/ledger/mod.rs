@@ -1,7 +1,7 @@
 //! A shard's state: everything that must survive its owner.
 //!
-//! Only [`Effect`]s change it. Every member applies the saved ones, and the owner also keeps a second ledger that runs
-//! ahead of the log. Losing ownership is then just dropping that copy.
+//! Only [`Effect`]s change it. The owner applies each as it records it, and a new owner replays those that were saved
+//! since the last snapshot.
 
 mod compare;
 mod effect;
@@ -12,7 +12,7 @@ mod split;
 #[cfg(test)]
 mod tests;
 
-pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes};
+pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes, split_in};
 pub use records::*;
 pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};
 
@@ -56,19 +56,26 @@ pub struct Ledger {
     pub(crate) history: History,
     #[serde(skip)]
     sizes: Map<Name, usize>,
-    /// The copy that runs ahead skips what only a new owner or a query of saved state needs.
-    #[serde(skip)]
-    is_ahead: bool,
+}
+
+/// An object and its holds, as they were at revision `as_of` or are now.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    pub object: Option<&'a Object>,
+    pub holds: &'a [Hold],
+    pub as_of: u64,
+}
+
+impl Row<'_> {
+    /// Whether every transfer that had reached the object by `revision` has its verdict.
+    pub fn is_settled_up_to(self, revision: u64) -> bool {
+        self.holds.first().is_none_or(|oldest| oldest.number > revision)
+    }
 }
 
 impl Ledger {
     pub(crate) fn new(shard: ShardId, first_slot: Slot, last_slot: Slot) -> Ledger {
         Ledger { shard, first_slot, last_slot, ..Ledger::default() }
-    }
-
-    pub(crate) fn to_ahead(&self) -> Ledger {
-        let (sessions, handlers, history) = Default::default();
-        Ledger { is_ahead: true, sessions, handlers, history, ..self.clone() }
     }
 
     pub(crate) fn has_slot(&self, slot: Slot) -> bool {
@@ -83,20 +90,22 @@ impl Ledger {
         if self.holds.is_empty() { &[] } else { self.holds.get(id).map_or(&[], Vec::as_slice) }
     }
 
-    /// Whether every transfer that had reached the object by `revision` has its verdict.
-    pub(crate) fn settled_up_to(&self, id: &Name, revision: u64) -> bool {
-        self.holds_on(id).first().is_none_or(|oldest| oldest.number > revision)
-    }
-
     /// The revision that an answer about this object depends on.
     pub(crate) fn revision_of(&self, id: &Name) -> u64 {
         self.objects.get(id).map_or(self.revision, |object| object.revision)
     }
 
+    #[inline]
+    pub(crate) fn row(&self, id: &Name) -> Row<'_> {
+        Row { object: self.objects.get(id), holds: self.holds_on(id), as_of: self.revision }
+    }
+
     pub(crate) fn view(&self, id: &Name) -> View {
-        let Some(object) = self.objects.get(id) else {
-            return View { id: id.clone(), revision: self.revision, object: None };
-        };
+        self.view_of(id, self.row(id))
+    }
+
+    pub(crate) fn view_of(&self, id: &Name, Row { object, holds, as_of }: Row) -> View {
+        let Some(object) = object else { return View { id: id.clone(), revision: as_of, object: None } };
         let kind = self.kind_of(object);
         let contents = Contents {
             version: object.version,
@@ -104,7 +113,7 @@ impl Ledger {
             script: kind.script.clone(),
             state: object.state.clone(),
             items: object.items.clone(),
-            held: self.holds_on(id).iter().fold(Items::NONE, |held, hold| held.plus(&hold.debit).plus(&hold.credit)),
+            held: holds.iter().fold(Items::NONE, |held, hold| held.plus(&hold.debit).plus(&hold.credit)),
         };
         View { id: id.clone(), revision: object.revision, object: Some(contents) }
     }
@@ -138,10 +147,10 @@ impl lanternfall_log::Machine for Box<Ledger> {
     }
 
     fn apply(&mut self, entry: &[u8]) -> io::Result<Option<Self>> {
-        Ok(self.apply_entry(entry, |_| {})?.map(Box::new))
+        Ok(self.apply_entry(entry)?.map(Box::new))
     }
 
     fn forked_by(entry: &[u8]) -> Option<ShardId> {
-        effect::split_in(entry)
+        split_in(entry)
     }
 }

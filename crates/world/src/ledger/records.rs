@@ -77,7 +77,7 @@ pub struct Timer {
 
 impl Timer {
     pub fn alarm_ms(&self) -> u64 {
-        self.due_ms - self.alarm_lead_ms
+        self.due_ms.saturating_sub(self.alarm_lead_ms)
     }
 
     pub fn keep_beat(&mut self, lost_ms: i64) {

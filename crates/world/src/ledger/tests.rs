@@ -74,7 +74,7 @@ fn damaged(bytes: &[u8], seed: u64) -> Vec<u8> {
 }
 
 fn replay(mut ledger: Box<Ledger>, entries: &[&[u8]]) -> io::Result<Box<Ledger>> {
-    entries.iter().try_for_each(|entry| ledger.apply_entry(entry, |_| {}).map(drop)).map(|()| ledger)
+    entries.iter().try_for_each(|entry| ledger.apply_entry(entry).map(drop)).map(|()| ledger)
 }
 
 fn empty() -> Box<Ledger> {

@@ -19,7 +19,7 @@ use lanternfall_script::{Engine, Script};
 use peers::Received;
 use shards::{Leased, Shards};
 use std::{io, sync::Arc};
-use time_shares::{Allowance, TimeShares};
+use time_shares::TimeShares;
 
 /// Not `Send`. Call `set_time`, hand over the input that arrived before that time, call `step`, and drain
 /// `poll_output`.
@@ -72,7 +72,7 @@ impl Node {
             first_map: map,
         };
         node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
-        node.take_log_events(&mut Allowance::of(Micros::MAX))?;
+        node.take_log_events();
         Ok(node)
     }
 
@@ -100,8 +100,7 @@ impl Node {
             self.inbox.push(Received { from: self.cx.link.me, sent_after: sent, message });
         }
         self.empty_inbox();
-        let mut for_entries = self.time_shares.for_entries();
-        self.step_log(&mut for_entries);
+        self.step_log();
         self.wake_watchers();
         self.resend();
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
@@ -113,13 +112,13 @@ impl Node {
         for owner in &mut self.shards.owners {
             owner.send_letters(&mut self.cx);
             let shard = owner.shard;
-            for entry in owner.take_entries() {
+            for entry in owner.ahead.take_entries() {
                 self.log.propose(shard, entry);
                 has_proposed = true;
             }
         }
         if has_proposed {
-            self.step_log(&mut for_entries);
+            self.step_log();
         }
 
         let now = self.cx.link.now;
@@ -141,9 +140,9 @@ impl Node {
         }
     }
 
-    fn step_log(&mut self, allowance: &mut Allowance) {
+    fn step_log(&mut self) {
         self.log.step(self.cx.link.now);
-        self.take_log_events(allowance).expect("a saved entry must be readable; is a newer version in this cluster?");
+        self.take_log_events();
         while let Some((to, message)) = self.log.poll_message() {
             self.cx.link.send(to, PeerMessage::Log(message));
         }
@@ -155,26 +154,21 @@ impl Node {
         }
     }
 
-    fn take_log_events(&mut self, allowance: &mut Allowance) -> io::Result<()> {
-        let began = self.cx.real_time();
-        loop {
-            let may_apply = !self.log.has_undelivered() || allowance.is_left(self.cx.real_time() - began);
-            let event = if may_apply { self.log.poll_event() } else { self.log.poll_urgent_event() };
-            let Some(event) = event else { return Ok(()) };
+    fn take_log_events(&mut self) {
+        while let Some(event) = self.log.poll_event() {
             match event {
                 Event::Committed { shard, data } => {
-                    allowance.spend_on_entry(data.len());
-                    if let Some(child) = self.shards.apply(shard, &data, &mut self.feeds)? {
+                    if let Some((parent, child)) = self.shards.handle_saved(shard, &data, &mut self.feeds) {
                         self.log.preload(child.shard, Box::new(child));
-                        let parent = self.shards.splitting.remove(&shard).expect("it has just been split");
-                        self.begin_reign(*parent, self.shards.terms[&shard], 0);
+                        self.begin_reign(parent, self.shards.terms[&shard], 0);
                     }
                 }
                 Event::Leading { term, machine, idle, .. } => self.begin_reign(*machine, term, idle),
                 Event::Deposed { shard } => self.end_reign(shard),
                 Event::SnapshotWanted { shard } => {
-                    if let Some(owner) = self.shards.owned(shard) {
-                        self.log.snapshot(shard, Box::new(owner.saved.clone()));
+                    if let Some(owner) = self.shards.owner(shard) {
+                        owner.ahead.take_entries().for_each(|entry| self.log.propose(shard, entry));
+                        self.log.snapshot(shard, Box::new(Ledger::clone(&owner.ahead)));
                     }
                 }
             }
@@ -235,7 +229,7 @@ impl Node {
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
         let began = self.cx.real_time();
-        let mut allowance = self.time_shares.for_scripts(began, self.log.has_undelivered());
+        let mut allowance = self.time_shares.for_scripts(began);
         while allowance.is_left(self.cx.real_time() - began) {
             let Some(owner) = self.shards.next_with_work(self.cx.link.now) else { break };
             allowance.spend(owner.run_queue(&mut self.engine, &mut self.cx));

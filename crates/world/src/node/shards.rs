@@ -1,7 +1,7 @@
 //! The shards that a node owns. Of those that it follows, only the log knows.
 
 use crate::context::Context;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, split_in};
 use crate::owner::Owner;
 use crate::replica::{Feeds, Sources};
 use crate::{Leases, View};
@@ -28,14 +28,14 @@ impl Shards {
         self.owners.iter_mut().find(|owner| owner.shard == shard)
     }
 
-    pub fn owned(&self, shard: ShardId) -> Option<&Owner> {
+    fn owned(&self, shard: ShardId) -> Option<&Owner> {
         self.owners.iter().find(|owner| owner.shard == shard)
     }
 
     #[inline]
     pub fn owner_of(&mut self, id: &str) -> Option<&mut Owner> {
         let slot = slot_of(id);
-        self.owners.iter_mut().find(|owner| owner.saved.has_slot(slot))
+        self.owners.iter_mut().find(|owner| owner.ahead.has_slot(slot))
     }
 
     /// Shards take turns. A new owner's backlog is late already, and gives way so as not to make others' work late too.
@@ -47,15 +47,17 @@ impl Shards {
         Some(owner)
     }
 
-    /// Returns the new shard, if the entry splits this one.
-    pub fn apply(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds) -> std::io::Result<Option<Ledger>> {
+    /// One of this node's proposals is saved. If that is a split, gives both halves.
+    pub fn handle_saved(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds) -> Option<(Ledger, Ledger)> {
         if let Some(owner) = self.owners.iter_mut().find(|owner| owner.shard == shard) {
-            self.changed.clear();
-            owner.handle_saved(entry, |id| self.changed.push(id.clone()))?;
+            owner.handle_saved(&mut self.changed);
             feeds.mark_all(&self.changed);
-            return Ok(None);
+            return None;
         }
-        self.splitting.get_mut(&shard).expect("only an owner is given entries").apply_entry(entry, |_| {})
+        split_in(entry)?;
+        let mut parent = *self.splitting.remove(&shard).expect("only an owner is given entries");
+        let child = parent.apply_entry(entry).expect("the owner checked the split")?;
+        Some((parent, child))
     }
 
     /// Gives the ledger, if this node was serving the shard.
@@ -75,7 +77,7 @@ pub struct Leased<'a> {
 impl Sources for Leased<'_> {
     fn owned_shard_of(&self, id: &Name) -> Option<ShardId> {
         let slot = slot_of(id);
-        self.shards.owners.iter().find(|owner| owner.saved.has_slot(slot)).map(|owner| owner.shard)
+        self.shards.owners.iter().find(|owner| owner.ahead.has_slot(slot)).map(|owner| owner.shard)
     }
 
     fn reign(&self, shard: ShardId) -> Option<(Reign, bool)> {
@@ -88,6 +90,6 @@ impl Sources for Leased<'_> {
     }
 
     fn saved_view(&self, shard: ShardId, id: &Name) -> View {
-        self.shards.owned(shard).expect("the caller found it").saved.view(id)
+        self.shards.owned(shard).expect("the caller found it").ahead.saved_view(id)
     }
 }

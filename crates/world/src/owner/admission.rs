@@ -34,7 +34,7 @@ impl Owner {
         // The holder is part of the id, so that no one can read or free another's outcomes.
         let seed = xxh3_64_with_seed(holder.name.as_bytes(), holder.role as u64);
         let id = xxh3_64_with_seed(&batch.session.to_le_bytes(), seed) | CLIENT_BIT;
-        let heard = if batch.last_slot < self.saved.last_slot { 0 } else { batch.heard };
+        let heard = if batch.last_slot < self.ahead.last_slot { 0 } else { batch.heard };
         if let Some(creator) = holder.as_creator() {
             self.sessions.open_account(id, creator, heard)?;
         }

@@ -52,7 +52,7 @@ impl Owner {
                 self.prepare_to_log(id, Some(at), cx);
                 return self.emit(Gated::Answer { session: id, seq, outcome });
             }
-            if needs > self.saved.revision {
+            if needs > self.ahead.saved_revision() {
                 return self.emit(Gated::Answer { session: id, seq, outcome });
             }
             return session.add_answer(id, seq, outcome, &mut self.sessions.answering);
@@ -129,6 +129,6 @@ impl Owner {
                 Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
             }
         }
-        self.gate.has_more |= !self.sessions.answering.is_empty();
+        self.has_more_to_send |= !self.sessions.answering.is_empty();
     }
 }

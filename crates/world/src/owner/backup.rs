@@ -89,12 +89,12 @@ impl Owner {
         self.answer(job.origin, outcome, Some(self.ahead.revision), cx);
     }
 
-    /// A capture is what a new owner would start from.
+    /// A capture is what a new owner would start from, once it is saved. The answer waits for that.
     fn capture(&mut self, take: u64, now: Micros) -> Outcome {
         if self.backups.freeze.take_if(|(frozen, _)| *frozen == take).is_none() {
             return Err(Code::Conflict.because("a shard's freeze ended before its capture"));
         }
-        let mut ledger = self.saved.clone();
+        let mut ledger = Ledger::clone(&self.ahead);
         ledger.clock_ms = self.clock_ms;
         let of_letters = ledger.sessions.iter().filter(|(_, session)| session.sender.is_some());
         let captured = Captured {

@@ -23,7 +23,7 @@ pub struct Logged {
 
 impl Owner {
     pub(super) fn restore_handlers(&mut self, cx: &mut Context) {
-        let mut saved: Vec<_> = self.saved.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
+        let mut saved: Vec<_> = self.ahead.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
         saved.sort_by_key(|(id, _)| *id);
         saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
         // Only now, when every lock has its holder.

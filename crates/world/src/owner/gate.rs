@@ -23,12 +23,10 @@ pub struct Gate {
     /// Each with the revision that must be saved first, in order.
     unsaved: VecDeque<(u64, Gated)>,
     /// These wait only for the lease.
-    saved: Vec<Gated>,
+    saved: VecDeque<Gated>,
     in_turn: Vec<Gated>,
     /// These wait for a time first.
     delayed: VecDeque<(Micros, Gated)>,
-    /// The last step left some answers or views for the next.
-    pub has_more: bool,
 }
 
 impl Gate {
@@ -39,63 +37,82 @@ impl Gate {
     pub fn deadline(&self) -> Micros {
         self.delayed.front().map_or(Micros::MAX, |(due, _)| *due)
     }
+
+    #[inline]
+    pub fn hold_until_saved(&mut self, revision: u64, output: Gated) {
+        self.unsaved.push_back((revision, output));
+    }
+
+    pub fn hold_for_lease(&mut self, output: Gated) {
+        self.saved.push_back(output);
+    }
+
+    pub fn hold_with_turn(&mut self, output: Gated) {
+        self.in_turn.push(output);
+    }
+
+    #[inline]
+    pub fn end_turns(&mut self, revision: u64) {
+        self.unsaved.extend(self.in_turn.drain(..).map(|output| (revision, output)));
+    }
+
+    pub fn delay(&mut self, due: Micros, output: Gated) {
+        self.delayed.push_back((due, output));
+    }
+
+    pub fn end_delays(&mut self, now: Micros, revision: u64) {
+        while let Some((_, output)) = self.delayed.pop_front_if(|(due, _)| now >= *due) {
+            self.hold_until_saved(revision, output);
+        }
+    }
+
+    #[inline]
+    pub fn next(&mut self, saved_revision: u64) -> Option<Gated> {
+        self.saved.pop_front().or_else(|| Some(self.unsaved.pop_front_if(|(needs, _)| *needs <= saved_revision)?.1))
+    }
 }
 
 impl Owner {
-    /// Lets `output` out once everything recorded so far is saved.
     pub(super) fn emit(&mut self, output: Gated) {
-        self.gate.unsaved.push_back((self.ahead.revision, output));
+        self.ahead.emit(output);
     }
 
-    /// The same, but sooner if the output depends on nothing after revision `needs`.
     pub(super) fn emit_after(&mut self, needs: u64, output: Gated) {
-        if needs <= self.saved.revision { self.gate.saved.push(output) } else { self.emit(output) }
+        self.ahead.emit_after(needs, output);
     }
 
-    /// The same for an output of a turn whose own record is still to come, in this entry.
     pub(super) fn emit_with_turn(&mut self, output: Gated) {
-        self.gate.in_turn.push(output);
+        self.ahead.emit_with_turn(output);
     }
 
-    /// Every turn so far has made its record.
     pub(super) fn end_turns(&mut self) {
-        let revision = self.ahead.revision;
-        self.gate.unsaved.extend(self.gate.in_turn.drain(..).map(|output| (revision, output)));
+        self.ahead.end_turns();
     }
 
     pub(super) fn emit_at(&mut self, due: Micros, output: Gated) {
-        self.gate.delayed.push_back((due, output));
+        self.ahead.emit_at(due, output);
     }
 
     /// Sends a message to an object's owner, once everything recorded so far is saved.
     pub(super) fn emit_to(&mut self, id: &str, message: impl FnOnce() -> PeerMessage, cx: &Context) {
-        self.emit(Gated::ToShard(cx.link.routes.shard_of(id), message()));
+        self.ahead.emit(Gated::ToShard(cx.link.routes.shard_of(id), message()));
     }
 
     pub fn release(&mut self, has_lease: bool, cx: &mut Context) {
-        while let Some((_, output)) = self.gate.delayed.pop_front_if(|(due, _)| cx.link.now >= *due) {
-            self.emit(output);
-        }
-        self.gate.has_more = false;
+        self.ahead.end_delays(cx.link.now);
+        self.has_more_to_send = false;
         if !has_lease {
             return;
         }
         self.serve_readers(cx);
-        let mut saved = std::mem::take(&mut self.gate.saved);
-        saved.drain(..).for_each(|output| self.let_out(output, cx));
-        self.gate.saved = saved;
-        while let Some((_, output)) = self.gate.unsaved.pop_front_if(|(needs, _)| *needs <= self.saved.revision) {
-            self.let_out(output, cx);
+        while let Some(output) = self.ahead.next_output() {
+            match output {
+                Gated::Answer { session, seq, outcome } => self.sessions.add_answer(session, seq, outcome),
+                Gated::ToShard(shard, message) => cx.link.send_to_shard(shard, message),
+                Gated::Emit { id, name, data } => self.readers.send_emit(id, name, data, &mut cx.link),
+                Gated::Read { handler, ticket } => self.handle_read_ready(handler, ticket),
+            }
         }
         self.send_answers(cx);
-    }
-
-    fn let_out(&mut self, output: Gated, cx: &mut Context) {
-        match output {
-            Gated::Answer { session, seq, outcome } => self.sessions.add_answer(session, seq, outcome),
-            Gated::ToShard(shard, message) => cx.link.send_to_shard(shard, message),
-            Gated::Emit { id, name, data } => self.readers.send_emit(id, name, data, &mut cx.link),
-            Gated::Read { handler, ticket } => self.handle_read_ready(handler, ticket),
-        }
     }
 }

@@ -1,8 +1,8 @@
 //! One reign over one shard.
 //!
-//! The owner changes its `ahead` ledger at once and records each effect for the log, so a hot object is not limited
+//! The owner changes the ledger in its `store` at once and records each effect for the log, so a hot object is not limited
 //! by the commit time. Nothing that it does is seen before the `gate` lets it out. All else here is rebuilt from the
-//! saved ledger at a takeover, and dropped when the reign ends.
+//! ledger at a takeover, and dropped when the reign ends.
 //!
 //! A request passes `admission` (is it new?), `queue` (whose turn is it?), `requests` (do it) and `answers`. An event
 //! goes on to `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
@@ -40,6 +40,7 @@ mod right_of_way;
 mod rounds;
 mod scripts;
 mod sessions;
+mod store;
 mod timers;
 mod trades;
 mod turn;
@@ -55,8 +56,9 @@ use crate::replica::shortest;
 use crate::{Gauges, OwnedShard, PeerMessage};
 use bytes::Bytes;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot, wire};
+use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot};
 use std::sync::Arc;
+use store::Store;
 
 /// How often the clock is logged while timers wait, which bounds how late a whole-cluster restart makes them.
 const CLOCK_INTERVAL_MS: u64 = 1_000;
@@ -69,17 +71,16 @@ const CATCHING_UP: Micros = 400 * MS;
 pub struct Owner {
     pub shard: ShardId,
     pub reign: Reign,
-    pub saved: Ledger,
-    ahead: Ledger,
+    pub ahead: Store,
     capacities: Capacities,
     /// When the reign began, and what the shard's clock read then.
     since: Micros,
     clock_ms_since: u64,
     clock_ms: u64,
-    /// The log entry being filled, and the finished ones that wait to be proposed.
-    entry: Vec<u8>,
-    entries: Vec<Bytes>,
-    unsaved_bytes: usize,
+    /// The last step left some answers or views for the next.
+    has_more_to_send: bool,
+    /// The revision at which this reign last logged a map's version.
+    map_followed_at: u64,
     next_housekeeping: Micros,
     pub requests: u64,
     /// Which of the node's turns at running scripts it last had.
@@ -87,7 +88,6 @@ pub struct Owner {
     director: crate::directory::Director,
     newest_map: Option<Arc<ShardMap>>,
 
-    gate: gate::Gate,
     sessions: sessions::Sessions,
     keys: keys::Keys,
     listing: listing::Listing,
@@ -112,22 +112,19 @@ impl Owner {
         let mut owner = Owner {
             shard: saved.shard,
             reign: term << 6 | u64::from(saved.splits),
-            ahead: saved.to_ahead(),
             sessions: sessions::Sessions::restore(&saved),
-            saved,
+            ahead: Store::new(saved),
             capacities: cx.link.capacities,
             since: cx.link.now,
             clock_ms_since: clock_ms,
             clock_ms,
-            entry: Vec::new(),
-            entries: Vec::new(),
-            unsaved_bytes: 0,
+            has_more_to_send: false,
+            map_followed_at: 0,
             next_housekeeping: cx.link.now + HOUSEKEEPING_INTERVAL,
             requests: 0,
             last_turn: 0,
             director: Default::default(),
             newest_map: None,
-            gate: Default::default(),
             keys: Default::default(),
             listing: Default::default(),
             queues: Default::default(),
@@ -152,12 +149,12 @@ impl Owner {
         owner
     }
 
-    /// Ends the reign. Whatever was not saved is forgotten, and those who asked for it will ask the next owner.
+    /// Ends the reign. Those who asked for what is not saved will ask the next owner. The ledger holds that too.
     pub fn step_down(mut self, cx: &mut Context) -> Ledger {
         self.unpin_scripts(cx);
         self.unpin_watches(cx);
         self.abandon_handlers(cx);
-        self.saved
+        self.ahead.into_ledger()
     }
 
     pub fn set_time(&mut self, now: Micros) {
@@ -178,48 +175,29 @@ impl Owner {
         self.since.saturating_add(clock_ms.saturating_sub(self.clock_ms_since).saturating_mul(MS))
     }
 
-    fn record(&mut self, effect: Effect, cx: &Context) {
-        self.open_entry(cx);
-        wire::put(&mut self.entry, &effect);
-        self.listing.note(&effect);
-        self.ahead.apply(effect);
-    }
-
     #[inline]
-    fn open_entry(&mut self, cx: &Context) {
-        if self.entry.is_empty() {
-            EntryHeader { clock_ms: self.clock_ms, unix_ms: cx.link.unix_ms }.put(&mut self.entry);
-            self.ahead.clock_ms = self.clock_ms;
-        }
+    fn header(&self, cx: &Context) -> EntryHeader {
+        EntryHeader { clock_ms: self.clock_ms, unix_ms: cx.link.unix_ms }
     }
 
-    /// An entry is saved whole or not at all, so this is called only between pieces of work.
+    fn record(&mut self, effect: Effect, cx: &Context) {
+        self.listing.note(&effect);
+        self.ahead.record(effect, self.header(cx));
+    }
+
     fn close_entry(&mut self, at_least: usize) {
-        if self.entry.len() >= at_least {
-            self.unsaved_bytes += self.entry.len();
-            self.entries.push(Bytes::copy_from_slice(&self.entry));
-            self.entry.clear();
-        }
+        self.ahead.close_entry(at_least);
     }
 
     fn is_log_full(&self) -> bool {
-        self.unsaved_bytes + self.entry.len() > self.capacities.unsaved_bytes
+        self.ahead.unsaved_bytes() > self.capacities.unsaved_bytes
     }
 
-    /// The entries to propose, in order.
-    pub fn take_entries(&mut self) -> impl Iterator<Item = Bytes> {
-        self.close_entry(1);
-        self.entries.drain(..)
-    }
-
-    /// One of this reign's entries is saved.
-    pub fn handle_saved(&mut self, entry: &[u8], mut changed: impl FnMut(&Name)) -> std::io::Result<()> {
-        self.unsaved_bytes -= entry.len();
-        self.saved.apply_entry(entry, |id| {
-            self.readers.mark(id);
-            changed(id);
-        })?;
-        Ok(())
+    /// The oldest of this reign's unsaved entries is saved. Gives the objects whose saved views that changes.
+    pub fn handle_saved(&mut self, changed: &mut Vec<Name>) {
+        changed.clear();
+        self.ahead.entry_saved(changed);
+        changed.iter().for_each(|id| self.readers.mark(id));
     }
 
     /// Says whether this node's map is as new as any that the shard has followed, and logs that it is followed.
@@ -227,15 +205,15 @@ impl Owner {
         let version = cx.link.routes.map().version;
         if version > self.ahead.map_version {
             self.record(Effect::MapVersion(version), cx);
+            self.map_followed_at = self.ahead.revision;
         }
-        version == self.saved.map_version
+        version == self.ahead.map_version && self.map_followed_at <= self.ahead.saved_revision()
     }
 
-    /// The reign's last entries.
+    /// The reign's last entries. The ledger holds all but the very last, which splits it.
     pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
-        self.record(Effect::Split { child, first_slot }, cx);
-        EntryHeader::allow_split(&mut self.entry);
-        self.take_entries().collect()
+        let split = self.header(cx).split(child, first_slot);
+        self.ahead.take_entries().chain([split.into()]).collect()
     }
 
     /// Starts loading the objects that these messages will need into the processor's cache.
@@ -251,7 +229,7 @@ impl Owner {
             PeerMessage::Fetch(fetch) => Some(&fetch.id),
             _ => None,
         });
-        self.saved.objects.warm(fetched.filter(is_own), Object::touch);
+        self.ahead.objects.warm(fetched.filter(is_own), Object::touch);
     }
 
     /// Queues or does whatever has come due.
@@ -272,17 +250,17 @@ impl Owner {
             self.expire_settling(cx);
             self.forget_orphans();
             if self.clock_ms >= self.ahead.clock_ms + IDLE_CLOCK_INTERVAL_MS {
-                self.open_entry(cx);
+                self.ahead.open_entry(self.header(cx));
             }
         }
         if self.clock_due().is_some_and(|due| self.clock_ms >= due) {
-            self.open_entry(cx);
+            self.ahead.open_entry(self.header(cx));
         }
     }
 
     fn clock_due(&self) -> Option<u64> {
         let is_needed = self.timers.next_ms().is_some() || self.handlers.next_ms().is_some();
-        (is_needed && self.unsaved_bytes == 0).then_some(self.ahead.clock_ms + CLOCK_INTERVAL_MS)
+        (is_needed && self.ahead.unsaved_bytes() == 0).then_some(self.ahead.clock_ms + CLOCK_INTERVAL_MS)
     }
 
     /// Another shard has a new owner, so what was sent to the old one should go again now.
@@ -296,7 +274,7 @@ impl Owner {
     }
 
     pub fn deadline(&self) -> Micros {
-        if self.has_work() || self.readers.may_wake() || self.gate.has_more || !self.entry.is_empty() {
+        if self.has_work() || self.readers.may_wake() || self.has_more_to_send || self.ahead.has_open_entry() {
             return 0;
         }
         let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];
@@ -310,18 +288,18 @@ impl Owner {
         let times = on_shard_clock.into_iter().flatten().map(|due| self.time_of(due));
         times
             .chain(on_node_clock.into_iter().flatten())
-            .fold(self.next_housekeeping.min(self.gate.deadline()), u64::min)
+            .fold(self.next_housekeeping.min(self.ahead.gate().deadline()), u64::min)
     }
 
     pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {
-        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &self.ahead;
+        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &*self.ahead;
         let count = |count: usize| count as u64;
         // An object whose `_init` has failed is parked, but what it waits for is a timer.
         let queued = self.queues.len().saturating_sub(self.timers.retries.len());
         gauges.queued_tasks += count(queued + self.readers.waiting());
         gauges.suspended_handlers += count(self.handlers.len());
-        gauges.gated_outputs += count(self.gate.len());
-        gauges.unsaved_bytes += count(self.unsaved_bytes + self.entry.len());
+        gauges.gated_outputs += count(self.ahead.gate().len());
+        gauges.unsaved_bytes += count(self.ahead.unsaved_bytes());
         gauges.queued_messages += count(outbox.len());
         gauges.open_trades += count(self.trades.len() + holds.len() + verdicts.len());
         gauges.locks += count(self.handlers.locks());

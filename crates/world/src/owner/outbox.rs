@@ -177,7 +177,7 @@ impl Owner {
     }
 
     fn slots(&self) -> (Slot, Slot) {
-        (self.saved.first_slot, self.saved.last_slot)
+        (self.ahead.first_slot, self.ahead.last_slot)
     }
 
     pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
@@ -240,7 +240,7 @@ impl Owner {
         if channel.sent.is_empty() {
             channel.oldest = link.sent();
         }
-        let from_slots = (self.saved.first_slot, self.saved.last_slot);
+        let from_slots = (self.ahead.first_slot, self.ahead.last_slot);
         let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
         let mut batch = Letters {
             session,

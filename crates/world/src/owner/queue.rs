@@ -310,7 +310,7 @@ impl Owner {
         asker: Option<&Name>,
         now: Micros,
     ) -> Result<(), Error> {
-        if self.is_log_full() || self.gate.len() > self.capacities.queue_length {
+        if self.is_log_full() || self.ahead.gate().len() > self.capacities.queue_length {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
         // Only a request can start a dormant object.
@@ -425,7 +425,7 @@ impl Owner {
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
             let is_watch_next = pieces % 2 == 1;
-            let (queue, logged) = (&mut self.queues.all[position], self.entry.len());
+            let (queue, logged) = (&mut self.queues.all[position], self.ahead.unsaved_bytes());
             let before = spent;
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
@@ -453,7 +453,8 @@ impl Owner {
                 return (spent, false);
             };
             // Every byte logged is copied, checked and applied on four nodes.
-            spent += 4 * self.entry.len().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
+            spent +=
+                4 * self.ahead.unsaved_bytes().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
             let (queue, cost) = (&mut self.queues.all[position], (spent - before) as i64);
             let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
             queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);

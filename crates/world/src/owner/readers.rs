@@ -1,7 +1,7 @@
 //! Those who read this shard from outside, and those who wait for an object's undecided transfers.
 //!
-//! Fetches and followers get the saved ledger, so they never wait for the log. It holds everything that anyone has
-//! been told, because the gate opens only after an entry is applied to it.
+//! Fetches and followers get saved views, so they never wait for the log. Those hold everything that anyone has
+//! been told, because the gate opens only once an entry is saved.
 
 use super::Owner;
 use super::queue::{Caller, Job};
@@ -118,7 +118,7 @@ impl Readers {
 
 impl Owner {
     pub fn handle_fetch(&mut self, from: NodeId, fetch: Fetch, now: Micros) {
-        self.readers.fetches.push((from, fetch, now, self.saved.revision));
+        self.readers.fetches.push((from, fetch, now, self.ahead.saved_revision()));
     }
 
     pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> Result<(), Error> {
@@ -166,28 +166,28 @@ impl Owner {
 
     /// Needs the lease.
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
-        let (Readers { fetches, followed, marked, joined, joining, .. }, saved, link) =
-            (&mut self.readers, &self.saved, &mut cx.link);
+        let (Readers { fetches, followed, marked, joined, joining, .. }, store, link) =
+            (&mut self.readers, &self.ahead, &mut cx.link);
         let now = link.now;
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
-            !fetch.settle || saved.settled_up_to(&fetch.id, *revision) || now >= *since + FETCH_LIFE
+            !fetch.settle || store.saved_row(&fetch.id).is_settled_up_to(*revision) || now >= *since + FETCH_LIFE
         };
         for (to, fetch, _, revision) in fetches.extract_if(.., is_done) {
-            if !fetch.settle || saved.settled_up_to(&fetch.id, revision) {
-                link.send(to, PeerMessage::Fetched { view: saved.view(&fetch.id), fetch });
+            if !fetch.settle || store.saved_row(&fetch.id).is_settled_up_to(revision) {
+                link.send(to, PeerMessage::Fetched { view: store.saved_view(&fetch.id), fetch });
             }
         }
         let mut bytes = 0;
         while let Some((client, holder, id)) = joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
-            let view = saved.view(&id);
+            let view = store.saved_view(&id);
             bytes += view.bytes();
             view.send_to(client, &holder, link);
             joining.remove(&(client, id));
         }
-        self.gate.has_more |= !joined.is_empty();
+        self.has_more_to_send |= !joined.is_empty();
         for id in marked.drain(..) {
             let Some(followed) = followed.get_mut(&id) else { continue };
-            let view = saved.view(&id);
+            let view = store.saved_view(&id);
             followed.is_marked = false;
             if std::mem::replace(&mut followed.version, view.version()) != view.version() {
                 followed.clients.iter().for_each(|(client, holder)| view.send_to(*client, holder, link));
@@ -234,7 +234,7 @@ impl Owner {
 
     /// Whether the object's changes up to `revision` are saved, and so are the verdicts of the transfers among them.
     fn has_settled(&self, id: &Name, revision: u64) -> bool {
-        self.saved.revision >= revision && self.saved.settled_up_to(id, revision)
+        self.ahead.saved_revision() >= revision && self.ahead.saved_row(id).is_settled_up_to(revision)
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {

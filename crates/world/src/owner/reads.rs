@@ -4,6 +4,7 @@ use super::Owner;
 use super::gate::Gated;
 use super::requests::no_such_object;
 use crate::context::Context;
+use crate::ledger::Row;
 use crate::replica::{Miss, Need, Part, Waiter};
 use lanternfall_model::{Code, Error, Items, MS, Micros, Name, Packed, slot_of};
 use lanternfall_script::{Answer, Answered, Query, Ticket, View};
@@ -74,7 +75,7 @@ impl Seen {
 
 impl Owner {
     pub fn has_object_slot(&self, id: &str) -> bool {
-        self.saved.has_slot(slot_of(id))
+        self.ahead.has_slot(slot_of(id))
     }
 
     #[inline]
@@ -124,18 +125,17 @@ impl Owner {
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
         // older than what a neighbour has already seen.
         let own = need.reader.map(|(reader, _)| reader);
-        let ledger = if own == Some(id) { &self.ahead } else { &self.saved };
-        let object = ledger.objects.get(id);
+        let Row { object, holds, as_of } = if own == Some(id) { self.ahead.row(id) } else { self.ahead.saved_row(id) };
         // It may be the reader's own spawn.
         if self.ahead.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
             return Err(Unready::Unsaved);
         }
         let Some(object) = object else {
-            *needs = ledger.revision.max(*needs);
+            *needs = as_of.max(*needs);
             return Ok(None);
         };
         let mut age_ms = 0;
-        for hold in ledger.holds_on(id).iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
+        for hold in holds.iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
             let is_readers_finished_trade =
                 own == Some(&hold.coordinator) && self.ahead.verdicts.get(&hold.trade).is_some();
             age_ms = crate::replica::age_ms(cx.link.now, attempt.holds_as_of);
@@ -147,7 +147,7 @@ impl Owner {
             }
         }
         *needs = object.revision.max(*needs);
-        let part = select(need.part, &object.state, &object.items, ledger.kind_of(object).creator == *creator);
+        let part = select(need.part, &object.state, &object.items, self.ahead.kind_of(object).creator == *creator);
         Ok(Some(Seen { part, version: object.version, age_ms, bytes: object.state.bytes().len() }))
     }
 

@@ -332,7 +332,7 @@ impl Owner {
                 Ok(Reply::Ids(self.listing.page(&self.ahead, region_of(&job.object), after, *limit as usize)))
             }
             Op::Transfers { limit } => {
-                Ok(Reply::Transfers(self.saved.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
+                Ok(Reply::Transfers(self.ahead.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
             }
             _ => unreachable!("only these two scan"),
         }

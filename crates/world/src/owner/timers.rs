@@ -58,8 +58,9 @@ impl Owner {
 
     pub(super) fn restore_timers(&mut self) {
         let plans = self.ahead.plans.iter();
-        let timers = plans
-            .flat_map(|(id, plans)| plans.timers.iter().map(|timer| (timer.due_ms, id.clone(), timer.name.clone())));
+        let timers = plans.flat_map(|(id, plans)| {
+            plans.timers.iter().map(|timer| (timer.alarm_ms(), id.clone(), timer.name.clone()))
+        });
         self.timers.alarms = timers.collect();
         for (_, id, _) in self.timers.alarms.iter().filter(|(_, _, name)| *name == INIT_TIMER) {
             self.queues.park(id);
@@ -110,10 +111,12 @@ impl Owner {
                 return;
             }
             let (_, object, name) = self.timers.alarms.pop_first().expect("just seen");
-            let mut timers = self.ahead.plans.get_mut(&object).into_iter().flat_map(|plans| &mut plans.timers);
-            let timer = timers.find(|timer| timer.name == name).expect("an alarm goes with its timer");
+            let timer = self.timer(&object, &name).expect("an alarm goes with its timer");
             let due_ms = timer.due_ms;
-            timer.alarm_lead_ms = 0;
+            if timer.alarm_lead_ms > 0 {
+                let timer = Timer { alarm_lead_ms: 0, ..timer.clone() };
+                self.record(Effect::Timer { id: object.clone(), timer }, cx);
+            }
             if due_ms > self.clock_ms {
                 self.timers.alarms.insert((due_ms, object, name));
                 continue;

@@ -171,11 +171,11 @@ impl Trades {
 
 impl Owner {
     pub(super) fn restore_trades(&mut self, cx: &mut Context) {
-        for (trade, verdict) in self.saved.verdicts.clone().iter() {
+        for (trade, verdict) in self.ahead.verdicts.clone().iter() {
             verdict.transfer.iter().for_each(|origin| self.restore_origin(origin));
             self.send_commit(*trade, cx);
         }
-        for (id, holds) in self.saved.holds.clone().iter() {
+        for (id, holds) in self.ahead.holds.clone().iter() {
             holds.iter().for_each(|hold| self.send_vote(id, hold.number, cx));
         }
     }

@@ -92,7 +92,7 @@ impl Group {
 
 impl Owner {
     pub(super) fn restore_watches(&mut self, cx: &mut Context) {
-        for (id, plans) in self.saved.plans.clone().iter() {
+        for (id, plans) in self.ahead.plans.clone().iter() {
             plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, false, cx));
         }
     }

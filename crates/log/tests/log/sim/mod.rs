@@ -149,8 +149,8 @@ impl Sim {
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
         let log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
-        let (chains, inbox, lanes) = Default::default();
-        (node.process, node.paused_until) = (Some(Process { log, chains, inbox, lanes }), 0);
+        let (chains, unsaved, inbox, lanes) = Default::default();
+        (node.process, node.paused_until) = (Some(Process { log, chains, unsaved, inbox, lanes }), 0);
         Ok(())
     }
 
@@ -314,10 +314,10 @@ impl Sim {
         self.next_proposal = self.now + 1 + self.random.below(2 * self.setup.proposal_gap);
         let running = self.nodes.iter_mut().filter(|node| node.paused_until <= self.now);
         for process in running.filter_map(|node| node.process.as_mut()) {
-            for &shard in process.chains.keys() {
+            for shard in Vec::from_iter(process.chains.keys().copied()) {
                 let mut data = self.random.below(u64::MAX).to_le_bytes().to_vec();
                 data.resize(8 + self.random.below(2 * self.setup.entry_bytes) as usize, 0);
-                process.log.propose(shard, if self.random.chance(1) { Vec::new() } else { data }.into());
+                process.propose(shard, if self.random.chance(1) { Vec::new() } else { data });
             }
         }
     }

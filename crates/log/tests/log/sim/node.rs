@@ -1,6 +1,7 @@
 //! One simulated process, and the checks on what its log tells it.
 
 use super::{MemoryDisk, Setup};
+use bytes::Bytes;
 use lanternfall_log::{DiskJob, Event, Log, Machine, Message};
 use lanternfall_model::{Micros, NodeId, ShardId, wire};
 use std::{
@@ -73,6 +74,8 @@ pub struct Process {
     pub log: Log<Chain>,
     /// The owned shards' states.
     pub chains: BTreeMap<ShardId, Chain>,
+    /// What each has proposed and not yet been given back.
+    pub unsaved: BTreeMap<ShardId, VecDeque<Bytes>>,
     pub inbox: Vec<(NodeId, Message)>,
     /// For each lane, the jobs and when each finishes.
     pub lanes: [VecDeque<(Micros, DiskJob<Chain>)>; 3],
@@ -109,12 +112,24 @@ impl Node {
 }
 
 impl Process {
+    pub fn propose(&mut self, shard: ShardId, data: Vec<u8>) {
+        self.unsaved.entry(shard).or_default().push_back(data.clone().into());
+        self.log.propose(shard, data.into());
+    }
+
+    /// Gives the state with all that is proposed, as an owner that runs ahead of its log would.
+    fn snapshot(&mut self, shard: ShardId) {
+        let mut ahead = self.chains[&shard].clone();
+        self.unsaved.get(&shard).into_iter().flatten().for_each(|data| drop(ahead.apply(data)));
+        self.log.snapshot(shard, ahead);
+    }
+
     pub fn take_events_unchecked(&mut self) {
         while let Some(event) = self.log.poll_event() {
             match event {
                 Event::Leading { shard, machine, .. } => drop(self.chains.insert(shard, machine)),
-                Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.chains[&shard].clone()),
-                _ => {}
+                Event::Committed { shard, .. } | Event::Deposed { shard } => drop(self.unsaved.remove(&shard)),
+                Event::SnapshotWanted { shard } => self.snapshot(shard),
             }
         }
     }
@@ -131,6 +146,7 @@ impl Process {
                 }
                 Event::Committed { shard, data } => {
                     let (chain, history) = (self.chains.get_mut(&shard).unwrap(), histories.get_mut(&shard).unwrap());
+                    assert_eq!(self.unsaved.get_mut(&shard).and_then(VecDeque::pop_front).as_ref(), Some(&data));
                     let child = chain.apply(&data).unwrap();
                     history.check(shard, chain);
                     history.acknowledged = history.acknowledged.max(chain.count);
@@ -144,9 +160,10 @@ impl Process {
                 }
                 Event::Deposed { shard } => {
                     trace(format!("deposed from {shard}"));
+                    self.unsaved.remove(&shard);
                     self.log.discard(self.chains.remove(&shard).unwrap());
                 }
-                Event::SnapshotWanted { shard } => self.log.snapshot(shard, self.chains[&shard].clone()),
+                Event::SnapshotWanted { shard } => self.snapshot(shard),
             }
         }
     }

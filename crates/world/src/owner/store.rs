@@ -1,0 +1,253 @@
+//! An owner's one ledger, the entries that it has yet to save, and what waits for them.
+//!
+//! The ledger runs ahead of the log: `record` changes it at once. Others may see only what is saved, so each unsaved
+//! entry keeps the objects that it changes as they were before it. An object's saved view is then in the oldest such
+//! entry that has it, or else in the ledger. Nothing is ever undone: a deposed owner drops the whole store.
+
+use super::gate::{Gate, Gated};
+use crate::View;
+use crate::ledger::{Effect, EntryHeader, Hold, Ledger, Object, Row};
+use bytes::Bytes;
+use lanternfall_model::{Map, Micros, Name, wire};
+use std::collections::VecDeque;
+
+/// An emptied table of earlier objects is used again, unless it is so large that going through it would be slow.
+const REUSED_CAPACITY_MAX: usize = 1_024;
+
+struct Earlier {
+    object: Option<Object>,
+    holds: Vec<Hold>,
+}
+
+struct Unsaved {
+    /// The ledger's at the entry's end.
+    revision: u64,
+    bytes: usize,
+    earlier: Map<Name, Earlier>,
+}
+
+/// It reads as the ledger, with every effect that has been recorded.
+pub struct Store {
+    ledger: Ledger,
+    saved_revision: u64,
+    /// The entry being filled, the revision before it, and the objects that it changes.
+    entry: Vec<u8>,
+    revision_before_entry: u64,
+    earlier: Map<Name, Earlier>,
+    /// Finished entries: all that are unsaved, oldest first, and those not yet proposed.
+    unsaved: VecDeque<Unsaved>,
+    unsaved_bytes: usize,
+    unproposed: Vec<Bytes>,
+    spare: Option<Map<Name, Earlier>>,
+    gate: Gate,
+}
+
+impl std::ops::Deref for Store {
+    type Target = Ledger;
+
+    #[inline]
+    fn deref(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+impl Store {
+    pub fn new(ledger: Ledger) -> Store {
+        Store {
+            saved_revision: ledger.revision,
+            revision_before_entry: ledger.revision,
+            ledger,
+            entry: Vec::new(),
+            earlier: Map::default(),
+            unsaved: VecDeque::new(),
+            unsaved_bytes: 0,
+            unproposed: Vec::new(),
+            spare: None,
+            gate: Gate::default(),
+        }
+    }
+
+    pub fn into_ledger(self) -> Ledger {
+        self.ledger
+    }
+
+    /// An entry with no effects still logs the time.
+    #[inline]
+    pub fn open_entry(&mut self, header: EntryHeader) {
+        if self.entry.is_empty() {
+            header.put(&mut self.entry);
+            self.ledger.set_time(header);
+        }
+    }
+
+    #[inline]
+    pub fn record(&mut self, effect: Effect, header: EntryHeader) {
+        self.open_entry(header);
+        wire::put(&mut self.entry, &effect);
+        if let Some(id) = effect.subject() {
+            self.keep_earlier(id);
+        }
+        self.ledger.apply(effect);
+    }
+
+    #[inline]
+    fn keep_earlier(&mut self, id: &Name) {
+        let object = self.ledger.objects.get(id);
+        if object.is_none_or(|object| object.revision <= self.revision_before_entry) {
+            let earlier = || Earlier { object: object.cloned(), holds: self.ledger.holds_on(id).to_vec() };
+            self.earlier.entry(id.clone()).or_insert_with(earlier);
+        }
+    }
+
+    /// An entry is saved whole or not at all, so this is called only between pieces of work.
+    #[inline]
+    pub fn close_entry(&mut self, at_least: usize) {
+        if self.entry.len() >= at_least {
+            let (revision, bytes) = (self.ledger.revision, self.entry.len());
+            let earlier = std::mem::replace(&mut self.earlier, self.spare.take().unwrap_or_default());
+            self.unsaved.push_back(Unsaved { revision, bytes, earlier });
+            (self.revision_before_entry, self.unsaved_bytes) = (revision, self.unsaved_bytes + bytes);
+            self.unproposed.push(Bytes::copy_from_slice(&self.entry));
+            self.entry.clear();
+        }
+    }
+
+    pub fn has_open_entry(&self) -> bool {
+        !self.entry.is_empty()
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes + self.entry.len()
+    }
+
+    /// The entries to propose, in order. The ledger is then what the log will make once they are saved.
+    pub fn take_entries(&mut self) -> impl Iterator<Item = Bytes> {
+        self.close_entry(1);
+        self.unproposed.drain(..)
+    }
+
+    /// The oldest unsaved entry is saved. Adds the objects whose saved views that changes.
+    pub fn entry_saved(&mut self, changed: &mut Vec<Name>) {
+        let Unsaved { revision, bytes, mut earlier } = self.unsaved.pop_front().expect("the log saves only proposals");
+        (self.saved_revision, self.unsaved_bytes) = (revision, self.unsaved_bytes - bytes);
+        changed.extend(earlier.drain().map(|(id, _)| id));
+        self.spare = Some(earlier).filter(|earlier| earlier.capacity() <= REUSED_CAPACITY_MAX);
+    }
+
+    pub fn saved_revision(&self) -> u64 {
+        self.saved_revision
+    }
+
+    #[inline]
+    pub fn saved_row(&self, id: &Name) -> Row<'_> {
+        let row = self.ledger.row(id);
+        if row.object.is_some_and(|object| object.revision <= self.saved_revision) {
+            return row;
+        }
+        match self.unsaved.iter().map(|entry| &entry.earlier).chain([&self.earlier]).find_map(|it| it.get(id)) {
+            Some(Earlier { object, holds }) => Row { object: object.as_ref(), holds, as_of: self.saved_revision },
+            None => Row { as_of: self.saved_revision, ..row },
+        }
+    }
+
+    pub fn saved_view(&self, id: &Name) -> View {
+        self.ledger.view_of(id, self.saved_row(id))
+    }
+
+    /// Lets `output` out once everything recorded so far is saved.
+    #[inline]
+    pub fn emit(&mut self, output: Gated) {
+        self.gate.hold_until_saved(self.ledger.revision, output);
+    }
+
+    /// The same, but sooner if the output depends on nothing after revision `needs`.
+    #[inline]
+    pub fn emit_after(&mut self, needs: u64, output: Gated) {
+        if needs <= self.saved_revision { self.gate.hold_for_lease(output) } else { self.emit(output) }
+    }
+
+    /// The same for an output of a turn whose own record is still to come, in this entry.
+    pub fn emit_with_turn(&mut self, output: Gated) {
+        self.gate.hold_with_turn(output);
+    }
+
+    pub fn emit_at(&mut self, due: Micros, output: Gated) {
+        self.gate.delay(due, output);
+    }
+
+    /// Every turn so far has made its record.
+    #[inline]
+    pub fn end_turns(&mut self) {
+        self.gate.end_turns(self.ledger.revision);
+    }
+
+    pub fn end_delays(&mut self, now: Micros) {
+        self.gate.end_delays(now, self.ledger.revision);
+    }
+
+    /// The next output that may leave, provided that the lease holds.
+    #[inline]
+    pub fn next_output(&mut self) -> Option<Gated> {
+        self.gate.next(self.saved_revision)
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TradeId;
+    use crate::ledger::{Delta, Kind};
+    use lanternfall_model::{Items, Packed, Slot};
+
+    fn any_effect(store: &Store, id: Name, random: &mut fastrand::Rng) -> Effect {
+        let (row, state) = (store.row(&id), Packed::map([("n", Packed::number(random.f64()))]));
+        match (row.object, row.holds.first()) {
+            (None, _) => Effect::Create { id, kind: 0, state, items: Items::NONE },
+            (_, Some(hold)) if random.bool() => Effect::Release { id, hold: hold.number, committed: random.bool() },
+            (_, None) if random.u8(..4) == 0 => Effect::Delete { id },
+            _ if random.bool() => Effect::State { id, change: Delta::Whole(state) },
+            _ => {
+                let (trade, credit) = (TradeId { shard: 0, reign: 0, number: 0 }, Items::of([("coins", 1)]));
+                Effect::Hold { coordinator: id.clone(), id, trade, debit: Items::NONE, credit }
+            }
+        }
+    }
+
+    #[test]
+    fn saved_views_are_those_of_a_ledger_that_has_applied_only_the_saved_entries() {
+        let (mut random, ids) = (fastrand::Rng::with_seed(1), ["a", "b", "c", "d"].map(Name::from));
+        let (mut saved, mut proposed) = (Ledger::new(0, 0, Slot::MAX), VecDeque::new());
+        saved.apply(Effect::Kind {
+            position: 0,
+            kind: Box::new(Kind { creator: "c".into(), script: None, code: None }),
+        });
+        let mut store = Store::new(saved.clone());
+        let views = |view: &dyn Fn(&Name) -> View| ids.each_ref().map(|id| wire::encode(&view(id)));
+        for clock_ms in 0..20_000 {
+            match random.u8(..6) {
+                0 => proposed.extend(store.take_entries()),
+                1 if let Some(entry) = proposed.pop_front() => {
+                    let (before, mut changed) =
+                        (ids.each_ref().map(|id| saved.row(id).object.map(|it| it.revision)), Vec::new());
+                    saved.apply_entry(&entry).unwrap();
+                    store.entry_saved(&mut changed);
+                    for (id, before) in ids.iter().zip(before) {
+                        assert!(changed.contains(id) || before == saved.row(id).object.map(|it| it.revision));
+                    }
+                }
+                _ => {
+                    let effect = any_effect(&store, ids[random.usize(..ids.len())].clone(), &mut random);
+                    store.record(effect, EntryHeader { clock_ms, unix_ms: clock_ms });
+                }
+            }
+            assert_eq!(views(&|id| store.saved_view(id)), views(&|id| saved.view(id)), "at {clock_ms}");
+        }
+        proposed.extend(store.take_entries());
+        proposed.iter().for_each(|entry| drop(saved.apply_entry(entry).unwrap()));
+        assert_eq!(store.difference_from(&saved), None);
+    }
+}
