@@ -274,6 +274,10 @@ impl<'de, K: Key + Deserialize<'de>, V: Clone + Deserialize<'de>> de::Visitor<'d
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut entries: A) -> Result<Table<K, V>, A::Error> {
+        // Growing by doubling would hash and move every entry again, while a shard waits for its owner.
+        if let share @ 1.. = entries.size_hint().unwrap_or(0) / PARTS {
+            self.0.parts.iter_mut().for_each(|part| part.base = Arc::new(HashTable::with_capacity(share)));
+        }
         while let Some((key, value)) = entries.next_element()? {
             self.0.insert(key, value);
         }
