@@ -166,13 +166,34 @@ pub enum Effect {
 #[derive(Serialize, Deserialize)]
 pub enum Delta {
     Whole(Packed),
+    /// These top-level fields, of which a nil is removed.
     Patch(Packed),
+    Splices(Splices),
 }
 
+/// Looking for a shorter way to log this much would cost more than it saves.
+const SMALL_CHANGE_BYTES: usize = 128;
+
 impl Delta {
-    /// A small state is logged whole, which spares a new owner the merge.
-    pub fn between(state: Packed, patch: &Packed) -> Delta {
-        if state.bytes().len() <= 128 + patch.bytes().len() { Delta::Whole(state) } else { Delta::Patch(patch.clone()) }
+    #[inline]
+    pub fn applied_to(self, old: &Packed) -> Option<Packed> {
+        match self {
+            Delta::Whole(state) => Some(state),
+            Delta::Patch(patch) => Some(old.patched(&patch)),
+            Delta::Splices(splices) => splices.apply(old),
+        }
+    }
+
+    /// `new` is `old` with `patch`.
+    #[inline]
+    pub fn between(old: &Packed, new: Packed, patch: &Packed) -> Delta {
+        let patch_bytes = patch.bytes().len();
+        let splices = (patch_bytes > SMALL_CHANGE_BYTES).then(|| Splices::between(old, &new));
+        match splices {
+            Some(splices) if splices.bytes() < patch_bytes => Delta::Splices(splices),
+            _ if new.bytes().len() <= SMALL_CHANGE_BYTES + patch_bytes => Delta::Whole(new),
+            _ => Delta::Patch(patch.clone()),
+        }
     }
 }
 
@@ -274,10 +295,7 @@ impl Ledger {
             Effect::State { id, change } => {
                 let object = self.change(&id)?;
                 let (kind, old) = (object.kind, object.state.bytes().len());
-                object.state = match change {
-                    Delta::Whole(state) => state,
-                    Delta::Patch(patch) => object.state.patched(&patch),
-                };
+                object.state = change.applied_to(&object.state)?;
                 let new = object.state.bytes().len();
                 self.resize(kind, old, new)?;
             }

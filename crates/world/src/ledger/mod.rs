@@ -8,6 +8,7 @@ mod effect;
 mod history;
 mod records;
 mod sizes;
+mod splices;
 mod split;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use lanternfall_model::protocol::TransferRecord;
 use lanternfall_model::{Items, Map, Name, ShardId, Slot, wire};
 use lanternfall_script::Script;
 use serde::{Deserialize, Serialize};
+use splices::Splices;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 /// The first byte of every snapshot.

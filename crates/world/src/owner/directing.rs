@@ -26,10 +26,7 @@ impl Owner {
         if self.ahead.objects.get(&id).is_some() {
             return self.record(Effect::State { id, change }, cx);
         }
-        let state = match change {
-            Delta::Whole(state) => state,
-            Delta::Patch(patch) => Packed::EMPTY_MAP.patched(&patch),
-        };
+        let state = change.applied_to(&Packed::EMPTY_MAP).expect("the director sets fields or all");
         let kind = self.kind(&OPERATOR.into(), &None, cx);
         self.record(Effect::Create { id, kind, state, items: Items::NONE }, cx);
     }

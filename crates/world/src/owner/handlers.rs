@@ -450,7 +450,7 @@ impl Owner {
             version = self.ahead.revision;
         }
         if let Some(state) = state {
-            self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
+            self.record(Effect::State { id: id.clone(), change: Delta::between(&actions.state, state, &patch) }, cx);
             version = self.ahead.revision;
         }
         if !actions.calls.is_empty() {

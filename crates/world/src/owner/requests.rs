@@ -273,9 +273,11 @@ impl Owner {
         let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
         let patch = patch_of(object, write)?;
         let (state, mut version) = (object.state.patched(&patch), object.version);
-        self.check_state(id, object.kind, object.state.bytes().len(), &state)?;
+        let old = object.state.clone();
+        self.check_state(id, object.kind, old.bytes().len(), &state)?;
         if patch.has_fields() {
-            self.record(Effect::State { id: id.clone(), change: Delta::between(state, &patch) }, cx);
+            let change = Delta::between(&old, state, &patch);
+            self.record(Effect::State { id: id.clone(), change }, cx);
             version = self.ahead.revision;
         }
         if let Some(items) = items {
