@@ -203,6 +203,19 @@ impl<M: Machine> Log<M> {
 
     /// Runs timers, and turns all input since the last step into events, messages and disk jobs.
     pub fn step(&mut self, now: Micros) {
+        self.advance(now);
+        if self.cx.wal.can_write() {
+            self.start_write();
+        }
+        if self.cx.links.has_unsealed() {
+            let health = self.cx.health();
+            self.cx.links.seal(self.cx.wal.disk(), health);
+        }
+    }
+
+    /// The part of a step that makes events. What is proposed after it still shares the step's one write, and its one
+    /// message to each node.
+    pub fn advance(&mut self, now: Micros) {
         self.cx.set_time(now);
         if self.cx.now >= self.next_timer {
             self.run_timers();
@@ -224,13 +237,6 @@ impl<M: Machine> Log<M> {
         wanting.into_iter().for_each(|shard| self.keep_standby(shard));
         if has_ending {
             self.drop_ended();
-        }
-        if self.cx.wal.can_write() {
-            self.start_write();
-        }
-        if self.cx.links.has_unsealed() {
-            let health = self.cx.health();
-            self.cx.links.seal(self.cx.wal.disk(), health);
         }
     }
 

@@ -100,26 +100,20 @@ impl Node {
             self.inbox.push(Received { from: self.cx.link.me, sent_after: sent, message });
         }
         self.empty_inbox();
-        self.step_log();
+        self.log.advance(self.cx.link.now);
+        self.take_log_events();
         self.wake_watchers();
         self.resend();
         self.shards.owners.iter_mut().for_each(|owner| owner.tick(&mut self.cx));
         self.run_scripts();
 
-        // A split proposes its own entries.
-        let mut has_proposed = self.cx.link.now >= self.placement.next_check;
         self.check_placement();
         for owner in &mut self.shards.owners {
             owner.send_letters(&mut self.cx);
             let shard = owner.shard;
-            for entry in owner.ahead.take_entries() {
-                self.log.propose(shard, entry);
-                has_proposed = true;
-            }
+            owner.ahead.take_entries().for_each(|entry| self.log.propose(shard, entry));
         }
-        if has_proposed {
-            self.step_log();
-        }
+        self.step_log();
 
         let now = self.cx.link.now;
         for owner in &mut self.shards.owners {
