@@ -111,7 +111,7 @@ impl Node {
         for owner in &mut self.shards.owners {
             owner.send_letters(&mut self.cx);
             let shard = owner.shard;
-            owner.ahead.take_entries().for_each(|entry| self.log.propose(shard, entry));
+            owner.store.take_entries().for_each(|entry| self.log.propose(shard, entry));
         }
         self.step_log();
 
@@ -161,8 +161,8 @@ impl Node {
                 Event::Deposed { shard } => self.end_reign(shard),
                 Event::SnapshotWanted { shard } => {
                     if let Some(owner) = self.shards.owner(shard) {
-                        owner.ahead.take_entries().for_each(|entry| self.log.propose(shard, entry));
-                        self.log.snapshot(shard, Box::new(Ledger::clone(&owner.ahead)));
+                        owner.store.take_entries().for_each(|entry| self.log.propose(shard, entry));
+                        self.log.snapshot(shard, Box::new(Ledger::clone(&owner.store)));
                     }
                 }
             }

@@ -116,7 +116,7 @@ impl Node {
 
             // If the sender disagrees on where the shard ends, its `heard` may speak for the wrong slots.
             PeerMessage::Letters(letters) => match self.shards.owner(letters.to) {
-                Some(owner) if owner.ahead.last_slot == letters.last_slot => {
+                Some(owner) if owner.store.last_slot == letters.last_slot => {
                     owner.unless_frozen(&mut self.cx, move |owner, cx| owner.handle_letters(from, letters, cx));
                 }
                 _ => self.redirect(from, letters.to),
@@ -135,7 +135,7 @@ impl Node {
                     .for_each(|owner| owner.handle_letter_gap(session, to, &mut self.cx));
             }
             PeerMessage::Remind { slot, to, session } => {
-                if let Some(owner) = self.shards.owners.iter_mut().find(|owner| owner.ahead.has_slot(slot)) {
+                if let Some(owner) = self.shards.owners.iter_mut().find(|owner| owner.store.has_slot(slot)) {
                     owner.handle_reminder(session, to, &mut self.cx);
                 }
             }

@@ -89,7 +89,7 @@ impl Node {
                 self.log.ask_if_removed(shard.id, &shard.members);
             }
             let Some(owner) = self.shards.owner(group.shard) else { continue };
-            let (first_slot, last_slot, reign) = (owner.ahead.first_slot, owner.ahead.last_slot, owner.reign);
+            let (first_slot, last_slot, reign) = (owner.store.first_slot, owner.store.last_slot, owner.reign);
             let since = |node: &NodeId| (*node, self.placement.silent_since.get(node).copied().unwrap_or(now));
             let wanted = map.shard_at(first_slot);
             // A node that never answers is never made a learner, so the group does not miss it.

@@ -35,7 +35,7 @@ impl Shards {
     #[inline]
     pub fn owner_of(&mut self, id: &str) -> Option<&mut Owner> {
         let slot = slot_of(id);
-        self.owners.iter_mut().find(|owner| owner.ahead.has_slot(slot))
+        self.owners.iter_mut().find(|owner| owner.store.has_slot(slot))
     }
 
     /// Shards take turns. A new owner's backlog is late already, and gives way so as not to make others' work late too.
@@ -77,7 +77,7 @@ pub struct Leased<'a> {
 impl Sources for Leased<'_> {
     fn owned_shard_of(&self, id: &Name) -> Option<ShardId> {
         let slot = slot_of(id);
-        self.shards.owners.iter().find(|owner| owner.ahead.has_slot(slot)).map(|owner| owner.shard)
+        self.shards.owners.iter().find(|owner| owner.store.has_slot(slot)).map(|owner| owner.shard)
     }
 
     fn reign(&self, shard: ShardId) -> Option<(Reign, bool)> {
@@ -90,6 +90,6 @@ impl Sources for Leased<'_> {
     }
 
     fn saved_view(&self, shard: ShardId, id: &Name) -> View {
-        self.shards.owned(shard).expect("the caller found it").ahead.saved_view(id)
+        self.shards.owned(shard).expect("the caller found it").store.saved_view(id)
     }
 }

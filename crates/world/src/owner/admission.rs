@@ -34,7 +34,7 @@ impl Owner {
         // The holder is part of the id, so that no one can read or free another's outcomes.
         let seed = xxh3_64_with_seed(holder.name.as_bytes(), holder.role as u64);
         let id = xxh3_64_with_seed(&batch.session.to_le_bytes(), seed) | CLIENT_BIT;
-        let heard = if batch.last_slot < self.ahead.last_slot { 0 } else { batch.heard };
+        let heard = if batch.last_slot < self.store.last_slot { 0 } else { batch.heard };
         if let Some(creator) = holder.as_creator() {
             self.sessions.open_account(id, creator, heard)?;
         }
@@ -54,7 +54,7 @@ impl Owner {
         }
         if self.queues.is_refusing() {
             // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
-            self.ahead.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
+            self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
         } else {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
@@ -130,7 +130,7 @@ impl Owner {
     fn skip(&mut self, id: u64, seq: u64, error: Error) {
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         session.admitted = session.admitted.max(seq);
-        self.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
+        self.store.emit_after(0, Gated::Answer { session: id, seq, outcome: Err(error) });
     }
 
     /// Refuses a plain request without keeping a record of it, if there is no room for it or it may have been shed before.
@@ -167,7 +167,7 @@ impl Owner {
             _ if seq < session.heard || is_overtaken => self.skip(id, seq, too_old()),
             Ok(at) => {
                 if let Some(outcome) = session.outcomes[at].outcome.clone() {
-                    self.emit(Gated::Answer { session: id, seq, outcome });
+                    self.store.emit(Gated::Answer { session: id, seq, outcome });
                 }
             }
             Err(at) => {

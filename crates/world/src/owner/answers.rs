@@ -50,10 +50,10 @@ impl Owner {
             session.outcomes[at].is_unlogged = true;
             if session.outcomes[at].is_read_behind && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
                 self.prepare_to_log(id, Some(at), cx);
-                return self.emit(Gated::Answer { session: id, seq, outcome });
+                return self.store.emit(Gated::Answer { session: id, seq, outcome });
             }
-            if needs > self.ahead.saved_revision() {
-                return self.emit(Gated::Answer { session: id, seq, outcome });
+            if needs > self.store.saved_revision() {
+                return self.store.emit(Gated::Answer { session: id, seq, outcome });
             }
             return session.add_answer(id, seq, outcome, &mut self.sessions.answering);
         }
@@ -62,9 +62,9 @@ impl Owner {
         self.record(Effect::Outcome { session: id, seq, outcome: outcome.clone() }, cx);
         match outcome {
             Ok(Reply::Deployed { .. }) if self.scripts.is_spreading(cx.link.now) => {
-                self.emit_at(cx.link.now + super::scripts::SPREAD, Gated::Answer { session: id, seq, outcome });
+                self.store.emit_at(cx.link.now + super::scripts::SPREAD, Gated::Answer { session: id, seq, outcome });
             }
-            _ => self.emit(Gated::Answer { session: id, seq, outcome }),
+            _ => self.store.emit(Gated::Answer { session: id, seq, outcome }),
         }
     }
 

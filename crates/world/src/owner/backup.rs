@@ -60,7 +60,7 @@ impl Owner {
         if self.backups.freeze.is_none() {
             for step in std::mem::take(&mut self.backups.deferred) {
                 step(self, cx);
-                self.close_entry(self.capacities.entry_bytes);
+                self.store.close_entry(self.capacities.entry_bytes);
             }
         }
     }
@@ -69,7 +69,7 @@ impl Owner {
         let Op::Backup(request) = &job.op else { unreachable!("the caller matched it") };
         let now = cx.link.now;
         let outcome = match **request {
-            Backup::Count => Ok(Reply::Version(count(&self.ahead))),
+            Backup::Count => Ok(Reply::Version(count(&self.store))),
             Backup::Freeze { .. } if self.backups.freeze.is_some() || self.backups.captures.len() >= CAPTURES => {
                 Err(Code::Conflict.because("another backup is being taken"))
             }
@@ -86,7 +86,7 @@ impl Owner {
             }
             _ => return self.perform_restore(job, cx),
         };
-        self.answer(job.origin, outcome, Some(self.ahead.revision), cx);
+        self.answer(job.origin, outcome, Some(self.store.revision), cx);
     }
 
     /// A capture is what a new owner would start from, once it is saved. The answer waits for that.
@@ -94,7 +94,7 @@ impl Owner {
         if self.backups.freeze.take_if(|(frozen, _)| *frozen == take).is_none() {
             return Err(Code::Conflict.because("a shard's freeze ended before its capture"));
         }
-        let mut ledger = Ledger::clone(&self.ahead);
+        let mut ledger = Ledger::clone(&self.store);
         ledger.clock_ms = self.clock_ms;
         let of_letters = ledger.sessions.iter().filter(|(_, session)| session.sender.is_some());
         let captured = Captured {

@@ -14,7 +14,7 @@ impl Owner {
     /// The newest map, saved or not. Until its object exists, every node still has the founding one.
     fn newest_map(&mut self, cx: &Context) -> Arc<ShardMap> {
         let stored = || {
-            let mut map = Arc::new(directory::decode(&self.ahead.objects.get(&MAP_ID)?.state));
+            let mut map = Arc::new(directory::decode(&self.store.objects.get(&MAP_ID)?.state));
             directory::relocate(&mut map, cx.link.routes.map());
             Some(map)
         };
@@ -23,7 +23,7 @@ impl Owner {
 
     /// Changes one of the director's objects, which is made when first needed.
     fn amend_own_object(&mut self, id: Name, change: Delta, cx: &mut Context) {
-        if self.ahead.objects.get(&id).is_some() {
+        if self.store.objects.get(&id).is_some() {
             return self.record(Effect::State { id, change }, cx);
         }
         let state = change.applied_to(&Packed::EMPTY_MAP).expect("the director sets fields or all");
@@ -39,7 +39,7 @@ impl Owner {
 
     fn consult_register(&mut self, request: &TokenRequest, cx: &mut Context) -> Outcome {
         let old = self.newest_map(cx);
-        let table = self.ahead.objects.get(&TOKENS_ID).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
+        let table = self.store.objects.get(&TOKENS_ID).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
         let register = Register { table: &table, revoked: &old.revoked, unix_ms: cx.link.unix_ms };
         let amendment = register.answer(request, &mut cx.link.random)?;
         let patch = amendment.patch();

@@ -23,7 +23,7 @@ pub struct Logged {
 
 impl Owner {
     pub(super) fn restore_handlers(&mut self, cx: &mut Context) {
-        let mut saved: Vec<_> = self.ahead.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
+        let mut saved: Vec<_> = self.store.handlers.iter().map(|(id, saved)| (*id, saved.clone())).collect();
         saved.sort_by_key(|(id, _)| *id);
         saved.iter().for_each(|(id, saved)| self.adopt_handler(*id, saved));
         // Only now, when every lock has its holder.
@@ -32,7 +32,7 @@ impl Owner {
 
     /// Gives a logged handler its locks and its request back.
     pub(super) fn adopt_handler(&mut self, id: u64, saved: &Arc<SavedHandler>) {
-        let script = self.ahead.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
+        let script = self.store.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
         let mut handler = Handler::new(Start::clone(&saved.start), script, true);
         (handler.id, handler.logged.is_there) = (id, true);
         (handler.progress, handler.frame) = (saved.progress.clone(), Frame::Saved(saved.clone()));

@@ -73,39 +73,19 @@ impl Gate {
 }
 
 impl Owner {
-    pub(super) fn emit(&mut self, output: Gated) {
-        self.ahead.emit(output);
-    }
-
-    pub(super) fn emit_after(&mut self, needs: u64, output: Gated) {
-        self.ahead.emit_after(needs, output);
-    }
-
-    pub(super) fn emit_with_turn(&mut self, output: Gated) {
-        self.ahead.emit_with_turn(output);
-    }
-
-    pub(super) fn end_turns(&mut self) {
-        self.ahead.end_turns();
-    }
-
-    pub(super) fn emit_at(&mut self, due: Micros, output: Gated) {
-        self.ahead.emit_at(due, output);
-    }
-
     /// Sends a message to an object's owner, once everything recorded so far is saved.
     pub(super) fn emit_to(&mut self, id: &str, message: impl FnOnce() -> PeerMessage, cx: &Context) {
-        self.ahead.emit(Gated::ToShard(cx.link.routes.shard_of(id), message()));
+        self.store.emit(Gated::ToShard(cx.link.routes.shard_of(id), message()));
     }
 
     pub fn release(&mut self, has_lease: bool, cx: &mut Context) {
-        self.ahead.end_delays(cx.link.now);
+        self.store.end_delays(cx.link.now);
         self.has_more_to_send = false;
         if !has_lease {
             return;
         }
         self.serve_readers(cx);
-        while let Some(output) = self.ahead.next_output() {
+        while let Some(output) = self.store.next_output() {
             match output {
                 Gated::Answer { session, seq, outcome } => self.sessions.add_answer(session, seq, outcome),
                 Gated::ToShard(shard, message) => cx.link.send_to_shard(shard, message),

@@ -140,7 +140,7 @@ impl Owner {
 
     #[inline]
     pub(super) fn object_of(&self, handler: &Handler) -> Option<&crate::ledger::Object> {
-        self.ahead.objects.get(&handler.start.event.object).filter(|object| object.life == handler.start.life)
+        self.store.objects.get(&handler.start.event.object).filter(|object| object.life == handler.start.life)
     }
 
     pub(super) fn keep(&mut self, handler: Box<Handler>) {
@@ -201,7 +201,7 @@ impl Owner {
 
     #[inline]
     fn answer_call(&mut self, handler: &mut Handler, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let (frame, before) = (handler.take_frame(), self.ahead.revision);
+        let (frame, before) = (handler.take_frame(), self.store.revision);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
             engine.discard(frame);
@@ -223,7 +223,7 @@ impl Owner {
         if handler.recall.trade.is_some() {
             actions.waiting = Waiting::AlwaysEnds;
         }
-        actions.has_recorded = self.ahead.revision != before;
+        actions.has_recorded = self.store.revision != before;
         if !self.load_object(handler, &mut actions, cx) {
             engine.discard(frame);
             return (false, 0);
@@ -283,7 +283,7 @@ impl Owner {
     #[inline]
     fn load_object(&mut self, handler: &mut Handler, actions: &mut Actions, cx: &mut Context) -> bool {
         let Some(object) = self.object_of(handler) else {
-            handler.needs = self.ahead.revision;
+            handler.needs = self.store.revision;
             self.fail(handler, no_such_object(&handler.start.event.object.clone()), None, cx);
             return false;
         };
@@ -381,7 +381,7 @@ impl Owner {
             TurnEnd::Failed { error, place, is_from_world } => {
                 let error = self.log_failure(handler, error, place, cx);
                 // The message of a failed `world` call repeats its arguments, which may be private fields.
-                let (event, creator) = (&handler.start.event, &self.ahead.kinds[handler.start.kind as usize].creator);
+                let (event, creator) = (&handler.start.event, &self.store.kinds[handler.start.kind as usize].creator);
                 let is_foreign = event.from.as_ref().is_some_and(|from| from.1 != *creator);
                 let error = match is_from_world && is_foreign && error.code != Code::Insufficient {
                     true => {
@@ -438,7 +438,7 @@ impl Owner {
         if actions.was_preempted && self.object_of(handler).is_none_or(|object| object.state != actions.state) {
             return Err(Code::Conflict.because(format!("{id} was replaced while this turn ran")));
         }
-        let (before, mut version) = (self.ahead.revision, actions.version);
+        let (before, mut version) = (self.store.revision, actions.version);
         if actions.was_preempted {
             self.check_actions_again(id, &actions, handler.recall.trade)?;
         }
@@ -447,17 +447,17 @@ impl Owner {
             self.check_state(id, handler.start.kind, actions.state.bytes().len(), state)?;
         }
         if handler.recall.trade.take().is_some_and(|number| self.commit_trade(number, cx)) {
-            version = self.ahead.revision;
+            version = self.store.revision;
         }
         if let Some(state) = state {
             self.record(Effect::State { id: id.clone(), change: Delta::between(&actions.state, state, &patch) }, cx);
-            version = self.ahead.revision;
+            version = self.store.revision;
         }
         if !actions.calls.is_empty() {
             self.drop_spare_trades(&mut handler.recall, cx);
             self.do_actions(handler, actions, cx);
         }
-        handler.progress.had_effect |= self.ahead.revision != before;
+        handler.progress.had_effect |= self.store.revision != before;
         Ok(version)
     }
 
@@ -492,7 +492,7 @@ impl Owner {
     }
 
     pub(super) fn log_line(&self, kind: u32, object: &Name, is_error: bool, mut text: String, cx: &mut Context) {
-        let kind = &self.ahead.kinds[kind as usize];
+        let kind = &self.store.kinds[kind as usize];
         if text.len() > limits::LOG_LINE_BYTES {
             text.truncate(text.floor_char_boundary(limits::LOG_LINE_BYTES));
             text.push_str(" [cut]");

@@ -13,8 +13,8 @@ impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
     /// An error means that no verdict would help.
     pub(super) fn can_exchange(&self, id: &Name, debit: &Items, credit: &Items, wanted: bool) -> Result<bool, Error> {
-        let items = &self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?.items;
-        let (holds, reserved) = (self.ahead.holds_on(id), self.trades.reserved.get(id));
+        let items = &self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.items;
+        let (holds, reserved) = (self.store.holds_on(id), self.trades.reserved.get(id));
         let held_in = |item| holds.iter().map(|hold| hold.credit.count(item)).sum::<u64>();
         let mut is_ready = true;
         for (item, count) in debit.iter() {
@@ -53,7 +53,7 @@ impl Owner {
 
     pub fn handle_prepare(&mut self, prepare: Prepare, cx: &mut Context) {
         let Prepare { trade, coordinator, participant: id, debit, credit, wanted, offered_by, priority } = prepare;
-        let holds = self.ahead.holds_on(&id);
+        let holds = self.store.holds_on(&id);
         // Its vote is already being repeated.
         if holds.iter().any(|hold| hold.trade == trade) {
             return;
@@ -61,7 +61,7 @@ impl Owner {
         let is_crowded =
             holds.len() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 } || self.is_log_full();
         let to = cx.link.routes.shard_of(&coordinator);
-        let creator = || self.ahead.objects.get(&id).map(|object| &self.ahead.kind_of(object).creator);
+        let creator = || self.store.objects.get(&id).map(|object| &self.store.kind_of(object).creator);
         let is_ready = match offered_by {
             Some(by) if creator().is_some_and(|creator| *creator != by) => {
                 Err(Code::Denied.because(format!("the offer was made by an earlier object named {id}")))
@@ -75,8 +75,8 @@ impl Owner {
                     Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit },
                     cx,
                 );
-                self.trades.resend_later(to, Resend::Vote(id.clone(), self.ahead.revision), cx.link.now);
-                Vote::Yes { hold: self.ahead.revision }
+                self.trades.resend_later(to, Resend::Vote(id.clone(), self.store.revision), cx.link.now);
+                Vote::Yes { hold: self.store.revision }
             }
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
             Ok(false) => {
@@ -84,16 +84,17 @@ impl Owner {
             }
             Err(error) => Vote::No(error),
         };
-        let needs = if matches!(vote, Vote::Yes { .. }) { self.ahead.revision } else { self.ahead.revision_of(&id) };
-        self.emit_after(needs, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
+        let needs = if matches!(vote, Vote::Yes { .. }) { self.store.revision } else { self.store.revision_of(&id) };
+        self.store
+            .emit_after(needs, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
     }
 
     /// Votes for a hold again, if it is still undecided.
     pub(super) fn send_vote(&mut self, id: &Name, number: u64, cx: &Context) {
-        let Some(hold) = self.ahead.holds_on(id).iter().find(|hold| hold.number == number) else { return };
+        let Some(hold) = self.store.holds_on(id).iter().find(|hold| hold.number == number) else { return };
         let (trade, coordinator, vote) = (hold.trade, hold.coordinator.clone(), Vote::Yes { hold: number });
         let to = cx.link.routes.shard_of(&coordinator);
-        self.emit_after(
+        self.store.emit_after(
             number,
             Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }),
         );
@@ -102,9 +103,9 @@ impl Owner {
 
     pub fn handle_commit(&mut self, trade: TradeId, coordinator: Name, id: Name, hold: u64, cx: &mut Context) {
         let version = if self.release_hold(&id, trade, Some(hold), true, cx) {
-            self.ahead.revision
+            self.store.revision
         } else {
-            self.ahead.objects.get(&id).map_or(self.ahead.revision, |object| object.version)
+            self.store.objects.get(&id).map_or(self.store.revision, |object| object.version)
         };
         self.emit_to(&coordinator.clone(), || PeerMessage::Settled { trade, coordinator, version }, cx);
     }
@@ -114,7 +115,7 @@ impl Owner {
     }
 
     fn release_hold(&mut self, id: &Name, trade: TradeId, number: Option<u64>, committed: bool, cx: &Context) -> bool {
-        let mut holds = self.ahead.holds_on(id).iter();
+        let mut holds = self.store.holds_on(id).iter();
         let Some(hold) = holds.find(|hold| hold.trade == trade && number.is_none_or(|number| number == hold.number))
         else {
             return false;

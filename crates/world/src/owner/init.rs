@@ -53,7 +53,7 @@ impl Owner {
     }
 
     fn creator_of(&self, id: &Name) -> Name {
-        self.ahead.kind_of(self.ahead.objects.get(id).expect("its `_init` ran")).creator.clone()
+        self.store.kind_of(self.store.objects.get(id).expect("its `_init` ran")).creator.clone()
     }
 
     pub(super) fn init_succeeded(&mut self, id: &Name, cx: &Context) {
@@ -76,7 +76,7 @@ impl Owner {
                     let is_foreign = job.caller.creator().is_some_and(|asker| *asker != creator);
                     let why = if is_foreign { "its creator's log says why" } else { &error.message };
                     let error = error.code.because(format!("the _init of {id} failed: {why}"));
-                    self.refuse(job, error, self.ahead.revision, cx);
+                    self.refuse(job, error, self.store.revision, cx);
                 }
                 other => self.queues.park(id).push(other),
             }

@@ -73,7 +73,7 @@ impl Owner {
         let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op)));
         // A key can be crafted to have any hash, so a part that only the holder decides keeps it from others' keys.
         let hash = hash << 32 | u128::from(holder as u32);
-        if let Some(known) = self.ahead.keys.get(&hash) {
+        if let Some(known) = self.store.keys.get(&hash) {
             return if known.fingerprint == fingerprint {
                 Ok(Claim::Known(known.outcome.clone()))
             } else {
@@ -103,10 +103,10 @@ impl Owner {
             Key::Made { born_ms, .. } => born_ms.saturating_sub(self.clock_ms) + limits::MADE_KEY_LIFE_MS,
         };
         // The object's creator chooses how large the outcomes are, so it can fill only a quota of its own.
-        let creator = self.ahead.objects.get(&job.object).map_or("", |object| &self.ahead.kind_of(object).creator);
+        let creator = self.store.objects.get(&job.object).map_or("", |object| &self.store.kind_of(object).creator);
         let holder = xxh3_64_with_seed(creator.as_bytes(), holder ^ u64::from(is_made));
         let most = if is_made { self.capacities.made_keys_per_holder } else { self.capacities.keys_per_holder };
-        let used = self.ahead.key_use.get(&holder).copied().unwrap_or_default();
+        let used = self.store.key_use.get(&holder).copied().unwrap_or_default();
         if used.keys >= most || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
             return Err(Code::Overloaded.because(
                 "this token's quota of idempotency keys for this creator's objects is full; none was forgotten",
@@ -128,7 +128,7 @@ impl Owner {
     pub(super) fn expire_keys(&mut self, cx: &Context) {
         for _ in 0..PARTS_PER_SWEEP {
             self.keys.sweeps += 1;
-            let part = self.ahead.keys.iter_part(self.keys.sweeps);
+            let part = self.store.keys.iter_part(self.keys.sweeps);
             let old: Vec<u128> =
                 part.filter(|(_, key)| key.expires_ms < self.clock_ms).map(|(hash, _)| *hash).collect();
             if !old.is_empty() {

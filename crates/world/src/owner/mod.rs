@@ -71,7 +71,7 @@ const CATCHING_UP: Micros = 400 * MS;
 pub struct Owner {
     pub shard: ShardId,
     pub reign: Reign,
-    pub ahead: Store,
+    pub store: Store,
     capacities: Capacities,
     /// When the reign began, and what the shard's clock read then.
     since: Micros,
@@ -113,7 +113,7 @@ impl Owner {
             shard: saved.shard,
             reign: term << 6 | u64::from(saved.splits),
             sessions: sessions::Sessions::restore(&saved),
-            ahead: Store::new(saved),
+            store: Store::new(saved),
             capacities: cx.link.capacities,
             since: cx.link.now,
             clock_ms_since: clock_ms,
@@ -154,7 +154,7 @@ impl Owner {
         self.unpin_scripts(cx);
         self.unpin_watches(cx);
         self.abandon_handlers(cx);
-        self.ahead.into_ledger()
+        self.store.into_ledger()
     }
 
     pub fn set_time(&mut self, now: Micros) {
@@ -182,38 +182,34 @@ impl Owner {
 
     fn record(&mut self, effect: Effect, cx: &Context) {
         self.listing.note(&effect);
-        self.ahead.record(effect, self.header(cx));
-    }
-
-    fn close_entry(&mut self, at_least: usize) {
-        self.ahead.close_entry(at_least);
+        self.store.record(effect, self.header(cx));
     }
 
     fn is_log_full(&self) -> bool {
-        self.ahead.unsaved_bytes() > self.capacities.unsaved_bytes
+        self.store.unsaved_bytes() > self.capacities.unsaved_bytes
     }
 
     /// The oldest of this reign's unsaved entries is saved. Gives the objects whose saved views that changes.
     pub fn handle_saved(&mut self, changed: &mut Vec<Name>) {
         changed.clear();
-        self.ahead.entry_saved(changed);
+        self.store.entry_saved(changed);
         changed.iter().for_each(|id| self.readers.mark(id));
     }
 
     /// Says whether this node's map is as new as any that the shard has followed, and logs that it is followed.
     pub fn follow_map(&mut self, cx: &Context) -> bool {
         let version = cx.link.routes.map().version;
-        if version > self.ahead.map_version {
+        if version > self.store.map_version {
             self.record(Effect::MapVersion(version), cx);
-            self.map_followed_at = self.ahead.revision;
+            self.map_followed_at = self.store.revision;
         }
-        version == self.ahead.map_version && self.map_followed_at <= self.ahead.saved_revision()
+        version == self.store.map_version && self.map_followed_at <= self.store.saved_revision()
     }
 
     /// The reign's last entries. The ledger holds all but the very last, which splits it.
     pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
         let split = self.header(cx).split(child, first_slot);
-        self.ahead.take_entries().chain([split.into()]).collect()
+        self.store.take_entries().chain([split.into()]).collect()
     }
 
     /// Starts loading the objects that these messages will need into the processor's cache.
@@ -224,12 +220,12 @@ impl Owner {
             PeerMessage::Commit { participant, .. } => Some(participant),
             _ => None,
         });
-        self.ahead.objects.warm(traded.filter(is_own), Object::touch);
+        self.store.objects.warm(traded.filter(is_own), Object::touch);
         let fetched = messages.filter_map(|message| match message {
             PeerMessage::Fetch(fetch) => Some(&fetch.id),
             _ => None,
         });
-        self.ahead.objects.warm(fetched.filter(is_own), Object::touch);
+        self.store.objects.warm(fetched.filter(is_own), Object::touch);
     }
 
     /// Queues or does whatever has come due.
@@ -249,18 +245,18 @@ impl Owner {
             self.forget_old_scripts(cx);
             self.expire_settling(cx);
             self.forget_orphans();
-            if self.clock_ms >= self.ahead.clock_ms + IDLE_CLOCK_INTERVAL_MS {
-                self.ahead.open_entry(self.header(cx));
+            if self.clock_ms >= self.store.clock_ms + IDLE_CLOCK_INTERVAL_MS {
+                self.store.open_entry(self.header(cx));
             }
         }
         if self.clock_due().is_some_and(|due| self.clock_ms >= due) {
-            self.ahead.open_entry(self.header(cx));
+            self.store.open_entry(self.header(cx));
         }
     }
 
     fn clock_due(&self) -> Option<u64> {
         let is_needed = self.timers.next_ms().is_some() || self.handlers.next_ms().is_some();
-        (is_needed && self.ahead.unsaved_bytes() == 0).then_some(self.ahead.clock_ms + CLOCK_INTERVAL_MS)
+        (is_needed && self.store.unsaved_bytes() == 0).then_some(self.store.clock_ms + CLOCK_INTERVAL_MS)
     }
 
     /// Another shard has a new owner, so what was sent to the old one should go again now.
@@ -274,7 +270,7 @@ impl Owner {
     }
 
     pub fn deadline(&self) -> Micros {
-        if self.has_work() || self.readers.may_wake() || self.has_more_to_send || self.ahead.has_open_entry() {
+        if self.has_work() || self.readers.may_wake() || self.has_more_to_send || self.store.has_open_entry() {
             return 0;
         }
         let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];
@@ -288,18 +284,18 @@ impl Owner {
         let times = on_shard_clock.into_iter().flatten().map(|due| self.time_of(due));
         times
             .chain(on_node_clock.into_iter().flatten())
-            .fold(self.next_housekeeping.min(self.ahead.gate().deadline()), u64::min)
+            .fold(self.next_housekeeping.min(self.store.gate().deadline()), u64::min)
     }
 
     pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {
-        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &*self.ahead;
+        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &*self.store;
         let count = |count: usize| count as u64;
         // An object whose `_init` has failed is parked, but what it waits for is a timer.
         let queued = self.queues.len().saturating_sub(self.timers.retries.len());
         gauges.queued_tasks += count(queued + self.readers.waiting());
         gauges.suspended_handlers += count(self.handlers.len());
-        gauges.gated_outputs += count(self.ahead.gate().len());
-        gauges.unsaved_bytes += count(self.ahead.unsaved_bytes());
+        gauges.gated_outputs += count(self.store.gate().len());
+        gauges.unsaved_bytes += count(self.store.unsaved_bytes());
         gauges.queued_messages += count(outbox.len());
         gauges.open_trades += count(self.trades.len() + holds.len() + verdicts.len());
         gauges.locks += count(self.handlers.locks());

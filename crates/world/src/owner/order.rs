@@ -38,7 +38,7 @@ impl Job {
 impl Owner {
     /// The request is about to wait for verdicts.
     pub(super) fn open_line(&mut self, job: &Job) {
-        if let (Some(object), Some(line), false) = (self.ahead.objects.get(&job.object), job.line(), job.op.is_read()) {
+        if let (Some(object), Some(line), false) = (self.store.objects.get(&job.object), job.line(), job.op.is_read()) {
             self.head_line(line, object.kind);
         }
     }
@@ -53,7 +53,7 @@ impl Owner {
     }
 
     fn head_line(&mut self, line: Name, kind: u32) {
-        self.order.lines.entry(line).or_insert_with(|| (self.ahead.kinds[kind as usize].creator.clone(), 0)).1 += 1;
+        self.order.lines.entry(line).or_insert_with(|| (self.store.kinds[kind as usize].creator.clone(), 0)).1 += 1;
     }
 
     /// The line that the request must join, if any.
@@ -80,7 +80,7 @@ impl Owner {
     }
 
     pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {
-        if self.queues.all[queue].oldest().is_some() && self.ahead.objects.get(id).is_none() {
+        if self.queues.all[queue].oldest().is_some() && self.store.objects.get(id).is_none() {
             self.order.orphans.insert(id.clone(), (queue, now));
         }
     }

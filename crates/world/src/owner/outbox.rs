@@ -100,14 +100,14 @@ impl Owner {
     /// Sorts the ledger's letters into channels, at a takeover and when shards have split.
     pub(super) fn restore_outbox(&mut self, cx: &Context) {
         self.outbox = Outbox { map_version: cx.link.routes.map().version, ..Outbox::default() };
-        for (number, letter) in self.ahead.outbox.clone().iter() {
+        for (number, letter) in self.store.outbox.clone().iter() {
             self.add_letter(*number, letter, cx);
         }
     }
 
     pub(super) fn letter_session(&mut self, creator: &Name) -> u64 {
         let session =
-            || xxhash_rust::xxh3::xxh3_64(&wire::encode(&(u8::MAX, self.shard, self.ahead.splits, creator))) >> 1;
+            || xxhash_rust::xxh3::xxh3_64(&wire::encode(&(u8::MAX, self.shard, self.store.splits, creator))) >> 1;
         self.outbox.creators.entry(creator.clone()).or_insert_with(|| (session(), 0)).0
     }
 
@@ -115,8 +115,8 @@ impl Owner {
     pub(super) fn post(&mut self, letter: Letter, cx: &Context) -> u64 {
         let letter = Arc::new(letter);
         self.record(Effect::Post(letter.clone()), cx);
-        self.add_letter(self.ahead.revision, &letter, cx);
-        self.ahead.revision
+        self.add_letter(self.store.revision, &letter, cx);
+        self.store.revision
     }
 
     fn add_letter(&mut self, number: u64, letter: &Letter, cx: &Context) {
@@ -127,14 +127,14 @@ impl Owner {
 
     /// The handler is about to get its letter's answer, so from now on its object must see what the letter did.
     pub(super) fn close_letter(&mut self, number: u64, version: Option<u64>, cx: &mut Context) {
-        if let Some(letter) = self.ahead.outbox.get(&number) {
+        if let Some(letter) = self.store.outbox.get(&number) {
             cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
         }
         self.remove_letter(number, cx);
     }
 
     pub(super) fn remove_letter(&mut self, number: u64, cx: &Context) {
-        let Some(letter) = self.ahead.outbox.get(&number) else { return };
+        let Some(letter) = self.store.outbox.get(&number) else { return };
         let (session, bytes) = self.outbox.creators.get_mut(&letter.sender.creator).expect("counted when it was added");
         *bytes -= size_of(letter);
         let key = (*session, cx.link.routes.shard_of(&letter.to));
@@ -169,19 +169,19 @@ impl Owner {
             return;
         }
         cx.link.probe(to);
-        if self.ahead.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session) {
+        if self.store.kinds.clone().iter().any(|kind| self.letter_session(&kind.creator) == session) {
             self.outbox.channels.entry((session, to)).or_default().owes_report = true;
-        } else if self.ahead.outbox.iter().all(|(_, letter)| letter.session != session) {
-            self.emit(Gated::ToShard(to, PeerMessage::Retired { to, session, slots: self.slots() }));
+        } else if self.store.outbox.iter().all(|(_, letter)| letter.session != session) {
+            self.store.emit(Gated::ToShard(to, PeerMessage::Retired { to, session, slots: self.slots() }));
         }
     }
 
     fn slots(&self) -> (Slot, Slot) {
-        (self.ahead.first_slot, self.ahead.last_slot)
+        (self.store.first_slot, self.store.last_slot)
     }
 
     pub fn handle_receipt(&mut self, number: u64, outcome: Outcome, cx: &mut Context) {
-        let Some(letter) = self.ahead.outbox.get(&number).cloned() else { return };
+        let Some(letter) = self.store.outbox.get(&number).cloned() else { return };
         let Some((handler, ticket)) = letter.waiter else {
             if let Err(error) = outcome {
                 self.report_undelivered(&letter, &error, cx);
@@ -209,11 +209,11 @@ impl Owner {
     }
 
     fn report_undelivered(&self, letter: &Letter, error: &Error, cx: &mut Context) {
-        let object = self.ahead.objects.get(&letter.sender.object);
+        let object = self.store.objects.get(&letter.sender.object);
         cx.link.outputs.push_back(Output::Log(LogLine {
             unix_ms: cx.link.unix_ms,
             creator: letter.sender.creator.clone(),
-            script: object.and_then(|object| self.ahead.kind_of(object).script.clone()).unwrap_or_default(),
+            script: object.and_then(|object| self.store.kind_of(object).script.clone()).unwrap_or_default(),
             object: letter.sender.object.clone(),
             is_error: true,
             text: format!("a send to {} was refused: {error}", letter.to),
@@ -228,7 +228,7 @@ impl Owner {
         for key in std::mem::take(&mut self.outbox.listed) {
             self.outbox.channels.get_mut(&key).expect("a listed channel is kept").is_listed = false;
             while let Some(letters) = self.next_letters(key, &mut cx.link) {
-                self.emit(Gated::ToShard(key.1, PeerMessage::Letters(letters)));
+                self.store.emit(Gated::ToShard(key.1, PeerMessage::Letters(letters)));
             }
         }
     }
@@ -240,8 +240,8 @@ impl Owner {
         if channel.sent.is_empty() {
             channel.oldest = link.sent();
         }
-        let from_slots = (self.ahead.first_slot, self.ahead.last_slot);
-        let letter_at = |number: u64| self.ahead.outbox.get(&number).expect("a channel lists the ledger's letters");
+        let from_slots = (self.store.first_slot, self.store.last_slot);
+        let letter_at = |number: u64| self.store.outbox.get(&number).expect("a channel lists the ledger's letters");
         let mut batch = Letters {
             session,
             from: self.shard,
@@ -283,10 +283,10 @@ impl Owner {
         // A report passes the gate too: a receipt counts as heard only once its turn is saved.
         for (session, to) in reports {
             let (from_slots, last_slot, heard) =
-                (self.slots(), cx.link.routes.route(to).last_slot, self.ahead.revision);
+                (self.slots(), cx.link.routes.route(to).last_slot, self.store.revision);
             let report =
                 Letters { session, from: self.shard, from_slots, to, last_slot, heard, after: 0, letters: Vec::new() };
-            self.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
+            self.store.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
         }
     }
 }

@@ -281,7 +281,7 @@ impl Owner {
     /// The queue of an object's creator, if there is such an object.
     #[inline]
     pub(super) fn queue_of(&self, id: &Name) -> Option<usize> {
-        self.ahead.objects.get(id).map(|object| self.scripts.kinds[object.kind as usize].queue)
+        self.store.objects.get(id).map(|object| self.scripts.kinds[object.kind as usize].queue)
     }
 
     /// The queue for a request. One that needs no other's object, or that scans, is charged to whoever asks.
@@ -310,7 +310,7 @@ impl Owner {
         asker: Option<&Name>,
         now: Micros,
     ) -> Result<(), Error> {
-        if self.is_log_full() || self.ahead.gate().len() > self.capacities.queue_length {
+        if self.is_log_full() || self.store.gate().len() > self.capacities.queue_length {
             return Err(Code::Overloaded.because("the shard's log is behind"));
         }
         // Only a request can start a dormant object.
@@ -381,8 +381,8 @@ impl Owner {
     /// Starts loading what these requests will need into the processor's cache.
     #[inline]
     pub(super) fn warm_for<'a>(&self, requests: impl Iterator<Item = (&'a Name, &'a Op)> + Clone, cx: &Context) {
-        self.ahead.objects.warm(requests.clone().map(|(id, _)| id), Object::touch);
-        self.ahead.plans.warm(requests.clone().map(|(id, _)| id), Plans::touch);
+        self.store.objects.warm(requests.clone().map(|(id, _)| id), Object::touch);
+        self.store.plans.warm(requests.clone().map(|(id, _)| id), Plans::touch);
         cx.replicas.warm(requests.filter_map(|(_, op)| match op {
             Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
             _ => None,
@@ -425,7 +425,7 @@ impl Owner {
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
             let is_watch_next = pieces % 2 == 1;
-            let (queue, logged) = (&mut self.queues.all[position], self.ahead.unsaved_bytes());
+            let (queue, logged) = (&mut self.queues.all[position], self.store.unsaved_bytes());
             let before = spent;
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
@@ -454,12 +454,12 @@ impl Owner {
             };
             // Every byte logged is copied, checked and applied on four nodes.
             spent +=
-                4 * self.ahead.unsaved_bytes().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
+                4 * self.store.unsaved_bytes().saturating_sub(logged) as u64 + std::mem::take(&mut self.queues.charged);
             let (queue, cost) = (&mut self.queues.all[position], (spent - before) as i64);
             let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
             queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);
-            self.end_turns();
-            self.close_entry(self.capacities.entry_bytes);
+            self.store.end_turns();
+            self.store.close_entry(self.capacities.entry_bytes);
         }
         (spent, true)
     }

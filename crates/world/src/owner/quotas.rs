@@ -11,7 +11,7 @@ impl Owner {
     /// Checks that the creator's objects, timers and watches may take `growth` more bytes.
     #[inline]
     pub(super) fn check_growth(&self, creator: &Name, growth: usize) -> Result<(), Error> {
-        if growth > 0 && creator != OPERATOR && self.ahead.bytes_of(creator) + growth > limits::CREATOR_BYTES {
+        if growth > 0 && creator != OPERATOR && self.store.bytes_of(creator) + growth > limits::CREATOR_BYTES {
             let most = limits::CREATOR_BYTES >> 20;
             return Err(Code::Limit.because(format!("a creator's objects may take {most} MiB in a shard")));
         }
@@ -28,7 +28,7 @@ impl Owner {
                 return Err(Code::Limit.because(format!("an object's state may have {} bytes", limits::VALUE_BYTES)));
             }
         }
-        self.check_growth(&self.ahead.kinds[kind as usize].creator, new.saturating_sub(old))
+        self.check_growth(&self.store.kinds[kind as usize].creator, new.saturating_sub(old))
     }
 
     pub(super) fn charge_for_sending(&mut self, id: &Name, bytes: usize) {

@@ -118,7 +118,7 @@ impl Readers {
 
 impl Owner {
     pub fn handle_fetch(&mut self, from: NodeId, fetch: Fetch, now: Micros) {
-        self.readers.fetches.push((from, fetch, now, self.ahead.saved_revision()));
+        self.readers.fetches.push((from, fetch, now, self.store.saved_revision()));
     }
 
     pub fn follow(&mut self, client: ClientId, holder: &Principal, id: Name) -> Result<(), Error> {
@@ -167,7 +167,7 @@ impl Owner {
     /// Needs the lease.
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
         let (Readers { fetches, followed, marked, joined, joining, .. }, store, link) =
-            (&mut self.readers, &self.ahead, &mut cx.link);
+            (&mut self.readers, &self.store, &mut cx.link);
         let now = link.now;
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
             !fetch.settle || store.saved_row(&fetch.id).is_settled_up_to(*revision) || now >= *since + FETCH_LIFE
@@ -203,14 +203,14 @@ impl Owner {
         self.open_line(&job);
         self.readers.add_settling(
             &job.object.clone(),
-            self.ahead.revision_of(&job.object),
+            self.store.revision_of(&job.object),
             cx.link.now,
             Settling::Request(Box::new(job)),
         );
     }
 
     pub(super) fn wake_when_settled(&mut self, id: &Name, handler: u64, ticket: Ticket, cx: &Context) {
-        self.readers.add_settling(id, self.ahead.revision_of(id), cx.link.now, Settling::Read(handler, ticket));
+        self.readers.add_settling(id, self.store.revision_of(id), cx.link.now, Settling::Read(handler, ticket));
     }
 
     pub(super) fn wake_settled(&mut self, cx: &mut Context) {
@@ -234,20 +234,20 @@ impl Owner {
 
     /// Whether the object's changes up to `revision` are saved, and so are the verdicts of the transfers among them.
     fn has_settled(&self, id: &Name, revision: u64) -> bool {
-        self.ahead.saved_revision() >= revision && self.ahead.saved_row(id).is_settled_up_to(revision)
+        self.store.saved_revision() >= revision && self.store.saved_row(id).is_settled_up_to(revision)
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
         self.end_line(&job, cx.link.now);
         // The object may have been deleted meanwhile, and even made again by another creator.
-        let object = self.ahead.objects.get(&job.object).ok_or_else(|| no_such_object(&job.object));
-        let creator = object.map(|object| &self.ahead.kind_of(object).creator);
+        let object = self.store.objects.get(&job.object).ok_or_else(|| no_such_object(&job.object));
+        let creator = object.map(|object| &self.store.kind_of(object).creator);
         if let Err(error) =
             creator.and_then(|creator| super::access::check_object(&job.caller, &job.object, &job.op, creator))
         {
-            return self.refuse(job, error, self.ahead.revision, cx);
+            return self.refuse(job, error, self.store.revision, cx);
         }
-        let age_ms = if self.ahead.holds_on(&job.object).is_empty() { 0 } else { age_ms(cx.link.now, since) };
+        let age_ms = if self.store.holds_on(&job.object).is_empty() { 0 } else { age_ms(cx.link.now, since) };
         self.perform(job, age_ms, cx);
     }
 

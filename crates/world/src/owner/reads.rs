@@ -75,14 +75,14 @@ impl Seen {
 
 impl Owner {
     pub fn has_object_slot(&self, id: &str) -> bool {
-        self.ahead.has_slot(slot_of(id))
+        self.store.has_slot(slot_of(id))
     }
 
     #[inline]
     pub(super) fn new_read(&self, cx: &Context) -> ReadAttempt {
         ReadAttempt {
             asked: cx.link.now,
-            holds_up_to: self.ahead.revision,
+            holds_up_to: self.store.revision,
             holds_as_of: cx.link.now,
             settled: 0,
             missing: 0,
@@ -101,7 +101,7 @@ impl Owner {
         needs: &mut u64,
         cx: &mut Context,
     ) -> Result<Option<Seen>, Unready> {
-        let creator = &self.ahead.kinds[kind as usize].creator;
+        let creator = &self.store.kinds[kind as usize].creator;
         if !self.has_object_slot(id) {
             // Whatever an earlier owner's scripts saw was saved before this reign began.
             let need = Need { since: need.since.max(self.since), ..need };
@@ -125,9 +125,9 @@ impl Owner {
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
         // older than what a neighbour has already seen.
         let own = need.reader.map(|(reader, _)| reader);
-        let Row { object, holds, as_of } = if own == Some(id) { self.ahead.row(id) } else { self.ahead.saved_row(id) };
+        let Row { object, holds, as_of } = if own == Some(id) { self.store.row(id) } else { self.store.saved_row(id) };
         // It may be the reader's own spawn.
-        if self.ahead.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
+        if self.store.objects.get(id).is_some_and(|newest| object.is_none_or(|object| object.life != newest.life)) {
             return Err(Unready::Unsaved);
         }
         let Some(object) = object else {
@@ -137,7 +137,7 @@ impl Owner {
         let mut age_ms = 0;
         for hold in holds.iter().filter(|it| need.part.is_in(&it.debit) || need.part.is_in(&it.credit)) {
             let is_readers_finished_trade =
-                own == Some(&hold.coordinator) && self.ahead.verdicts.get(&hold.trade).is_some();
+                own == Some(&hold.coordinator) && self.store.verdicts.get(&hold.trade).is_some();
             age_ms = crate::replica::age_ms(cx.link.now, attempt.holds_as_of);
             if hold.number <= attempt.holds_up_to
                 || is_readers_finished_trade
@@ -147,7 +147,7 @@ impl Owner {
             }
         }
         *needs = object.revision.max(*needs);
-        let part = select(need.part, &object.state, &object.items, self.ahead.kind_of(object).creator == *creator);
+        let part = select(need.part, &object.state, &object.items, self.store.kind_of(object).creator == *creator);
         Ok(Some(Seen { part, version: object.version, age_ms, bytes: object.state.bytes().len() }))
     }
 
@@ -199,10 +199,10 @@ impl Owner {
                     cx.replicas.fetch(id, miss, Some((waiter, cx.link.now + u64::from(timeout_ms) * MS)), cx.link.now);
                 }
                 Unready::Held => {
-                    (attempt.holds_up_to, attempt.holds_as_of) = (self.ahead.revision, cx.link.now);
+                    (attempt.holds_up_to, attempt.holds_as_of) = (self.store.revision, cx.link.now);
                     self.wake_when_settled(id, handler, ticket, cx);
                 }
-                Unready::Unsaved => self.emit(Gated::Read { handler, ticket }),
+                Unready::Unsaved => self.store.emit(Gated::Read { handler, ticket }),
             }
             Ok(None)
         };

@@ -62,8 +62,8 @@ impl Owner {
             None => None,
             Some(Ok(Claim::New(claim))) => Some(Box::new(claim)),
             Some(Ok(Claim::Joined)) => return,
-            Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.ahead.revision), cx),
-            Some(Err(error)) => return self.refuse(job, error, self.ahead.revision, cx),
+            Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.store.revision), cx),
+            Some(Err(error)) => return self.refuse(job, error, self.store.revision, cx),
         };
         let queue = self.queue_for(&job, cx.link.now);
         if let Err(error) = self.check_room(&job.object, queue, job.caller.creator(), cx.link.now) {
@@ -77,7 +77,7 @@ impl Owner {
             None => {
                 let (handler, _) = self.execute(job, cx);
                 assert!(handler.is_none(), "only an object that exists has handlers");
-                self.close_entry(self.capacities.entry_bytes);
+                self.store.close_entry(self.capacities.entry_bytes);
             }
         }
     }
@@ -112,7 +112,7 @@ impl Owner {
             // For the search in `is_behind_parked`.
             self.queues.charge(8 * self.queues.parked[&job.object].len());
         }
-        let object = self.ahead.objects.get(&job.object);
+        let object = self.store.objects.get(&job.object);
         if self.queues.is_parked(&job.object)
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
         {
@@ -122,7 +122,7 @@ impl Owner {
             self.park_request(&job.object.clone(), job, cx);
             return (None, 0);
         }
-        let needs = object.map_or(self.ahead.revision, |object| object.revision);
+        let needs = object.map_or(self.store.revision, |object| object.revision);
         let allowed = match (&job.op, object) {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
             (Op::Backup(_) | Op::Scripts(_), _) => Ok(()),
@@ -131,7 +131,7 @@ impl Owner {
                 Ok(())
             }
             (op, Some(object)) => {
-                access::check_object(&job.caller, &job.object, op, &self.ahead.kind_of(object).creator)
+                access::check_object(&job.caller, &job.object, op, &self.store.kind_of(object).creator)
             }
             (_, None) => Err(no_such_object(&job.object)),
         };
@@ -143,7 +143,7 @@ impl Owner {
             }
             (Ok(()), Op::List { .. } | Op::Transfers { .. }) => {
                 let outcome = self.scan(&job);
-                self.answer(job.origin, outcome, Some(self.ahead.revision), cx);
+                self.answer(job.origin, outcome, Some(self.store.revision), cx);
                 return (None, SCAN_COST);
             }
             (Ok(()), _) if self.needs_verdicts(&job) => self.wait_until_settled(job, cx),
@@ -155,7 +155,7 @@ impl Owner {
     /// Whether the outcome rests on an undecided transfer, which its other side may already have acknowledged.
     #[inline]
     fn needs_verdicts(&self, Job { object: id, op, .. }: &Job) -> bool {
-        let has_holds = || !self.ahead.holds_on(id).is_empty();
+        let has_holds = || !self.store.holds_on(id).is_empty();
         match op {
             Op::Get { items: true } | Op::Delete => has_holds(),
             Op::Supply(it) => {
@@ -175,7 +175,7 @@ impl Owner {
 
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
     pub(super) fn perform(&mut self, job: Job, age_ms: u32, cx: &mut Context) {
-        let (id, before) = (&job.object, self.ahead.revision);
+        let (id, before) = (&job.object, self.store.revision);
         let outcome = match &job.op {
             Op::Write(write) => self.write(id, write, None, cx),
             Op::Supply(supply) => self.supply(id, supply, cx),
@@ -185,17 +185,17 @@ impl Owner {
                 return self.change_script(job, script, cx);
             }
             Op::Scripts(query) => {
-                let slots = (self.ahead.first_slot, self.ahead.last_slot);
-                Ok(Reply::Scripts { ids: self.listing.scripts(&self.ahead, query), slots })
+                let slots = (self.store.first_slot, self.store.last_slot);
+                Ok(Reply::Scripts { ids: self.listing.scripts(&self.store, query), slots })
             }
             Op::Delete => self.check_removable(id).map(|()| {
                 self.delete(id, cx);
-                Reply::Version(self.ahead.revision)
+                Reply::Version(self.store.revision)
             }),
             Op::Get { .. } => {
                 let Caller::Client(holder, _) = &job.caller else { unreachable!("scripts read through replicas") };
-                let view = self.ahead.view(id).for_client(holder, age_ms);
-                self.queues.charge(self.ahead.objects.get(id).map_or(0, |object| object.state.bytes().len()));
+                let view = self.store.view(id).for_client(holder, age_ms);
+                self.queues.charge(self.store.objects.get(id).map_or(0, |object| object.state.bytes().len()));
                 view.map(Reply::Object).ok_or_else(|| no_such_object(id))
             }
             Op::Create(create) => {
@@ -225,8 +225,8 @@ impl Owner {
             Op::Event { .. } | Op::List { .. } | Op::Transfers { .. } => unreachable!("`execute` does these"),
         };
         let unlogged = match &outcome {
-            _ if self.ahead.revision != before => None,
-            Ok(Reply::Object(_)) => Some(self.ahead.revision_of(id)),
+            _ if self.store.revision != before => None,
+            Ok(Reply::Object(_)) => Some(self.store.revision_of(id)),
             _ => Some(before),
         };
         self.answer(job.origin, outcome, unlogged, cx);
@@ -236,7 +236,7 @@ impl Owner {
     fn begin_event(&mut self, job: Job, life: u32, kind: u32, cx: &mut Context) -> Option<Handler> {
         if !self.is_turn_of(kind) {
             let error = Code::Conflict.because(format!("{} was replaced while this event waited", job.object));
-            self.refuse(job, error, self.ahead.revision, cx);
+            self.refuse(job, error, self.store.revision, cx);
             return None;
         }
         let Some(script) = self.scripts.kinds[kind as usize].script.clone() else {
@@ -244,7 +244,7 @@ impl Owner {
             return None;
         };
         if self.scripts.is_deleted(kind) {
-            self.refuse(job, no_such_script(&script.name), self.ahead.revision, cx);
+            self.refuse(job, no_such_script(&script.name), self.store.revision, cx);
             return None;
         }
         let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered } = job else {
@@ -270,7 +270,7 @@ impl Owner {
     }
 
     fn write(&mut self, id: &Name, write: &Write, items: Option<Items>, cx: &Context) -> Outcome {
-        let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
+        let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
         let patch = patch_of(object, write)?;
         let (state, mut version) = (object.state.patched(&patch), object.version);
         let old = object.state.clone();
@@ -278,11 +278,11 @@ impl Owner {
         if patch.has_fields() {
             let change = Delta::between(&old, state, &patch);
             self.record(Effect::State { id: id.clone(), change }, cx);
-            version = self.ahead.revision;
+            version = self.store.revision;
         }
         if let Some(items) = items {
             self.record(Effect::Items { id: id.clone(), items }, cx);
-            version = self.ahead.revision;
+            version = self.store.revision;
         }
         Ok(Reply::Version(version))
     }
@@ -293,7 +293,7 @@ impl Owner {
         if !self.can_exchange(id, &debit, &credit, true)? {
             return Err(Code::Conflict.because(format!("trades under way have reserved {id}'s items; try again")));
         }
-        let items = &self.ahead.objects.get(id).expect("`can_exchange` found it").items;
+        let items = &self.store.objects.get(id).expect("`can_exchange` found it").items;
         let items = (!debit.is_empty() || !credit.is_empty()).then(|| items.minus(&debit).plus(&credit));
         self.write(id, write, items, cx)
     }
@@ -302,7 +302,7 @@ impl Owner {
     pub(super) fn create(&mut self, id: &Name, kind: u32, create: &Create, cx: &mut Context) -> u64 {
         let (state, items) = (Packed::EMPTY_MAP.patched(&create.state), Items::NONE.plus(&create.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
-        let version = self.ahead.revision;
+        let version = self.store.revision;
         let script = &self.scripts.kinds[kind as usize].script;
         if create.script.is_some() && script.as_ref().is_none_or(|script| script.has_handler("_init")) {
             self.plan_init(id, cx);
@@ -311,17 +311,17 @@ impl Owner {
     }
 
     pub(super) fn check_removable(&self, id: &Name) -> Result<(), Error> {
-        if !self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?.items.is_empty() {
+        if !self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.items.is_empty() {
             return Err(Code::Conflict.because(format!("{id} still holds items; transfer or burn them first")));
         }
-        if !self.ahead.holds_on(id).is_empty() || self.trades.has_reserved(id) {
+        if !self.store.holds_on(id).is_empty() || self.trades.has_reserved(id) {
             return Err(Code::Conflict.because(format!("{id} is part of a trade that is under way")));
         }
         Ok(())
     }
 
     pub(super) fn delete(&mut self, id: &Name, cx: &mut Context) {
-        let creator = self.ahead.kind_of(self.ahead.objects.get(id).expect("the caller found it")).creator.clone();
+        let creator = self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator.clone();
         self.drop_timers(id);
         self.drop_watches(id, cx);
         self.record(Effect::Delete { id: id.clone() }, cx);
@@ -331,10 +331,10 @@ impl Owner {
     fn scan(&mut self, job: &Job) -> Outcome {
         match &job.op {
             Op::List { after, limit } => {
-                Ok(Reply::Ids(self.listing.page(&self.ahead, region_of(&job.object), after, *limit as usize)))
+                Ok(Reply::Ids(self.listing.page(&self.store, region_of(&job.object), after, *limit as usize)))
             }
             Op::Transfers { limit } => {
-                Ok(Reply::Transfers(self.ahead.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
+                Ok(Reply::Transfers(self.store.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
             }
             _ => unreachable!("only these two scan"),
         }

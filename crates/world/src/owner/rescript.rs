@@ -10,8 +10,8 @@ use lanternfall_model::{Code, Error, Name, Packed, format_name};
 
 impl Owner {
     pub(super) fn change_script(&mut self, job: Job, script: Name, cx: &mut Context) {
-        let (id, before) = (job.object.clone(), self.ahead.revision);
-        let creator = self.ahead.kind_of(self.ahead.objects.get(&id).expect("the request found it")).creator.clone();
+        let (id, before) = (job.object.clone(), self.store.revision);
+        let creator = self.store.kind_of(self.store.objects.get(&id).expect("the request found it")).creator.clone();
         if let Err(error) = self.check_script_change(&id, &creator, &script) {
             return self.refuse(job, error, before, cx);
         }
@@ -22,12 +22,12 @@ impl Owner {
         if self.scripts.is_deleted(kind) {
             return self.refuse(job, no_such_script(&script), before, cx);
         }
-        let plans = self.ahead.plans.get(&id).cloned().unwrap_or_default();
+        let plans = self.store.plans.get(&id).cloned().unwrap_or_default();
         plans.timers.iter().for_each(|timer| self.cancel_timer(&id, &timer.name, cx));
         plans.watches.iter().for_each(|watch| self.unwatch(&id, &watch.target, cx));
         self.timers.retries.forget(&id);
         self.record(Effect::Rescript { id: id.clone(), kind }, cx);
-        let version = self.ahead.revision;
+        let version = self.store.revision;
         self.plan_init(&id, cx);
         self.answer_logged(job.origin, Ok(Reply::Version(version)), cx);
     }

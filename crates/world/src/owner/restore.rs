@@ -110,7 +110,7 @@ impl Owner {
             Backup::RestoreKey(key) => self.restore_key(key.clone(), cx),
             Backup::RestoreAnswer { letter, outcome } => self.restore_answer(letter, outcome, cx),
             Backup::RestoreHistory(transfers) => self.restore_history(transfers, cx),
-            Backup::RestoreHandler { code, .. } => match self.ahead.scripts.get(&code.hash).cloned() {
+            Backup::RestoreHandler { code, .. } => match self.store.scripts.get(&code.hash).cloned() {
                 Some(script) => self.restore_suspended(id, request, script, cx),
                 None => return self.begin_compile(job, cx),
             },
@@ -172,14 +172,14 @@ impl Owner {
     }
 
     fn check_not_split(&self, slot: Slot) -> Result<(), Error> {
-        if self.ahead.has_slot(slot) { Ok(()) } else { Err(Code::Conflict.because("a shard split during the restore")) }
+        if self.store.has_slot(slot) { Ok(()) } else { Err(Code::Conflict.because("a shard split during the restore")) }
     }
 
     fn restore_object(&mut self, id: &Name, object: &backup::Object, is_dormant: bool, cx: &mut Context) -> Outcome {
-        if self.ahead.objects.get(id).is_some() {
+        if self.store.objects.get(id).is_some() {
             return Err(Code::Exists.because(format!("{id} already exists")));
         }
-        if object.version > self.ahead.revision {
+        if object.version > self.store.revision {
             self.record(Effect::SkipTo { revision: object.version }, cx);
         }
         let kind = self.kind(&object.creator, &object.script, cx);
@@ -190,7 +190,7 @@ impl Owner {
             self.set_timer(id, Timer { name: INIT_TIMER, due_ms, every_ms: None, args, alarm_lead_ms: 0 }, cx);
             self.queues.park(id);
         }
-        Ok(Reply::Version(self.ahead.revision))
+        Ok(Reply::Version(self.store.revision))
     }
 
     pub(super) fn is_dormant(&self, id: &Name) -> bool {
@@ -198,13 +198,13 @@ impl Owner {
     }
 
     fn dormant_kind(&self, id: &Name) -> Result<u32, Error> {
-        let object = self.ahead.objects.get(id).ok_or_else(|| no_such_object(id))?;
+        let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
         require(self.is_dormant(id), "the object is not being restored").map(|()| object.kind)
     }
 
     fn restore_timer(&mut self, id: &Name, timer: backup::Timer, cx: &Context) -> Outcome {
         self.dormant_kind(id)?;
-        let count = self.ahead.plans.get(id).map_or(0, |plans| plans.timers.len());
+        let count = self.store.plans.get(id).map_or(0, |plans| plans.timers.len());
         require(count <= limits::TIMERS_PER_OBJECT, "there are too many timers")?;
         let backup::Timer { name, in_ms, every_ms, args } = timer;
         self.set_timer(id, Timer { name, due_ms: self.clock_ms + in_ms, every_ms, args, alarm_lead_ms: 0 }, cx);
@@ -214,7 +214,7 @@ impl Owner {
     fn restore_key(&mut self, key: backup::Key, cx: &Context) -> Outcome {
         let backup::Key { hash, holder, slot, fingerprint, life_ms, outcome } = key;
         self.check_not_split(slot)?;
-        require(self.ahead.keys.get(&hash).is_none(), "a key is there twice")?;
+        require(self.store.keys.get(&hash).is_none(), "a key is there twice")?;
         self.save_key(KeyClaim { hash, holder, slot, fingerprint, life_ms }, &outcome, cx);
         Ok(Reply::Version(0))
     }
@@ -229,7 +229,7 @@ impl Owner {
         let Backup::RestoreHandler { frame, caller, .. } = request else { unreachable!("the caller matched it") };
         let HandlerFrame { event, depth, is_init, mut key, notes, progress } = HandlerFrame::decode(frame)?;
         let (kind, life) = (self.dormant_kind(id)?, self.life_of(id).expect("it is dormant"));
-        let has_script = self.ahead.kinds[kind as usize].script.is_some();
+        let has_script = self.store.kinds[kind as usize].script.is_some();
         require(has_script && event.object == *id, "this object cannot take the handler")?;
         if let Some(letter) = caller {
             key = Some(Box::new(self.claim_for(letter)?));
@@ -283,7 +283,7 @@ impl Owner {
         if awaits_init {
             self.plan_init(id, cx);
         } else if !is_in_init {
-            self.unpark(id, &self.ahead.kinds[kind as usize].creator.clone(), cx.link.now);
+            self.unpark(id, &self.store.kinds[kind as usize].creator.clone(), cx.link.now);
         }
         for backup::Watch { target, handler, max_age_ms, gap_ms } in watches.iter().cloned() {
             self.watch(id, Watch { target, handler, max_age_ms, gap_ms }, cx);

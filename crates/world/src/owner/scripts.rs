@@ -120,7 +120,7 @@ fn lookup_time(cx: &Context) -> Micros {
 impl Owner {
     pub(super) fn restore_scripts(&mut self, cx: &mut Context) {
         self.scripts.may_have_unused = true;
-        let count = self.ahead.kinds.len() as u32;
+        let count = self.store.kinds.len() as u32;
         (0..count).for_each(|position| self.use_kind(position, cx));
         (0..count).for_each(|position| self.rebind(position, cx));
     }
@@ -130,13 +130,13 @@ impl Owner {
     }
 
     fn use_kind(&mut self, position: u32, cx: &mut Context) {
-        let Kind { creator, script, code } = &self.ahead.kinds[position as usize];
+        let Kind { creator, script, code } = &self.store.kinds[position as usize];
         let queue = self.queues.of_creator(creator);
         self.queues.all[queue].kinds += 1;
         self.scripts.kinds.push(KindInUse {
             queue,
             usage: script.as_ref().map_or(usize::MAX, |script| cx.usage.position(creator, script)),
-            script: code.and_then(|code| self.ahead.scripts.get(&code.hash).cloned()),
+            script: code.and_then(|code| self.store.scripts.get(&code.hash).cloned()),
         });
         self.scripts.positions.insert((creator.clone(), script.clone()), position);
         for (id, _) in script.iter().flat_map(|script| homes(creator, script)) {
@@ -153,7 +153,7 @@ impl Owner {
         if let Some(position) = self.scripts.positions.get(&(creator.clone(), script.clone())) {
             return *position;
         }
-        let position = self.ahead.kinds.len() as u32;
+        let position = self.store.kinds.len() as u32;
         let kind = Box::new(Kind { creator: creator.clone(), script: script.clone(), code: None });
         self.record(Effect::Kind { position, kind }, cx);
         self.use_kind(position, cx);
@@ -180,7 +180,7 @@ impl Owner {
 
     /// Gives a kind the best script that this node has seen for it.
     fn rebind(&mut self, position: u32, cx: &Context) {
-        let mut kind = self.ahead.kinds[position as usize].clone();
+        let mut kind = self.store.kinds[position as usize].clone();
         let Some(name) = &kind.script else { return };
         let best = homes(&kind.creator, name).find_map(|(id, is_own)| {
             let contents = cx.replicas.newest(&id)?.object.as_ref()?;
@@ -198,7 +198,7 @@ impl Owner {
 
     /// Logs the code, unless the shard has it. It stays while a kind or a handler uses it.
     pub(super) fn keep_script(&mut self, script: &Arc<Script>, cx: &Context) {
-        if self.ahead.scripts.get(&script.hash).is_none() {
+        if self.store.scripts.get(&script.hash).is_none() {
             self.record(Effect::Script(script.clone()), cx);
             self.scripts.may_have_unused = true;
         }
@@ -206,7 +206,7 @@ impl Owner {
 
     /// `work` needs a handler of an object whose kind has no code.
     pub(super) fn need_script(&mut self, id: &Name, kind: u32, work: Work, cx: &mut Context) {
-        match self.ahead.kinds[kind as usize].clone() {
+        match self.store.kinds[kind as usize].clone() {
             Kind { creator, script: Some(script), .. } => self.wait_for_script(id, &creator, &script, work, cx),
             Kind { script: None, .. } => {
                 self.fail_work(work, Code::NotFound.because(format!("{id} has no script")), cx)
@@ -227,7 +227,7 @@ impl Owner {
     }
 
     pub(super) fn life_of(&self, id: &Name) -> Option<u32> {
-        self.ahead.objects.get(id).map(|object| object.life)
+        self.store.objects.get(id).map(|object| object.life)
     }
 
     /// Says whether fresh reads have found the script, or `None` while they are under way.
@@ -304,9 +304,9 @@ impl Owner {
 
     fn fail_work(&mut self, work: Work, error: Error, cx: &mut Context) {
         match work {
-            Work::Request(job) => self.refuse(job, error, self.ahead.revision, cx),
+            Work::Request(job) => self.refuse(job, error, self.store.revision, cx),
             Work::Timer { object, name, .. } => {
-                if let Some(kind) = self.ahead.objects.get(&object).map(|object| object.kind) {
+                if let Some(kind) = self.store.objects.get(&object).map(|object| object.kind) {
                     self.log_line(kind, &object, true, error.to_string(), cx);
                 }
                 match name == INIT_TIMER {
@@ -323,9 +323,9 @@ impl Owner {
         if !self.scripts.may_have_unused {
             return;
         }
-        let current: Set<u128> = self.ahead.kinds.iter().filter_map(|kind| Some(kind.code?.hash)).collect();
+        let current: Set<u128> = self.store.kinds.iter().filter_map(|kind| Some(kind.code?.hash)).collect();
         let mut old: Set<u128> =
-            self.ahead.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
+            self.store.scripts.iter().map(|(hash, _)| *hash).filter(|hash| !current.contains(hash)).collect();
         let old_count = old.len();
         if old_count > 0 {
             self.running_scripts().for_each(|hash| _ = old.remove(&hash));
@@ -386,7 +386,7 @@ impl Owner {
 
     fn deploy(&mut self, id: &Name, creator: &Name, script: &Script, cx: &mut Context) -> Outcome {
         let encoded = Packed::build(|writer| writer.text(&wire::encode(script)));
-        let old = self.ahead.objects.get(id).map(|object| object.state.clone());
+        let old = self.store.objects.get(id).map(|object| object.state.clone());
         let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
         self.check_growth(creator, encoded.bytes().len().saturating_sub(replaced))?;
         let mark = is_deleted(script).then(|| (DELETED, Packed::number(1.0)));
@@ -412,7 +412,7 @@ impl Owner {
 
     pub(super) fn script_state(&self, id: &Name) -> Result<Packed, Error> {
         let name = id.rsplit('/').next().unwrap_or_default();
-        self.ahead
+        self.store
             .objects
             .get(id)
             .map(|object| object.state.clone())
@@ -430,7 +430,7 @@ impl Owner {
 
     pub(super) fn source(&self, id: &Name) -> Outcome {
         let script = stored(&self.script_state(id)?, CURRENT).expect("a script object holds a script");
-        let version = self.ahead.objects.get(id).map_or(0, |object| object.version);
+        let version = self.store.objects.get(id).map_or(0, |object| object.version);
         Ok(Reply::Result { result: Packed::build(|writer| writer.text(&script.source)), version })
     }
 }

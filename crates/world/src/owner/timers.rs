@@ -49,15 +49,15 @@ impl Owner {
     /// A reign's first record. The shard's clock counts only time that has surely passed, so it falls behind at each
     /// takeover. The wall clocks say by how much, and repeating timers make that up.
     pub(super) fn keep_beats(&mut self, cx: &Context) {
-        let by_wall_ms = cx.link.unix_ms.wrapping_sub(self.ahead.unix_ms) as i64;
-        let lost_ms = by_wall_ms.saturating_sub_unsigned(self.clock_ms - self.ahead.clock_ms);
-        if lost_ms.unsigned_abs() <= LOST_MS_MAX && self.ahead.plans.iter().any(|(_, plans)| plans.repeats()) {
+        let by_wall_ms = cx.link.unix_ms.wrapping_sub(self.store.unix_ms) as i64;
+        let lost_ms = by_wall_ms.saturating_sub_unsigned(self.clock_ms - self.store.clock_ms);
+        if lost_ms.unsigned_abs() <= LOST_MS_MAX && self.store.plans.iter().any(|(_, plans)| plans.repeats()) {
             self.record(Effect::KeepBeats { lost_ms }, cx);
         }
     }
 
     pub(super) fn restore_timers(&mut self) {
-        let plans = self.ahead.plans.iter();
+        let plans = self.store.plans.iter();
         let timers = plans.flat_map(|(id, plans)| {
             plans.timers.iter().map(|timer| (timer.alarm_ms(), id.clone(), timer.name.clone()))
         });
@@ -68,7 +68,7 @@ impl Owner {
     }
 
     pub(super) fn timer(&self, id: &Name, name: &Name) -> Option<&Timer> {
-        self.ahead.plans.get(id)?.timers.iter().find(|timer| timer.name == *name)
+        self.store.plans.get(id)?.timers.iter().find(|timer| timer.name == *name)
     }
 
     /// Says whether there is such a timer.
@@ -100,7 +100,7 @@ impl Owner {
     pub(super) fn drop_timers(&mut self, id: &Name) {
         self.timers.retries.forget(id);
         self.handlers.firings.forget(id);
-        for timer in self.ahead.plans.get(id).iter().flat_map(|plans| &plans.timers) {
+        for timer in self.store.plans.get(id).iter().flat_map(|plans| &plans.timers) {
             self.timers.alarms.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
         }
     }
@@ -129,7 +129,7 @@ impl Owner {
     /// The handler for a timer that was queued, unless it has been replaced or cancelled since.
     pub(super) fn take_timer(&mut self, id: Name, name: Name, due_ms: u64, cx: &mut Context) -> Option<Handler> {
         let timer = self.timer(&id, &name).filter(|timer| timer.due_ms == due_ms)?.clone();
-        let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
+        let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
         if !self.is_turn_of(kind) {
             return None;
         }

@@ -171,11 +171,11 @@ impl Trades {
 
 impl Owner {
     pub(super) fn restore_trades(&mut self, cx: &mut Context) {
-        for (trade, verdict) in self.ahead.verdicts.clone().iter() {
+        for (trade, verdict) in self.store.verdicts.clone().iter() {
             verdict.transfer.iter().for_each(|origin| self.restore_origin(origin));
             self.send_commit(*trade, cx);
         }
-        for (id, holds) in self.ahead.holds.clone().iter() {
+        for (id, holds) in self.store.holds.clone().iter() {
             holds.iter().for_each(|hold| self.send_vote(id, hold.number, cx));
         }
     }
@@ -278,11 +278,11 @@ impl Owner {
         match trade.asker {
             Asker::Handler(id, ticket) => {
                 if let Some(handler) = self.handlers.by_id.get_mut(&id) {
-                    handler.needs = handler.needs.max(self.ahead.revision_of(&trade.prepare.coordinator));
+                    handler.needs = handler.needs.max(self.store.revision_of(&trade.prepare.coordinator));
                 }
                 self.end_wait(id, ticket, Err(error));
             }
-            Asker::Transfer { origin, .. } => self.answer(origin, Err(error), Some(self.ahead.revision), cx),
+            Asker::Transfer { origin, .. } => self.answer(origin, Err(error), Some(self.store.revision), cx),
         }
     }
 
@@ -323,7 +323,7 @@ impl Owner {
         let Some(trade) = live else {
             // A committed trade's `Commit` is already being repeated.
             if let Vote::Yes { hold } = vote
-                && self.ahead.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
+                && self.store.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
             {
                 let abort = || PeerMessage::Abort { trade: id, participant: participant.clone(), hold: Some(hold) };
                 self.emit_to(&participant, abort, cx);
@@ -380,21 +380,21 @@ impl Owner {
             Effect::Commit { id: coordinator, trade, with: participant, hold, give: credit, take: debit, transfer },
             cx,
         );
-        self.emit(Gated::ToShard(to, commit));
+        self.store.emit(Gated::ToShard(to, commit));
         self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
         true
     }
 
     fn send_commit(&mut self, trade: TradeId, cx: &Context) {
-        let Some(verdict) = self.ahead.verdicts.get(&trade) else { return };
+        let Some(verdict) = self.store.verdicts.get(&trade) else { return };
         let (coordinator, participant, hold) = (verdict.coordinator.clone(), verdict.participant.clone(), verdict.hold);
         let to = cx.link.routes.shard_of(&participant);
-        self.emit(Gated::ToShard(to, PeerMessage::Commit { trade, coordinator, participant, hold }));
+        self.store.emit(Gated::ToShard(to, PeerMessage::Commit { trade, coordinator, participant, hold }));
         self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
     }
 
     pub fn handle_settled(&mut self, trade: TradeId, to_version: u64, cx: &mut Context) {
-        let Some(verdict) = self.ahead.verdicts.get(&trade) else { return };
+        let Some(verdict) = self.store.verdicts.get(&trade) else { return };
         let (transfer, from_version) = (verdict.transfer.clone(), verdict.version);
         self.record(Effect::Confirmed(trade), cx);
         if let Some(origin) = transfer {

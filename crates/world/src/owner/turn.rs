@@ -244,7 +244,7 @@ impl TurnHost<'_> {
 
     /// How many timers or watches the object will have, if the turn sets `name` too.
     fn planned(&self, is_timer: bool, name: &Name) -> usize {
-        let plans = self.owner.ahead.plans.get(&self.start.event.object);
+        let plans = self.owner.store.plans.get(&self.start.event.object);
         let kept = plans.map_or(0, |plans| if is_timer { plans.timers.len() } else { plans.watches.len() });
         if kept + self.actions.calls.len() < limits::TIMERS_PER_OBJECT.min(limits::WATCHES_PER_OBJECT) {
             return 0;
@@ -263,7 +263,7 @@ impl TurnHost<'_> {
     }
 
     fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        let creator = &self.owner.ahead.kinds[self.start.kind as usize].creator;
+        let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
         self.owner.check_growth(creator, if bytes > 0 { self.actions.growth + bytes } else { 0 })?;
         self.actions.growth += bytes;
         Ok(())
@@ -272,7 +272,7 @@ impl TurnHost<'_> {
     /// Checks an action, and returns the size of its values.
     fn check(&mut self, call: &Call) -> Result<usize, Error> {
         let own = &self.start.event.object;
-        let creator = &self.owner.ahead.kinds[self.start.kind as usize].creator;
+        let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
         Ok(match call {
             Call::Write { id, write, .. } => {
                 self.owner.outbox.check_room(creator, id, &self.cx.link)?;
@@ -312,7 +312,7 @@ impl TurnHost<'_> {
                 {
                     return Err(Code::Overloaded.because("too much of this creator's work is waiting to spawn more"));
                 }
-                *self.needs = self.owner.ahead.revision;
+                *self.needs = self.owner.store.revision;
                 self.owner.check_free(&id)?;
                 if self.actions.spawned(own, &id).is_some() {
                     return Err(Code::Exists.because(format!("{id} already exists")));
@@ -328,7 +328,7 @@ impl TurnHost<'_> {
             }
             Call::Unwatch { .. } | Call::Cancel { .. } => {
                 // If there turns out to be nothing to remove, that may rest on an unsaved removal.
-                *self.needs = self.owner.ahead.revision;
+                *self.needs = self.owner.store.revision;
                 0
             }
             Call::Read { .. } | Call::Lock { .. } | Call::Sleep { .. } => unreachable!("these are not actions"),
@@ -375,7 +375,7 @@ impl Host for TurnHost<'_> {
     }
 
     fn creator(&self) -> &str {
-        &self.owner.ahead.kinds[self.start.kind as usize].creator
+        &self.owner.store.kinds[self.start.kind as usize].creator
     }
 
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
@@ -456,9 +456,9 @@ impl Owner {
     /// `trade` is one that will commit with the turn.
     fn check_destroy(&self, id: &Name, trade: Option<u64>) -> Result<(), Error> {
         let is_emptied_by = |number| {
-            let object = self.ahead.objects.get(id);
+            let object = self.store.objects.get(id);
             object.is_some_and(|object| self.trades.empties(number, &object.items))
-                && self.ahead.holds_on(id).is_empty()
+                && self.store.holds_on(id).is_empty()
         };
         if trade.is_some_and(is_emptied_by) { Ok(()) } else { self.check_removable(id) }
     }
@@ -471,7 +471,7 @@ impl Owner {
     }
 
     fn check_free(&self, id: &Name) -> Result<(), Error> {
-        if self.ahead.objects.get(id).is_some() || self.queues.is_parked(id) {
+        if self.store.objects.get(id).is_some() || self.queues.is_parked(id) {
             return Err(Code::Exists.because(format!("{id} already exists")));
         }
         Ok(())
@@ -491,7 +491,7 @@ impl Owner {
         if actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy)) {
             self.delete(&own, cx);
         }
-        let exists = self.ahead.objects.get(&own).is_some();
+        let exists = self.store.objects.get(&own).is_some();
         for (ticket, call) in actions.calls {
             let (to, op, key, timeout_ms) = match call {
                 Call::Write { id, write, key, timeout_ms } => (id, Op::Write(write), key, Some(timeout_ms)),
@@ -511,12 +511,12 @@ impl Owner {
                     if self.readers.followers(&own) > 0 {
                         self.charge_for_sending(&own, 64 + data.bytes().len());
                         handler.progress.had_effect = true;
-                        self.emit_with_turn(Gated::Emit { id: own.clone(), name, data });
+                        self.store.emit_with_turn(Gated::Emit { id: own.clone(), name, data });
                     }
                     continue;
                 }
                 Call::Spawn { name, script, state } => {
-                    let kind = self.kind(&self.ahead.kinds[kind].creator.clone(), &script, cx);
+                    let kind = self.kind(&self.store.kinds[kind].creator.clone(), &script, cx);
                     self.create(&spawn_id(&own, &name), kind, &Create { script, state, ..Create::default() }, cx);
                     continue;
                 }
@@ -526,7 +526,7 @@ impl Owner {
                 }
                 _ => continue,
             };
-            let creator = self.ahead.kinds[kind].creator.clone();
+            let creator = self.store.kinds[kind].creator.clone();
             let depth = timeout_ms.map_or(0, |_| handler.start.depth + 1);
             let (session, sender) = (self.letter_session(&creator), Sender { object: own.clone(), creator, depth });
             let waiter = timeout_ms.map(|_| (handler.id, ticket));

@@ -83,7 +83,7 @@ impl Owner {
     ) -> Option<Answer> {
         let Handler { id, start, progress, needs, recall, .. } = handler;
         let at = progress.waits.iter().position(|wait| wait.ticket == ticket)?;
-        let (wait, before) = (&mut progress.waits[at], self.ahead.revision);
+        let (wait, before) = (&mut progress.waits[at], self.store.revision);
         let answer = match &mut wait.on {
             Awaited::Turn(answer) => std::mem::replace(answer, NOTHING),
             Awaited::Read { query, max_age_ms, attempt } => {
@@ -106,7 +106,7 @@ impl Owner {
         if let Some(letter) = wait.letter {
             self.close_letter(letter, wait.version, cx);
         }
-        progress.had_effect |= self.ahead.revision != before;
+        progress.had_effect |= self.store.revision != before;
         self.handlers.deadlines.remove(&(wait.due_ms, *id, ticket));
         if is_private && matches!(wait.on, Awaited::Read { .. }) {
             recall.note(wait.on, answer.as_ref().err());

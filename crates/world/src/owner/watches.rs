@@ -92,7 +92,7 @@ impl Group {
 
 impl Owner {
     pub(super) fn restore_watches(&mut self, cx: &mut Context) {
-        for (id, plans) in self.ahead.plans.clone().iter() {
+        for (id, plans) in self.store.plans.clone().iter() {
             plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, false, cx));
         }
     }
@@ -111,7 +111,7 @@ impl Owner {
         }
         let mut groups = self.watches.by_target.get(target).into_iter().flatten();
         if self.watches.groups_made.get(&queue).is_some_and(|made| *made >= most)
-            && self.ahead.kinds[kind as usize].creator != OPERATOR
+            && self.store.kinds[kind as usize].creator != OPERATOR
             && groups.all(|group| group.max_age_ms != rounded(max_age_ms))
         {
             return Err(Code::Limit.because(format!("a creator may watch {most} different objects from a shard")));
@@ -132,7 +132,7 @@ impl Owner {
     }
 
     pub(super) fn drop_watches(&mut self, id: &Name, cx: &mut Context) {
-        for watch in self.ahead.plans.get(id).map(|plans| plans.watches.clone()).unwrap_or_default() {
+        for watch in self.store.plans.get(id).map(|plans| plans.watches.clone()).unwrap_or_default() {
             self.remove_watcher(id, &watch.target, cx);
         }
     }
@@ -307,7 +307,7 @@ impl Owner {
             self.watches.paced.insert((watcher.not_before_ms, id, target));
             return None;
         }
-        let (life, kind) = self.ahead.objects.get(&id).map(|object| (object.life, object.kind))?;
+        let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
         let seen = self.look_for_watch(&id, &target, groups[at].max_age_ms, kind, cx);
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");
