@@ -81,7 +81,7 @@ pub enum PeerMessage {
     },
 
     Prepare(Prepare),
-    /// A `Yes` is repeated until a verdict comes, so it is also the question.
+    /// A `Yes` awaits a verdict, so it is also the question.
     Vote {
         trade: TradeId,
         coordinator: Name,

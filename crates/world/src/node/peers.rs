@@ -146,20 +146,17 @@ impl Node {
             }
 
             PeerMessage::Prepare(prepare) => {
-                self.check_route(from, &prepare.coordinator);
-                self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(prepare, cx));
+                self.deliver(from, &prepare.participant.clone(), |owner, cx| owner.handle_prepare(from, prepare, cx));
             }
             PeerMessage::Vote { trade, coordinator, participant, vote } => {
-                self.check_route(from, &participant);
                 self.deliver(from, &coordinator, |owner, cx| {
-                    owner.unless_frozen(cx, move |owner, cx| owner.handle_vote(trade, participant, vote, cx))
+                    owner.unless_frozen(cx, move |owner, cx| owner.handle_vote(from, trade, participant, vote, cx))
                 });
             }
             PeerMessage::Commit { trade, coordinator, participant, hold } => {
-                self.check_route(from, &coordinator);
                 self.deliver(from, &participant.clone(), |owner, cx| {
                     owner.unless_frozen(cx, move |owner, cx| {
-                        owner.handle_commit(trade, coordinator, participant, hold, cx)
+                        owner.handle_commit(from, trade, coordinator, participant, hold, cx)
                     })
                 });
             }
@@ -179,15 +176,6 @@ impl Node {
         self.learn_owner(shard, self.cx.link.me, reign);
         let everyone: Vec<NodeId> = self.map().nodes.iter().map(|node| node.id).collect();
         self.cx.link.multicast(&everyone, PeerMessage::TookOver { shard, reign });
-    }
-
-    /// `from` speaks for `id` in a trade. The reply goes by the route and awaits no answer, so nothing else would
-    /// show that the route leads to a dead node.
-    fn check_route(&mut self, from: NodeId, id: &str) {
-        let shard = self.cx.link.routes.shard_of(id);
-        if self.cx.link.routes.route(shard).node != from {
-            self.cx.link.probe(shard);
-        }
     }
 
     pub(super) fn is_listed(&self, shard: ShardId, node: NodeId) -> bool {
@@ -224,7 +212,6 @@ impl Node {
             self.pass_news_on(shard, node, reign);
             self.cx.replicas.handle_new_reign(shard, reign);
             self.cx.link.resends.note_new_reign(shard);
-            self.shards.owners.iter_mut().for_each(|owner| owner.reroute(shard, &mut self.cx));
         }
     }
 }

@@ -7,13 +7,14 @@ use super::Owner;
 use crate::PeerMessage;
 use crate::context::Context;
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{Micros, Name, Packed, ShardId};
+use lanternfall_model::{Micros, Name, NodeId, Packed, ShardId};
 use lanternfall_script::Ticket;
 use std::collections::VecDeque;
 
 pub enum Gated {
     Answer { session: u64, seq: u64, outcome: Outcome },
     ToShard(ShardId, PeerMessage),
+    ToNode(NodeId, PeerMessage),
     Emit { id: Name, name: Name, data: Packed },
     Read { handler: u64, ticket: Ticket },
 }
@@ -73,11 +74,6 @@ impl Gate {
 }
 
 impl Owner {
-    /// Sends a message to an object's owner, once everything recorded so far is saved.
-    pub(super) fn emit_to(&mut self, id: &str, message: impl FnOnce() -> PeerMessage, cx: &Context) {
-        self.store.emit(Gated::ToShard(cx.link.routes.shard_of(id), message()));
-    }
-
     pub fn release(&mut self, has_lease: bool, cx: &mut Context) {
         self.store.end_delays(cx.link.now);
         self.has_more_to_send = false;
@@ -89,6 +85,7 @@ impl Owner {
             match output {
                 Gated::Answer { session, seq, outcome } => self.sessions.add_answer(session, seq, outcome),
                 Gated::ToShard(shard, message) => cx.link.send_to_shard(shard, message),
+                Gated::ToNode(node, message) => cx.link.send(node, message),
                 Gated::Emit { id, name, data } => self.readers.send_emit(id, name, data, &mut cx.link),
                 Gated::Read { handler, ticket } => self.handle_read_ready(handler, ticket),
             }

@@ -1,4 +1,6 @@
-//! The participant's side of a trade. It logs a hold, repeats its vote until it hears a verdict, and never decides.
+//! The participant's side of a trade. It logs a hold, votes until it hears a verdict, and never decides.
+//!
+//! An answer goes to the node that asked, since only that reign waits for it. A vote that is sent again goes by the route.
 
 use super::Owner;
 use super::gate::Gated;
@@ -7,7 +9,7 @@ use super::trades::Resend;
 use crate::context::Context;
 use crate::ledger::Effect;
 use crate::{PeerMessage, Prepare, TradeId, Vote};
-use lanternfall_model::{Code, Error, Items, Name, limits};
+use lanternfall_model::{Code, Error, Items, Name, NodeId, limits};
 
 impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
@@ -51,12 +53,12 @@ impl Owner {
         Ok(is_ready)
     }
 
-    pub fn handle_prepare(&mut self, prepare: Prepare, cx: &mut Context) {
+    pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, cx: &mut Context) {
         let Prepare { trade, coordinator, participant: id, debit, credit, wanted, offered_by, priority } = prepare;
         let holds = self.store.holds_on(&id);
-        // Its vote is already being repeated.
-        if holds.iter().any(|hold| hold.trade == trade) {
-            return;
+        if let Some(hold) = holds.iter().find(|hold| hold.trade == trade).map(|hold| hold.number) {
+            let vote = PeerMessage::Vote { trade, coordinator, participant: id, vote: Vote::Yes { hold } };
+            return self.store.emit_after(hold, Gated::ToNode(from, vote));
         }
         let is_crowded =
             holds.len() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 } || self.is_log_full();
@@ -75,7 +77,7 @@ impl Owner {
                     Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit },
                     cx,
                 );
-                self.trades.resend_later(to, Resend::Vote(id.clone(), self.store.revision), cx.link.now);
+                self.trades.await_answer(to, Resend::Vote(id.clone(), self.store.revision), &mut cx.link);
                 Vote::Yes { hold: self.store.revision }
             }
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
@@ -86,11 +88,11 @@ impl Owner {
         };
         let needs = if matches!(vote, Vote::Yes { .. }) { self.store.revision } else { self.store.revision_of(&id) };
         self.store
-            .emit_after(needs, Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
+            .emit_after(needs, Gated::ToNode(from, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
     }
 
     /// Votes for a hold again, if it is still undecided.
-    pub(super) fn send_vote(&mut self, id: &Name, number: u64, cx: &Context) {
+    pub(super) fn send_vote(&mut self, id: &Name, number: u64, cx: &mut Context) {
         let Some(hold) = self.store.holds_on(id).iter().find(|hold| hold.number == number) else { return };
         let (trade, coordinator, vote) = (hold.trade, hold.coordinator.clone(), Vote::Yes { hold: number });
         let to = cx.link.routes.shard_of(&coordinator);
@@ -98,16 +100,24 @@ impl Owner {
             number,
             Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }),
         );
-        self.trades.resend_later(to, Resend::Vote(id.clone(), number), cx.link.now);
+        self.trades.await_answer(to, Resend::Vote(id.clone(), number), &mut cx.link);
     }
 
-    pub fn handle_commit(&mut self, trade: TradeId, coordinator: Name, id: Name, hold: u64, cx: &mut Context) {
+    pub fn handle_commit(
+        &mut self,
+        from: NodeId,
+        trade: TradeId,
+        coordinator: Name,
+        id: Name,
+        hold: u64,
+        cx: &mut Context,
+    ) {
         let version = if self.release_hold(&id, trade, Some(hold), true, cx) {
             self.store.revision
         } else {
             self.store.objects.get(&id).map_or(self.store.revision, |object| object.version)
         };
-        self.emit_to(&coordinator.clone(), || PeerMessage::Settled { trade, coordinator, version }, cx);
+        self.store.emit(Gated::ToNode(from, PeerMessage::Settled { trade, coordinator, version }));
     }
 
     pub fn handle_abort(&mut self, trade: TradeId, id: Name, hold: Option<u64>, cx: &mut Context) {

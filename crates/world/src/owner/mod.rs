@@ -259,14 +259,10 @@ impl Owner {
         (is_needed && self.store.unsaved_bytes() == 0).then_some(self.store.clock_ms + CLOCK_INTERVAL_MS)
     }
 
-    /// Another shard has a new owner, so what was sent to the old one should go again now.
-    pub fn reroute(&mut self, shard: ShardId, cx: &mut Context) {
-        self.hurry_trades(shard, cx);
-    }
-
     /// Sends again what has been lost.
     pub fn resend_lost(&mut self, cx: &mut Context) {
         self.outbox.resend(&mut cx.link);
+        self.resend_trades(cx);
     }
 
     pub fn deadline(&self) -> Micros {

@@ -2,7 +2,7 @@
 //!
 //! 1. This shard reserves its own object's side in memory, and sends `Prepare`.
 //! 2. The participant logs a hold and votes (see `holds`).
-//! 3. This shard logs the verdict, in the same entry as the handler's next turn, and repeats `Commit` until confirmed.
+//! 3. This shard logs the verdict, in the same entry as the handler's next turn, and sends `Commit` until confirmed.
 //!
 //! Nothing is logged for a trade that fails. A trade that is neither live nor in the ledger is aborted for good, since
 //! only the reign that made it could have committed it.
@@ -12,15 +12,15 @@ use super::gate::Gated;
 use super::handlers::Handler;
 use super::queue::{Caller, Job};
 use super::requests::no_such_object;
-use crate::context::Context;
+use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect, Origin};
+use crate::resends::Sent;
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Role, ShardId, limits};
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, NodeId, Role, ShardId, limits};
 use lanternfall_script::Ticket;
 use std::collections::{BTreeSet, VecDeque};
 
-const RESEND_AFTER: Micros = 150 * MS;
 const PAUSE_MAX: Micros = 40 * MS;
 
 /// Counts of zero cost nothing to name, and would be read again with every hold on the other side.
@@ -55,6 +55,13 @@ struct Trade {
     pause: Micros,
 }
 
+impl Trade {
+    /// A handler's trade has its wait's deadline instead.
+    fn is_overdue(&self, now: Micros) -> bool {
+        matches!(self.asker, Asker::Transfer { deadline, .. } if now >= deadline)
+    }
+}
+
 /// What an object's own live trades may take from it and bring to it.
 #[derive(Default)]
 pub struct Reserved {
@@ -70,8 +77,9 @@ impl Reserved {
     }
 }
 
-/// A message that is repeated until it has done its work.
+/// A message that is sent again after each loss, until it has done its work.
 pub enum Resend {
+    /// The trade's first number, and the one that it went by.
     Prepare(u64, u64),
     Commit(TradeId),
     Vote(Name, u64),
@@ -85,7 +93,8 @@ pub struct Trades {
     last_number: u64,
     pub reserved: Map<Name, Reserved>,
     paused: BTreeSet<(Micros, u64)>,
-    resends: VecDeque<(Micros, ShardId, Resend)>,
+    /// Those that have been answered since the last check are here too.
+    unanswered: Vec<(Sent, ShardId, Resend)>,
 }
 
 impl Trades {
@@ -119,13 +128,11 @@ impl Trades {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        let due = [self.paused.first().map(|(due, _)| *due), self.resends.front().map(|(due, ..)| *due)];
-        due.into_iter().flatten().min()
+        self.paused.first().map(|(due, _)| *due)
     }
 
-    pub fn resend_later(&mut self, to: ShardId, resend: Resend, now: Micros) {
-        // Rounded up, so that a quiet node wakes for several at once.
-        self.resends.push_back(((now + RESEND_AFTER).next_multiple_of(10 * MS), to, resend));
+    pub fn await_answer(&mut self, to: ShardId, resend: Resend, link: &mut Link) {
+        self.unanswered.push((link.sent(), to, resend));
     }
 
     fn reserve(&mut self, prepare: &Prepare) {
@@ -271,7 +278,7 @@ impl Owner {
     fn send_prepare(&mut self, number: u64, prepare: &Prepare, cx: &mut Context) {
         let to = cx.link.routes.shard_of(&prepare.participant);
         cx.link.send_to_shard(to, PeerMessage::Prepare(prepare.clone()));
-        self.trades.resend_later(to, Resend::Prepare(number, prepare.trade.number), cx.link.now);
+        self.trades.await_answer(to, Resend::Prepare(number, prepare.trade.number), &mut cx.link);
     }
 
     fn fail_trade(&mut self, trade: Trade, error: Error, cx: &mut Context) {
@@ -312,7 +319,7 @@ impl Owner {
         }
     }
 
-    pub fn handle_vote(&mut self, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
+    pub fn handle_vote(&mut self, from: NodeId, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
         let number = if self.trades.renumbered.is_empty() {
             id.number
         } else {
@@ -321,12 +328,11 @@ impl Owner {
         let live =
             self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
         let Some(trade) = live else {
-            // A committed trade's `Commit` is already being repeated.
+            // A committed trade's `Commit` is on its way, or will be sent again.
             if let Vote::Yes { hold } = vote
                 && self.store.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
             {
-                let abort = || PeerMessage::Abort { trade: id, participant: participant.clone(), hold: Some(hold) };
-                self.emit_to(&participant, abort, cx);
+                self.store.emit(Gated::ToNode(from, PeerMessage::Abort { trade: id, participant, hold: Some(hold) }));
             }
             return;
         };
@@ -381,16 +387,16 @@ impl Owner {
             cx,
         );
         self.store.emit(Gated::ToShard(to, commit));
-        self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
+        self.trades.await_answer(to, Resend::Commit(trade), &mut cx.link);
         true
     }
 
-    fn send_commit(&mut self, trade: TradeId, cx: &Context) {
+    fn send_commit(&mut self, trade: TradeId, cx: &mut Context) {
         let Some(verdict) = self.store.verdicts.get(&trade) else { return };
         let (coordinator, participant, hold) = (verdict.coordinator.clone(), verdict.participant.clone(), verdict.hold);
         let to = cx.link.routes.shard_of(&participant);
         self.store.emit(Gated::ToShard(to, PeerMessage::Commit { trade, coordinator, participant, hold }));
-        self.trades.resend_later(to, Resend::Commit(trade), cx.link.now);
+        self.trades.await_answer(to, Resend::Commit(trade), &mut cx.link);
     }
 
     pub fn handle_settled(&mut self, trade: TradeId, to_version: u64, cx: &mut Context) {
@@ -409,23 +415,12 @@ impl Owner {
             let (_, number) = self.trades.paused.pop_first().expect("just seen");
             self.retry(number, cx);
         }
-        let mut burst = 0..self.capacities.due_per_step;
-        while !burst.is_empty()
-            && let Some((_, to, resend)) = self.trades.resends.pop_front_if(|(due, ..)| *due <= now)
-        {
-            if self.resend(resend, cx) {
-                burst.next();
-                cx.link.probe(to);
-            }
-        }
     }
 
     fn retry(&mut self, number: u64, cx: &mut Context) {
         let Some(trade) = self.trades.live.get(&number) else { return };
         match trade.stage {
-            _ if matches!(trade.asker, Asker::Transfer { deadline, .. } if cx.link.now >= deadline) => {
-                self.give_up_trade(number, cx)
-            }
+            _ if trade.is_overdue(cx.link.now) => self.give_up_trade(number, cx),
             Stage::Voted { .. } => {}
             Stage::Prepared => {
                 let to = cx.link.routes.shard_of(&trade.prepare.participant);
@@ -441,31 +436,29 @@ impl Owner {
         }
     }
 
-    /// Says whether the message was still needed.
-    fn resend(&mut self, resend: Resend, cx: &mut Context) -> bool {
-        let waiting = self.trades.resends.len();
+    fn is_unanswered(&self, resend: &Resend) -> bool {
         match resend {
-            Resend::Prepare(number, current) => {
-                let is_unanswered =
-                    |trade: &&Trade| trade.stage == Stage::Prepared && trade.prepare.trade.number == current;
-                if let Some(trade) = self.trades.live.get(&number).filter(is_unanswered) {
-                    let to = cx.link.routes.shard_of(&trade.prepare.participant);
-                    self.trades.resend_later(to, resend, cx.link.now);
-                    self.retry(number, cx);
-                }
+            Resend::Prepare(number, went_by) => {
+                let trade = self.trades.live.get(number);
+                trade.is_some_and(|trade| trade.stage == Stage::Prepared && trade.prepare.trade.number == *went_by)
             }
-            Resend::Commit(trade) => self.send_commit(trade, cx),
-            Resend::Vote(id, hold) => self.send_vote(&id, hold, cx),
+            Resend::Commit(trade) => self.store.verdicts.get(trade).is_some(),
+            Resend::Vote(id, number) => self.store.holds_on(id).iter().any(|hold| hold.number == *number),
         }
-        self.trades.resends.len() > waiting
     }
 
-    pub(super) fn hurry_trades(&mut self, shard: ShardId, cx: &mut Context) {
-        if self.trades.resends.iter().any(|(_, to, _)| *to == shard) {
-            let (hurried, rest) =
-                std::mem::take(&mut self.trades.resends).into_iter().partition(|(_, to, _)| *to == shard);
-            self.trades.resends = rest;
-            VecDeque::into_iter(hurried).for_each(|(_, _, resend)| _ = self.resend(resend, cx));
+    pub(super) fn resend_trades(&mut self, cx: &mut Context) {
+        for (sent, to, resend) in std::mem::take(&mut self.trades.unanswered) {
+            match resend {
+                _ if !self.is_unanswered(&resend) => {}
+                Resend::Prepare(number, _) if self.trades.live[&number].is_overdue(cx.link.now) => {
+                    self.give_up_trade(number, cx)
+                }
+                _ if !cx.link.is_lost(to, sent) => self.trades.unanswered.push((sent, to, resend)),
+                Resend::Prepare(number, _) => self.send_prepare(number, &self.trades.live[&number].prepare.clone(), cx),
+                Resend::Commit(trade) => self.send_commit(trade, cx),
+                Resend::Vote(id, hold) => self.send_vote(&id, hold, cx),
+            }
         }
     }
 }
