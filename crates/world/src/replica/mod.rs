@@ -53,9 +53,9 @@ impl Pace {
     /// For what has no age bound. The watermarks only show that the stream is alive.
     pub const UNBOUNDED: Pace = Pace { period_ms: 1_280, eager: true };
 
-    /// Leaves two thirds of the bound for the watermark's journey, and for a watch to fetch if that is late.
+    /// Leaves 120 ms, or two thirds of a tight bound, for the watermark's journey, and for a watch to fetch if that is late.
     pub fn for_bound(max_age_ms: u32, eager: bool) -> Pace {
-        let longest = Pace { period_ms: (max_age_ms / 3).min(80) as u16, eager };
+        let longest = Pace { period_ms: max_age_ms.saturating_sub(120).max(max_age_ms / 3).min(80) as u16, eager };
         Pace { period_ms: PERIODS_MS[longest.position()], eager }
     }
 
