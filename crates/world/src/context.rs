@@ -1,6 +1,7 @@
 //! What all of a node's shards share: the time, the routes, the replicas and the way out.
 
 use crate::frames::Frames;
+use crate::intake::Intake;
 use crate::replica::Replicas;
 use crate::resends::{Fate, Resends, Sent};
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
@@ -16,6 +17,7 @@ const FEW_NODES: usize = 8;
 pub struct Context {
     pub link: Link,
     pub replicas: Replicas,
+    pub intake: Intake,
     pub usage: Usage,
     /// Suspended handlers that have ended without the engine, which must still free them.
     pub abandoned: Vec<lanternfall_script::Handler>,

@@ -10,6 +10,7 @@ mod api;
 mod context;
 mod directory;
 mod frames;
+mod intake;
 mod ledger;
 mod message;
 mod node;

@@ -64,6 +64,7 @@ impl Node {
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map.clone()), config.capacities, now),
                 replicas: Replicas::default(),
+                intake: Default::default(),
                 usage: Usage::default(),
                 abandoned: Vec::new(),
                 watchdog: config.watchdog,
@@ -80,6 +81,7 @@ impl Node {
         // No two steps share a time, so "sent no earlier than it was asked for" also means "sent after".
         self.cx.link.now = now.max(self.cx.link.now + 1);
         self.cx.link.unix_ms = unix_ms;
+        self.cx.intake.set_time(self.cx.link.now);
         self.time_shares.begin_step(self.cx.link.now, self.cx.real_time());
         self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
     }

@@ -26,6 +26,7 @@ impl Node {
         sent_after: Micros,
         mut frame: &[u8],
     ) -> Result<(), Error> {
+        self.cx.intake.note_frame(from, sent_after);
         // What was asked in the same microsecond must not pass for answered.
         let sent_after = sent_after.min(self.cx.link.now).saturating_sub(1);
         while !frame.is_empty() {

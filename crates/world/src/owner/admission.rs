@@ -55,7 +55,7 @@ impl Owner {
         if self.queues.is_refusing() {
             // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
             self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
-        } else {
+        } else if !cx.intake.is_full() {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
         for Request { seq, born_ms, object, op, extra } in batch.requests {
@@ -138,13 +138,16 @@ impl Owner {
     fn shed(&mut self, id: u64, seq: u64, object: &Name, holder: &Principal, cx: &mut Context) -> bool {
         let session = &self.sessions.by_id[&id];
         let is_new = seq > session.shed_up_to;
-        if (is_new && (!self.queues.is_refusing() || seq <= session.admitted))
-            || seq < session.heard
-            || session.position(seq).is_ok()
+        let is_refusing = self.queues.is_refusing() || cx.intake.is_full();
+        if (is_new && (!is_refusing || seq <= session.admitted)) || seq < session.heard || session.position(seq).is_ok()
         {
             return false;
         }
-        let room = if is_new { self.check_room_for(object, holder.as_creator(), cx.link.now) } else { Err(was_shed()) };
+        let room = if is_new {
+            cx.intake.check_room().and_then(|()| self.check_room_for(object, holder.as_creator(), cx.link.now))
+        } else {
+            Err(was_shed())
+        };
         let Err(error) = room else { return false };
         (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");

@@ -66,9 +66,15 @@ impl Owner {
             Some(Err(error)) => return self.refuse(job, error, self.store.revision, cx),
         };
         let queue = self.queue_for(&job, cx.link.now);
-        if let Err(error) = self.check_room(&job.object, queue, job.caller.creator(), cx.link.now) {
+        // A script's request is work already taken, and an operator's may be the cure.
+        let is_new_work = matches!(job.caller, Caller::Client(..)) && !matches!(job.op, Op::Admin(_) | Op::Backup(_));
+        let room = if is_new_work { cx.intake.check_room() } else { Ok(()) };
+        if let Err(error) = room.and_then(|()| self.check_room(&job.object, queue, job.caller.creator(), cx.link.now)) {
             cx.link.counters.overloaded += 1;
             return self.refuse(job, error, 0, cx);
+        }
+        if is_new_work {
+            cx.intake.count_taken();
         }
         job.origin.key = claim;
         self.keys.mark_running(&job.origin, is_first_try);
