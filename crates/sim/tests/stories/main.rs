@@ -8,6 +8,7 @@ mod grid;
 mod growth;
 mod order;
 mod overload;
+mod quiet;
 mod quotas;
 mod remade;
 mod replicas;
