@@ -49,7 +49,7 @@ impl Host for Idle {
     }
 
     fn call(&mut self, _: Ticket, call: Call) -> Option<Answer> {
-        let view = |id| View { id, state: self.remote.clone(), version: 9, age_ms: 20 };
+        let view = |id| View { id, creator: "operator".into(), state: self.remote.clone(), version: 9, age_ms: 20 };
         Some(Ok(match call {
             Call::Read { query: Query::State(id), .. } => Answered::View(view(id)),
             Call::Read { query: Query::States(ids), .. } => Answered::Views(ids.into_iter().map(view).collect()),

@@ -48,11 +48,31 @@ pub struct Invocation {
 
 /// Another object as a script sees it. The host has removed what the script may not see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "SavedView", into = "SavedView")]
 pub struct View {
     pub id: Name,
+    /// Empty in a view that version 0.1 saved.
+    pub creator: Name,
     pub state: Packed,
     pub version: u64,
     pub age_ms: u32,
+}
+
+/// Suspended handlers hold views in this form, which had no place for a creator. It follows the id and a space.
+#[derive(Serialize, Deserialize)]
+struct SavedView(Name, Packed, u64, u32);
+
+impl From<View> for SavedView {
+    fn from(View { id, creator, state, version, age_ms }: View) -> SavedView {
+        SavedView([&*id, " ", &*creator].concat().into(), state, version, age_ms)
+    }
+}
+
+impl From<SavedView> for View {
+    fn from(SavedView(names, state, version, age_ms): SavedView) -> View {
+        let (id, creator) = names.split_once(' ').unwrap_or((&names, ""));
+        View { id: id.into(), creator: creator.into(), state, version, age_ms }
+    }
 }
 
 /// Names one call of one handler. Tickets count up from 0, and replay gives the same ones.

@@ -38,12 +38,15 @@ fn waiting_arguments<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> R
 
 /// `asked` may be the string of the view's id, which is then not looked up again.
 pub fn view_table<'a>(stack: Stack<'a>, view: &View, asked: Val<'a>) -> Result<Table<'a>, Stop> {
-    let table = records::map(stack, 4);
+    let table = records::map(stack, 5);
     let id = if asked.text() == Some(view.id.as_bytes()) { asked } else { stack.new_text(view.id.as_bytes()) };
     table.insert(stack, stack.known(Known::Id), id);
     table.insert(stack, stack.known(Known::State), value::decode_map(stack, view.state.fields())?.value());
     table.insert(stack, stack.known(Known::Version), Val::of_number(view.version as f64));
     table.insert(stack, stack.known(Known::AgeMs), Val::of_number(view.age_ms.into()));
+    if !view.creator.is_empty() {
+        table.insert(stack, stack.known(Known::Creator), stack.key(view.creator.as_bytes()));
+    }
     Ok(table)
 }
 

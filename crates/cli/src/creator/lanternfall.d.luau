@@ -14,7 +14,7 @@ export type WorldError = { code: ErrorCode, message: string }
 export type Offer = { give: Items?, want: Items? }
 
 --- Another object, as it was at most `age_ms` ago.
-export type View = { id: string, state: State, version: number, age_ms: number }
+export type View = { id: string, creator: string, state: State, version: number, age_ms: number }
 
 --- A handler's first argument.
 export type Self = { id: string, version: number, state: State }

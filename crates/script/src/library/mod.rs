@@ -91,6 +91,7 @@ pub fn install(stack: Stack) {
         (Known::State, "state"),
         (Known::Version, "version"),
         (Known::AgeMs, "age_ms"),
+        (Known::Creator, "creator"),
         (Known::Name, "name"),
         (Known::Args, "args"),
         (Known::Avatar, "avatar"),

@@ -34,6 +34,7 @@ pub enum Known {
     State,
     Version,
     AgeMs,
+    Creator,
     Name,
     Args,
     Avatar,

@@ -37,11 +37,17 @@ fn the_event_and_self_have_every_field() {
     rig.event.avatar = Some("ann".into());
     rig.event.offer = Some(Offer { give: Items::of([("coins", 3)]), ..Offer::default() });
     rig.event.from = Some(Box::new(("r:sender".into(), "bo".into())));
-    rig.event.view = Some(Box::new(View { id: "v".into(), state: packed(json!({"x": 1})), version: 4, age_ms: 9 }));
+    rig.event.view = Some(Box::new(View {
+        id: "v".into(),
+        creator: "cy".into(),
+        state: packed(json!({"x": 1})),
+        version: 4,
+        age_ms: 9,
+    }));
     let event = json!({
         "name": "go", "args": {"list": [], "map": {}, "n": [1.5, null, -3]}, "avatar": "ann",
         "offer": {"give": {"coins": 3}, "want": {}}, "from": "r:sender", "from_creator": "bo",
-        "view": {"id": "v", "state": {"x": 1}, "version": 4, "age_ms": 9},
+        "view": {"id": "v", "creator": "cy", "state": {"x": 1}, "version": 4, "age_ms": 9},
     });
     assert_eq!(rig.run().unwrap(), json!({"event": event, "id": "r:me", "version": 1}));
 }
@@ -76,7 +82,7 @@ fn every_call_reaches_the_host() {
         }"#,
         json!({"s": 1}),
     );
-    let view = json!({"id": "a", "state": {"me": "a"}, "version": 7, "age_ms": 3});
+    let view = json!({"id": "a", "creator": "bo", "state": {"me": "a"}, "version": 7, "age_ms": 3});
     assert_eq!(rig.run().unwrap(), json!([[1, 7, 3], [{"coins": 5}, 7, 3], view, "b", 8, "echo", "r:kid", 1]));
     assert_eq!(rig.host.printed, ["n\t1\t{\"a\":true}\tnil\tfunction"]);
     let calls = format!("{:?}", rig.host.calls);

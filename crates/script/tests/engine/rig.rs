@@ -28,7 +28,13 @@ pub struct Mock {
 
 /// Every object holds one of each item and has its id in its state, but `gone` does not exist. A call echoes.
 pub fn answer(call: &Call) -> Answer {
-    let view = |id: &Name| View { id: id.clone(), state: packed(json!({"me": id})), version: 7, age_ms: 3 };
+    let view = |id: &Name| View {
+        id: id.clone(),
+        creator: "bo".into(),
+        state: packed(json!({"me": id})),
+        version: 7,
+        age_ms: 3,
+    };
     Ok(match call {
         Call::Read { query: Query::State(id) | Query::Count(id, _), .. } | Call::Call { id, .. } if id == "gone" => {
             return Err(Code::NotFound.because("no such object"));

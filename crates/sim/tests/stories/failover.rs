@@ -1,6 +1,7 @@
 //! Handlers that are suspended when their owner dies.
 
 use crate::world::{World, world, world_of};
+use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::Setup;
 use lanternfall_sim::cluster::Crash;
@@ -109,4 +110,22 @@ fn a_view_does_not_grow_old_while_its_handler_is_replayed() {
     let seen = cluster.wait_for_result(read).unwrap();
     let due = written.iter().filter(|at| **at + 1 < seen["as_of"].as_u64().unwrap()).count();
     assert!(due > 0 && seen["n"].as_u64().unwrap() >= due as u64, "{seen} lacks some of {due}");
+}
+
+#[test]
+fn a_view_names_its_objects_creator_even_after_a_replay() {
+    let mut cluster = world();
+    let source = "return { go = function(self, event)
+        local views = world.read_all(event.args); self.state.n = 1; world.sleep(3000)
+        return { views[1].creator, views[2].creator, views[1].id }
+    end }";
+    cluster.deploy("asker", source).unwrap();
+    cluster.create("a:asker", Some("asker"), json!({}), &[]).unwrap();
+    for (id, creator) in [("a:near", "bo"), ("b:far", "cy")] {
+        cluster.call(id, Op::Create(Box::new(Create { creator: Some(creator.into()), ..Default::default() }))).unwrap();
+    }
+    let asked = cluster.begin_event("a:asker", "go", json!(["a:near", "b:far"]));
+    cluster.run_for(SECOND);
+    cluster.crash(cluster.owner_of("a:asker").unwrap(), Crash::Kill);
+    assert_eq!(cluster.wait_for_result(asked), Ok(json!(["bo", "cy", "a:near"])));
 }

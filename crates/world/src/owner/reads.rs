@@ -44,6 +44,7 @@ pub struct Reader<'a> {
 
 /// The part of an object that was asked for, with what the reader may not see taken out.
 pub struct Seen {
+    pub creator: Name,
     pub part: Packed,
     pub version: u64,
     pub age_ms: u32,
@@ -69,7 +70,7 @@ fn select(part: Part, state: &Packed, items: &Items, is_own_creator: bool) -> Pa
 
 impl Seen {
     pub fn into_view(self, id: &Name) -> View {
-        View { id: id.clone(), state: self.part, version: self.version, age_ms: self.age_ms }
+        View { id: id.clone(), creator: self.creator, state: self.part, version: self.version, age_ms: self.age_ms }
     }
 }
 
@@ -116,6 +117,7 @@ impl Owner {
             let (view, age_ms) = looked.map_err(Unready::Remote)?;
             cx.link.counters.ages[(age_ms as usize / 10).min(31)] += 1;
             return Ok(view.object.as_ref().map(|contents| Seen {
+                creator: contents.creator.clone(),
                 part: select(need.part, &contents.state, &contents.items, contents.creator == *creator),
                 version: contents.version,
                 age_ms,
@@ -147,8 +149,10 @@ impl Owner {
             }
         }
         *needs = object.revision.max(*needs);
-        let part = select(need.part, &object.state, &object.items, self.store.kind_of(object).creator == *creator);
-        Ok(Some(Seen { part, version: object.version, age_ms, bytes: object.state.bytes().len() }))
+        let its_creator = self.store.kind_of(object).creator.clone();
+        let part = select(need.part, &object.state, &object.items, its_creator == *creator);
+        let (version, bytes) = (object.version, object.state.bytes().len());
+        Ok(Some(Seen { creator: its_creator, part, version, age_ms, bytes }))
     }
 
     /// Answers a read, or arranges for the reader to be woken when it is worth another look.

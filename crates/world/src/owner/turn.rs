@@ -143,7 +143,13 @@ impl TurnHost<'_> {
         if let (1.., Query::State(id)) = (self.actions.spawns, &query)
             && let Some(state) = self.actions.spawned(&self.start.event.object, id)
         {
-            let view = lanternfall_script::View { id: id.clone(), state: state.clone(), version: 0, age_ms: 0 };
+            let view = lanternfall_script::View {
+                id: id.clone(),
+                creator: self.creator().into(),
+                state: state.clone(),
+                version: 0,
+                age_ms: 0,
+            };
             return Some(Ok(Answered::View(view)));
         }
         if let Query::States(ids) = &query {
