@@ -1,4 +1,4 @@
-# A failed `_init`, and the beat of a timer
+# `_init`, `_upgrade` and timers
 
 ## `_init`
 
@@ -29,3 +29,25 @@ The same run then moved the ticks by 10 ms in all, over a dozen takeovers. Each 
 
 The price is that two owners' wall clocks, if they differ by under a minute, move a repeating timer by that difference. A
 larger loss is taken for a wrong clock and ignored, so a daily reward cannot come hours early.
+
+## Timers with ids
+
+A timer's id is part of its name, after a `/` that no handler's name can hold. So the log, snapshots and suspended handlers
+kept their formats, and "one tick at a time" holds for each id with no further code.
+
+An object's timers were a list. With 10,000, each change would move up to 880 KB, and a turn may make 1,000 changes. A tree
+for every object would take about 1.2 KB for a door's one timer. So eight or fewer are a list, and more are a tree. These
+sizes are worked out, not measured.
+
+## Upgrades
+
+`_upgrade` is `_init`'s mechanism under another timer, so parking, retries, failovers and backups came with it. Running it
+for every object at deploy was not built: it would cost a write for each of millions of idle objects.
+
+| Where an object's version is kept | Why not |
+|---|---|
+| A hidden field of its state | `self.state = {}` would wipe it, and every reader would have to hide it |
+| A field of the object's record | Every object would pay for it, and old snapshots could not be read as they are |
+| A table of its own, for versions above 1 | Chosen. An object whose script is at version 1 pays one comparison for each event. |
+
+A rollback does not lower the version. Otherwise a deploy, a rollback and a second deploy would run "multiply by 100" twice.

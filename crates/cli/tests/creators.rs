@@ -80,6 +80,40 @@ fn a_vector_survives_a_restart_and_a_backup() {
     }
 }
 
+#[test]
+fn upgrades_and_timers_with_ids_survive_a_restart_and_a_backup() {
+    let mut cluster = Cluster::start(5);
+    let script = |version| {
+        format!(
+            "return {{ state_version = {version},
+                _upgrade = function(self, event) self.state.upgrades ..= `{{event.args.from}}>{{event.args.to}} ` end,
+                go = function(self, event)
+                    world.after(2000, '_ring', nil, {{ id = event.args }})
+                    return self.state.upgrades .. world.read(self.id).creator
+                end,
+                _ring = function(self) self.state.rings += 1 end }}"
+        )
+    };
+    let go = |cluster: &Cluster, id: &str, timer: &str| {
+        cluster.ok(2, "POST", &format!("/v1/objects/{id}/events/go"), json!({ "args": timer }))["result"].take()
+    };
+    cluster.ok(1, "PUT", "/v1/scripts/s", script(1));
+    for id in ["x:busy", "x:idle"] {
+        let object = json!({ "script": "s", "creator": "bo", "state": { "upgrades": "", "rings": 0 } });
+        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), object);
+    }
+    cluster.ok(1, "PUT", "/v1/scripts/s", script(2));
+    wait_for("the upgrade", || (go(&cluster, "x:busy", "ada") == "1>2 bo").then_some(()));
+    go(&cluster, "x:busy", "cy");
+    let restored = restore(&cluster);
+    cluster.kill_all_and_restart();
+    for cluster in [&cluster, &restored] {
+        let rings = || cluster.ok(1, "GET", "/v1/objects/x:busy", "")["state"]["rings"].take();
+        wait_for("both timers", || (rings().as_u64() >= Some(2)).then_some(()));
+        assert_eq!([go(cluster, "x:busy", "ada"), go(cluster, "x:idle", "ada")], ["1>2 bo", "1>2 bo"]);
+    }
+}
+
 /// Version 0.1.0 suspended the fixture's handler after it had stored a gap, a metatable and a table under two names,
 /// and had drawn from a seed. The state is the one that 0.1.0 went on to reach.
 #[test]

@@ -32,6 +32,16 @@ pub fn script_object_id(creator: &str, script: &str) -> Name {
     format_name!("{SCRIPT_PREFIX}{creator}/{script}")
 }
 
+/// A timer is called by its handler, or by that and its id.
+pub fn timer_name(handler: &str, id: &str) -> Name {
+    format_name!("{handler}/{id}")
+}
+
+#[inline]
+pub fn handler_of(timer: &str) -> &str {
+    timer.bytes().position(|byte| byte == b'/').map_or(timer, |slash| &timer[..slash])
+}
+
 /// What follows the name that `text` starts with.
 #[inline]
 fn after_name(text: &[u8]) -> &[u8] {

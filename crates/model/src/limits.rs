@@ -12,7 +12,9 @@ pub const COUNT_END: u64 = 1 << 53;
 pub const ITEM_KINDS: usize = 512;
 /// Gifts stop at fewer kinds than purchases do, so that no one can fill another's inventory.
 pub const ITEM_KINDS_BY_GIFT: usize = 256;
-pub const TIMERS_PER_OBJECT: usize = 64;
+pub const TIMERS_PER_OBJECT: usize = 10_000;
+/// A backup carries all of an object's timers in one answer.
+pub const TIMER_ARGS_BYTES_PER_OBJECT: usize = 4 << 20;
 pub const TIMER_PERIOD_MS_MIN: u64 = 10;
 pub const WATCHES_PER_OBJECT: usize = 64;
 pub const LOCKS_PER_HANDLER: usize = 64;

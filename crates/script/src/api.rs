@@ -27,7 +27,30 @@ pub struct Script {
     pub needs: Needs,
 }
 
+/// Saved scripts have no field for a `state_version`, so one above 1 stands before the bytecode, after this byte.
+const HAS_STATE_VERSION: u8 = u8::MAX - 1;
+
 impl Script {
+    /// The shape of state that its handlers expect.
+    pub fn state_version(&self) -> u32 {
+        match self.bytecode[..] {
+            [HAS_STATE_VERSION, a, b, c, d, ..] => u32::from_le_bytes([a, b, c, d]),
+            _ => 1,
+        }
+    }
+
+    pub(crate) fn set_state_version(&mut self, version: u32) {
+        if version > 1 {
+            self.bytecode = [&[HAS_STATE_VERSION][..], &version.to_le_bytes(), self.code()].concat().into();
+        }
+    }
+
+    pub(crate) fn code(&self) -> &[u8] {
+        match &self.bytecode[..] {
+            [HAS_STATE_VERSION, _, _, _, _, code @ ..] | code => code,
+        }
+    }
+
     pub fn has_handler(&self, name: &str) -> bool {
         self.handlers.iter().any(|handler| handler == name)
     }
@@ -140,6 +163,7 @@ pub enum Call {
     Unwatch {
         id: Name,
     },
+    /// Here, in `Cancel` and in the timer's `Invocation`, `name` may be a `timer_name`.
     Timer {
         name: Name,
         ms: u64,

@@ -3,8 +3,8 @@
 use crate::context::Context;
 use crate::luau::{Kind, Known, Slot, Stack, Val};
 use crate::value;
-use lanternfall_model::limits::{DEFAULT_TIMEOUT_MS, KEY_BYTES, TIMEOUT_MS};
-use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Value, check_id, check_name};
+use lanternfall_model::limits::{COUNT_END, DEFAULT_TIMEOUT_MS, ID_BYTES, KEY_BYTES, TIMEOUT_MS};
+use lanternfall_model::{Code, Error, Items, Name, Offer, Packed, Value, check_id, check_name, timer_name};
 use std::fmt::Display;
 
 #[derive(Clone, Copy)]
@@ -68,6 +68,17 @@ impl<'a> Arguments<'a> {
         let name = self.text(slot, what)?;
         check_name(what, name).map_err(|error| self.own(error))?;
         Ok(Name::new(name))
+    }
+
+    /// The name of a handler's timer, for the id in `slot`. A whole number stands for its digits.
+    pub fn timer(self, handler: &str, slot: Slot, what: &str) -> Result<Name, Error> {
+        let is_whole = |number: &f64| number.fract() == 0.0 && number.abs() <= COUNT_END as f64;
+        match (self.stack.number(slot).filter(is_whole), self.stack.at(slot).utf8()) {
+            (Some(number), _) => Ok(timer_name(handler, &(number as i64).to_string())),
+            (_, Some(id)) if id.len() <= ID_BYTES => Ok(timer_name(handler, id)),
+            (_, Some(_)) => Err(self.refuse(Code::Limit, format_args!("{what} may be {ID_BYTES} bytes long"))),
+            _ => Err(self.expected(slot, what, "text or a whole number")),
+        }
     }
 
     /// A fraction is rounded up.

@@ -183,7 +183,7 @@ fn check_constants(heap: &Heap, strings: &[&[u8]]) -> Result<(), &'static str> {
     Ok(())
 }
 
-/// Reads the handlers' names and the staleness bound from the module's table, which is on top.
+/// Reads the handlers' names, the staleness bound and the state's version from the module's table, which is on top.
 fn describe(
     stack: Stack,
     script: &mut Script,
@@ -198,6 +198,16 @@ fn describe(
         }
         stack.pop(1);
     }
+    stack.get_field("state_version");
+    // A script that 0.1 accepted may have used the name for something else, and must still be restored.
+    match stack.number(-1).filter(|version| *version >= 1.0 && *version == f64::from(*version as u32)) {
+        Some(version) => script.set_state_version(version as u32),
+        None if script.has_handler("_upgrade") && stack.kind(-1) != Kind::Nil => {
+            return Err(own.finding(own.line_of("state_version"), "state_version must be a whole number, 1 or more"));
+        }
+        None => {}
+    }
+    stack.pop(1);
     stack.get_field("max_age_ms");
     if stack.kind(-1) != Kind::Nil {
         let bound = stack.number(-1).filter(|ms| (0.0..=u32::MAX.into()).contains(ms));

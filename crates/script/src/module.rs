@@ -100,7 +100,7 @@ fn located(name: &str, line: Option<u32>, error: Error) -> Error {
 }
 
 fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded, Error> {
-    let (meter, parts) = (vm.meter(), Part::split(&script.bytecode));
+    let (meter, parts) = (vm.meter(), Part::split(script.code()));
     meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
     stack.set_lenient(true);
     stack.reserve(8);

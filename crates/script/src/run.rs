@@ -12,7 +12,7 @@ use crate::prefetch::Prefetch;
 use crate::state::State;
 use crate::trace::Trace;
 use crate::{Answer, Answered, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
-use lanternfall_model::{Code, Error, Name, Packed};
+use lanternfall_model::{Code, Error, Name, Packed, handler_of};
 
 const TURN_COST: usize = 150;
 
@@ -117,10 +117,11 @@ impl Run {
             self.prefetch.args = event.args.clone();
         }
         let stack = self.stack(heap, 0);
-        let name = stack.key(event.name.as_bytes());
+        let name = stack.key(handler_of(&event.name).as_bytes());
         let handler = stack.kept(&self.handlers).table().map_or(Val::NIL, |handlers| handlers.field(name));
         let Some(taken) = handler.parameters() else {
-            return Err(Code::NotFound.because(format!("script {} has no handler {}", self.script, event.name)));
+            let (script, handler) = (&self.script, handler_of(&event.name));
+            return Err(Code::NotFound.because(format!("script {script} has no handler {handler}")));
         };
         stack.push(handler);
         stack.push(parameters::own(stack, needs));

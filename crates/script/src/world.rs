@@ -222,11 +222,21 @@ fn timer(arguments: Arguments, context: &mut Context, repeats: bool) -> Called {
         return Err(arguments.refuse(Code::Limit, format_args!("ms must be at least {TIMER_PERIOD_MS_MIN}")));
     }
     let args = arguments.value(context, 3, "args")?;
+    let name = match arguments.stack.kind(4) {
+        Kind::Nil => name,
+        _ => {
+            let [id] = arguments.fields(4, "opts", ["id"])?;
+            id.map_or(Ok(name.clone()), |id| arguments.timer(&name, id, "opts.id"))?
+        }
+    };
     context.call(arguments.stack, Call::Timer { name, ms, repeats, args })
 }
 
 fn cancel(stack: Stack, context: &mut Context) -> Called {
-    context.call(stack, Call::Cancel { name: arguments(stack, "cancel", 1)?.name(1, "timer")? })
+    let arguments = arguments(stack, "cancel", 2)?;
+    let name = arguments.name(1, "timer")?;
+    let name = if stack.kind(2) == Kind::Nil { name } else { arguments.timer(&name, 2, "id")? };
+    context.call(stack, Call::Cancel { name })
 }
 
 fn lock(stack: Stack, context: &mut Context) -> Called {
@@ -281,8 +291,8 @@ pub fn push_library(stack: Stack) {
     define(stack, c"trade", trade);
     define(stack, c"watch", watch);
     define(stack, c"unwatch", unwatch);
-    define(stack, c"after", |stack: Stack, context: &mut Context| timer(arguments(stack, "after", 3)?, context, false));
-    define(stack, c"every", |stack: Stack, context: &mut Context| timer(arguments(stack, "every", 3)?, context, true));
+    define(stack, c"after", |stack: Stack, context: &mut Context| timer(arguments(stack, "after", 4)?, context, false));
+    define(stack, c"every", |stack: Stack, context: &mut Context| timer(arguments(stack, "every", 4)?, context, true));
     define(stack, c"cancel", cancel);
     define(stack, c"lock", lock);
     define(stack, c"sleep", sleep);

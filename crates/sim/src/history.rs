@@ -140,7 +140,7 @@ pub fn number_in(state: &Packed, field: &str) -> u64 {
 }
 
 pub fn view_of(row: &Row) -> ObjectView {
-    let Object { creator, script, state, items, version } = row.object.clone();
+    let Object { creator, script, state, items, version, .. } = row.object.clone();
     ObjectView { id: row.id.clone(), script, creator, state, items, version, age_ms: 0 }
 }
 

@@ -37,6 +37,7 @@ export type AvatarEvent = Event & { avatar: string }
 export type WatchEvent = Event & { view: View }
 
 export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boolean? }
+export type TimerOptions = { id: (string | number)? }
 export type Change = { set: State?, add: { [string]: number }?, if_version: number? }
 
 declare world: {
@@ -51,9 +52,9 @@ declare world: {
     trade: (trade: { with: string, give: Items?, take: Items? }, opts: { timeout_ms: number? }?) -> (),
     watch: (id: string, name: string, opts: { max_age_ms: number?, max_hz: number? }?) -> (),
     unwatch: (id: string) -> (),
-    after: (ms: number, name: string, args: any?) -> (),
-    every: (ms: number, name: string, args: any?) -> (),
-    cancel: (name: string) -> (),
+    after: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
+    every: (ms: number, name: string, args: any?, opts: TimerOptions?) -> (),
+    cancel: (name: string, id: (string | number)?) -> (),
     lock: (name: string) -> (),
     sleep: (ms: number) -> (),
     now: () -> number,

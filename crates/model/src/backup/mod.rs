@@ -113,6 +113,9 @@ pub struct Object {
     pub state: Packed,
     pub items: Items,
     pub version: u64,
+    /// None for 1.
+    #[serde(default)]
+    pub state_version: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ type Step = { [string]: any }
 type Note = { [string]: any }
 type Run = { self: Self, signature: number, notes: { Note } }
 
-local actor = {}
+local actor = { state_version = EDITION + 1 }
 
 local function field_of(tag: number): string
     return string.format("t-%05d", tag)
@@ -167,7 +167,8 @@ function actions.unwatch(run: Run, step: Step)
 end
 
 function actions.after(run: Run, step: Step)
-    world.after(step.ms, step.name, step.handler)
+    local name, id = table.unpack(string.split(step.name, "/"))
+    world.after(step.ms, name, step.handler, { id = id })
     mark(run, step.tag)
 end
 
@@ -178,7 +179,8 @@ function actions.every(run: Run, step: Step)
 end
 
 function actions.cancel(run: Run, step: Step)
-    world.cancel(step.name)
+    local name, id = table.unpack(string.split(step.name, "/"))
+    world.cancel(name, id)
     mark(run, step.tag)
 end
 
@@ -195,6 +197,7 @@ end
 
 local function run_handler(self: Self, event: Event): { Note }
     assert(self.state.is_ready, "an event ran before _init had succeeded")
+    assert(self.state._shape > EDITION, "an event ran before _upgrade had succeeded")
     local handler, began = event.args, world.now()
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
     local run: Run = { self = self, signature = math.random(99999) * 10 + EDITION, notes = {} }
@@ -222,8 +225,16 @@ function actor._init(self: Self)
     end
     world.sleep(5)
     write_diary(self, 0, 0)
-    self.state.is_ready = true
+    self.state.is_ready, self.state._shape = true, EDITION + 1
     assert(not fails, "not yet")
+end
+
+function actor._upgrade(self: Self, event: Event)
+    world.sleep(2)
+    if event.args.from ~= self.state._shape or event.args.to ~= EDITION + 1 then
+        self.state.wrong_upgrades = 1
+    end
+    self.state._shape = event.args.to
 end
 
 function actor._tick(self: Self, event: Event)

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, Principal, format_name, region_of, script_object_id};
 
 const NESTING: usize = 2;
-const TIMERS: [&str; 2] = ["_alarm", "_bell"];
+const TIMERS: [&str; 3] = ["_alarm", "_bell", "_bell/7"];
 
 #[derive(Clone, Copy)]
 enum RequestKind {

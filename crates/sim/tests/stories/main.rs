@@ -20,4 +20,5 @@ mod takeover;
 mod timers;
 mod trades;
 mod turns;
+mod upgrades;
 mod world;

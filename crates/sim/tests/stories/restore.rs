@@ -23,7 +23,7 @@ fn world(seed: u64, ids: &[&str]) -> Cluster {
 }
 
 /// Freezes and captures the shards one by one, with time passing between them.
-fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
+pub fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
     let (mut shards, mut captures) = (shard_addresses(cluster.map()), Vec::new());
     for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
         random.shuffle(&mut shards);
@@ -47,7 +47,7 @@ fn back_up(cluster: &mut Cluster, random: &mut Rng) -> Vec<Page> {
     pages
 }
 
-fn restore(pages: &[Page], random: &mut Rng) -> Cluster {
+pub fn restore(pages: &[Page], random: &mut Rng) -> Cluster {
     let mut cluster = Cluster::ready(Setup { seed: random.u64(..), ..Setup::new(7, 1) });
     cluster.restore(pages, random).unwrap();
     cluster
@@ -235,7 +235,14 @@ fn both_sides_of_every_transfer_keep_their_history_across_a_restore() {
 #[test]
 fn a_world_that_is_half_restored_cannot_be_backed_up() {
     let mut cluster = world(1, &[]);
-    let object = Object { creator: "cleo".into(), script: None, state: Packed::NIL, items: Items::NONE, version: 1 };
+    let object = Object {
+        creator: "cleo".into(),
+        script: None,
+        state: Packed::NIL,
+        items: Items::NONE,
+        version: 1,
+        state_version: None,
+    };
     ask(&mut cluster, &"half".into(), Backup::RestoreObject { object, is_dormant: true }).unwrap();
     for request in [Backup::Freeze { take: 1, ms: FREEZE_MS }, Backup::Capture { take: 1 }] {
         ask(&mut cluster, &"half".into(), request).unwrap();

@@ -1,5 +1,6 @@
 //! `_init` when it fails, and repeating timers when ticks are slow or owners change.
 
+use crate::restore::{back_up, restore};
 use crate::world::{World, world};
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, MS, Name, Packed, SECOND};
@@ -143,4 +144,48 @@ fn a_wall_clock_that_is_hours_ahead_brings_no_tick_forward() {
     cluster.run_for(SECOND);
     fail_over(&mut cluster, &id);
     assert_eq!(cluster.field(&id, "ticks"), json!({}));
+}
+
+#[test]
+fn an_object_keeps_ten_thousand_timers_apart_through_a_failover_and_a_backup() {
+    let source = "return {
+        set = function(_, event)
+            for id = event.args, event.args + 999 do world.after(60000 + id, '_ring', id, { id = id }) end
+        end,
+        swap = function() world.cancel('_ring', '1'); world.after(60000, '_ring', 0.5, { id = 'a/b' }) end,
+        one_more = function() world.after(1, '_ring', 0) end,
+        _ring = function(self, event) self.state.sum += event.args; self.state.name = event.name end,
+    }";
+    let mut cluster = world();
+    cluster.deploy("bells", source).unwrap();
+    cluster.create("a:bells", Some("bells"), json!({ "sum": 0 }), &[]).unwrap();
+    // The last ones replace the first.
+    for first in (1..10_000).step_by(1_000).chain([1]) {
+        cluster.event("a:bells", "set", json!(first)).unwrap();
+    }
+    assert_eq!(cluster.event("a:bells", "one_more", json!(null)).unwrap_err().code, Code::Limit);
+    cluster.event("a:bells", "swap", json!(null)).unwrap();
+    fail_over(&mut cluster, "a:bells");
+    let random = &mut fastrand::Rng::with_seed(1);
+    let restored = restore(&back_up(&mut cluster, random), random);
+    for mut cluster in [cluster, restored] {
+        cluster.run_for(80 * SECOND);
+        assert_eq!(
+            cluster.get("a:bells").unwrap().state.to_json(),
+            json!({ "sum": 50_005_000.0 - 0.5, "name": "_ring" })
+        );
+    }
+}
+
+#[test]
+fn an_objects_timers_hold_no_more_than_a_backup_can_carry() {
+    let mut cluster = world();
+    let source =
+        "return { set = function(_, event) world.after(1e6, 'set', string.rep('x', 60000), { id = event.args }) end }";
+    cluster.deploy("heavy", source).unwrap();
+    cluster.create("a:heavy", Some("heavy"), json!({}), &[]).unwrap();
+    let refused =
+        (0..100).find_map(|id| cluster.event("a:heavy", "set", json!(id)).err().map(|error| (id, error.code)));
+    assert_eq!(refused, Some((69, Code::Limit)));
+    cluster.event("a:heavy", "set", json!(0)).unwrap();
 }

@@ -161,6 +161,10 @@ pub enum Effect {
         id: Name,
         kind: u32,
     },
+    StateVersion {
+        id: Name,
+        version: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -250,11 +254,7 @@ impl Ledger {
     fn keep_beats(&mut self, lost_ms: i64) {
         let ids: Vec<Name> = self.plans.iter().filter(|(_, plans)| plans.repeats()).map(|(id, _)| id.clone()).collect();
         for id in ids {
-            self.plans
-                .get_mut(&id)
-                .into_iter()
-                .flat_map(|plans| &mut plans.timers)
-                .for_each(|it| it.keep_beat(lost_ms));
+            self.plans.get_mut(&id).into_iter().for_each(|plans| plans.timers.keep_beats(lost_ms));
         }
     }
 
@@ -300,9 +300,14 @@ impl Ledger {
                 self.resize(kind, old, new)?;
             }
             Effect::Rescript { id, kind } => self.change(&id)?.kind = kind,
+            Effect::StateVersion { id, version: 1 } => drop(self.state_versions.remove(&id)),
+            Effect::StateVersion { id, version } => self.state_versions.insert(id, version),
             Effect::Items { id, items } => self.change(&id)?.items = items,
             Effect::Delete { id } => {
                 let object = self.objects.remove(&id)?;
+                if !self.state_versions.is_empty() {
+                    self.state_versions.remove(&id);
+                }
                 let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
                 self.resize(object.kind, object_bytes(&object.state) + plans, 0)?;
             }
@@ -318,19 +323,13 @@ impl Ledger {
             Effect::ForgetScript(hash) => drop(self.scripts.remove(&hash)),
 
             Effect::Timer { id, timer } => {
-                let timers = &mut self.plans.get_or_insert_with(&id, Plans::default).timers;
-                let (mut old, new) = (0, timer_bytes(&timer.args));
-                if let Some(set) = timers.iter_mut().find(|set| set.name == timer.name) {
-                    old = timer_bytes(&set.args);
-                    *set = timer;
-                } else {
-                    timers.reserve_exact(1);
-                    timers.push(timer);
-                }
+                let (timers, new) =
+                    (&mut self.plans.get_or_insert_with(&id, Plans::default).timers, timer_bytes(&timer.args));
+                let old = timers.insert(timer).map_or(0, |old| timer_bytes(&old.args));
                 self.resize_plans(&id, old, new)?;
             }
             Effect::KeepBeats { lost_ms } => self.keep_beats(lost_ms),
-            Effect::Cancel { id, name } => self.unplan(&id, |plans| plans.timers.retain(|set| set.name != name))?,
+            Effect::Cancel { id, name } => self.unplan(&id, |plans| drop(plans.timers.remove(&name)))?,
             Effect::Watch { id, watch } => {
                 let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;
                 let old = watches.extract_if(.., |set| set.target == watch.target).count();

@@ -12,10 +12,12 @@ mod splices;
 mod split;
 #[cfg(test)]
 mod tests;
+mod timer_set;
 
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes, split_in};
 pub use records::*;
 pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};
+pub use timer_set::TimerSet;
 
 use crate::table::Table;
 use crate::{Contents, Letter, TradeId, View};
@@ -27,8 +29,10 @@ use serde::{Deserialize, Serialize};
 use splices::Splices;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
-/// The first byte of every snapshot.
+/// The first byte of the snapshots of 0.1.0, which end before `state_versions`.
 pub const FORMAT: u8 = 1;
+/// And of today's.
+const WITH_STATE_VERSIONS: u8 = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -56,6 +60,8 @@ pub struct Ledger {
     pub(crate) keys: Table<u128, SavedKey>,
     pub(crate) key_use: Map<u64, KeyUse>,
     pub(crate) history: History,
+    /// The `state_version` that each object has reached, unless that is 1.
+    state_versions: Table<Name, u32>,
     #[serde(skip)]
     sizes: Map<Name, usize>,
 }
@@ -78,6 +84,10 @@ impl Row<'_> {
 impl Ledger {
     pub(crate) fn new(shard: ShardId, first_slot: Slot, last_slot: Slot) -> Ledger {
         Ledger { shard, first_slot, last_slot, ..Ledger::default() }
+    }
+
+    pub(crate) fn state_version_of(&self, id: &Name) -> u32 {
+        self.state_versions.get(id).copied().unwrap_or(1)
     }
 
     pub(crate) fn has_slot(&self, slot: Slot) -> bool {
@@ -139,12 +149,17 @@ impl lanternfall_log::Machine for Box<Ledger> {
     fn encode(&self) -> Vec<u8> {
         // Room that is never written takes no memory, whereas a buffer that doubles takes three times its size.
         let mut bytes = Vec::with_capacity(self.sizes.values().sum::<usize>() + self.history.bytes());
-        wire::put(&mut bytes, &(FORMAT, self));
+        wire::put(&mut bytes, &(WITH_STATE_VERSIONS, self));
         bytes
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let mut ledger: Self = wire::decode(check_format(bytes, FORMAT..=FORMAT)?).map_err(io::Error::other)?;
+        let decoded = match bytes {
+            [WITH_STATE_VERSIONS, ledger @ ..] => wire::decode(ledger),
+            // An empty table is one zero.
+            _ => wire::decode(&[check_format(bytes, FORMAT..=FORMAT)?, &[0]].concat()),
+        };
+        let mut ledger: Self = decoded.map_err(io::Error::other)?;
         ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))
     }
 

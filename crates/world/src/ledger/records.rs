@@ -49,7 +49,7 @@ pub struct Binding {
 /// An object's timers and watches.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plans {
-    pub timers: Vec<Timer>,
+    pub timers: super::TimerSet,
     pub watches: Vec<Watch>,
 }
 
@@ -60,7 +60,7 @@ impl Plans {
 
     #[inline]
     pub fn touch(&self) -> u64 {
-        self.timers.first().map_or(0, |timer| timer.due_ms ^ timer.name.len() as u64 ^ timer.args.touch())
+        self.timers.iter().next().map_or(0, |timer| timer.due_ms ^ timer.name.len() as u64 ^ timer.args.touch())
     }
 }
 
@@ -91,6 +91,13 @@ impl Timer {
 
 /// The timer that runs `_init`. No script can use the name.
 pub const INIT_TIMER: Name = Name::new_static("");
+/// The same for `_upgrade`.
+pub const UPGRADE_TIMER: Name = Name::new_static("/");
+
+/// Whether an object takes no events while it has this timer.
+pub fn is_start_timer(name: &Name) -> bool {
+    *name == INIT_TIMER || *name == UPGRADE_TIMER
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Watch {

@@ -16,7 +16,7 @@ pub fn timer_bytes(args: &Packed) -> usize {
 
 impl Plans {
     pub(super) fn bytes(&self) -> usize {
-        self.timers.iter().map(|timer| timer_bytes(&timer.args)).sum::<usize>() + self.watches.len() * WATCH_BYTES
+        self.timers.len() * timer_bytes(&Packed::NIL) + self.timers.args_bytes() + self.watches.len() * WATCH_BYTES
     }
 }
 

@@ -6,7 +6,7 @@ use super::scripts::{CURRENT, PREVIOUS, stored};
 use crate::Letter;
 use crate::directory::MAP_ID;
 use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, SavedSession};
-use crate::ledger::{Timer, Verdict, Watch, outcome_bytes};
+use crate::ledger::{Timer, Verdict, Watch, is_start_timer, outcome_bytes};
 use crate::table::{Key, PARTS, Table};
 use lanternfall_model::backup::{self, Answer, Body, LetterId, Page, Row};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -37,8 +37,8 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
         }
     }
     let is_dormant = |row: &&Row| {
-        let mut timers = ledger.plans.get(&row.id).into_iter().flat_map(|plans| &plans.timers);
-        timers.any(|timer| timer.name == INIT_TIMER && timer.due_ms == DORMANT_UNTIL_MS)
+        let timer = ledger.plans.get(&row.id).and_then(|plans| plans.timers.get(&INIT_TIMER));
+        timer.is_some_and(|timer| timer.due_ms == DORMANT_UNTIL_MS)
     };
     match export.page.rows.iter().find(is_dormant) {
         Some(row) => Err(Code::Invalid.because(format!("a restore has not finished with {}", row.id))),
@@ -98,14 +98,14 @@ impl Export<'_> {
             }));
         }
         let timer = |Timer { name, due_ms, every_ms, args, .. }| {
-            page.bytes += 64 + args.bytes().len();
+            page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();
             backup::Timer { name, in_ms: u64::saturating_sub(due_ms, ledger.clock_ms), every_ms, args }
         };
         let watch =
             |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch { target, handler, max_age_ms, gap_ms };
         let plans = ledger.plans.get(id).cloned().map(|plans| backup::Plans {
-            awaits_init: plans.timers.iter().any(|timer| timer.name == INIT_TIMER),
-            timers: plans.timers.into_iter().filter(|timer| timer.name != INIT_TIMER).map(timer).collect(),
+            awaits_init: plans.timers.get(&INIT_TIMER).is_some(),
+            timers: plans.timers.iter().filter(|timer| !is_start_timer(&timer.name)).cloned().map(timer).collect(),
             watches: plans.watches.into_iter().map(watch).collect(),
         });
         let hold =
@@ -118,6 +118,7 @@ impl Export<'_> {
                 state: object.state.clone(),
                 items: object.items.clone(),
                 version: object.version,
+                state_version: Some(ledger.state_version_of(id)).filter(|version| *version > 1),
             },
             plans,
             holds: ledger.holds_on(id).iter().cloned().map(hold).collect(),

@@ -118,12 +118,18 @@ impl Owner {
             // For the search in `is_behind_parked`.
             self.queues.charge(8 * self.queues.parked[&job.object].len());
         }
-        let object = self.store.objects.get(&job.object);
+        let mut object = self.store.objects.get(&job.object);
+        if let (Some(found), Op::Event { .. }) = (object, &job.op)
+            && self.is_behind_script(&job.object, found.kind)
+        {
+            self.plan_upgrade(&job.object, cx);
+            object = self.store.objects.get(&job.object);
+        }
         if self.queues.is_parked(&job.object)
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
         {
             if matches!(job.op, Op::Event { .. }) {
-                self.hurry_init(&job.object, cx);
+                self.hurry_start(&job.object, cx);
             }
             self.park_request(&job.object.clone(), job, cx);
             return (None, 0);
@@ -309,6 +315,9 @@ impl Owner {
         let (state, items) = (Packed::EMPTY_MAP.patched(&create.state), Items::NONE.plus(&create.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
         let version = self.store.revision;
+        if self.scripts.kinds[kind as usize].state_version > 1 {
+            self.set_state_version(id, self.scripts.kinds[kind as usize].state_version, cx);
+        }
         let script = &self.scripts.kinds[kind as usize].script;
         if create.script.is_some() && script.as_ref().is_none_or(|script| script.has_handler("_init")) {
             self.plan_init(id, cx);

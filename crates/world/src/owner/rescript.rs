@@ -4,7 +4,7 @@ use super::Owner;
 use super::queue::{Job, Work};
 use super::scripts::no_such_script;
 use crate::context::Context;
-use crate::ledger::{Effect, INIT_TIMER};
+use crate::ledger::Effect;
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Packed, format_name};
 
@@ -33,7 +33,7 @@ impl Owner {
     }
 
     fn check_script_change(&self, id: &Name, creator: &Name, script: &Name) -> Result<(), Error> {
-        if self.queues.is_parked(id) && self.timer(id, &INIT_TIMER).is_none() {
+        if self.queues.is_parked(id) && self.start_timer(id).is_none() {
             return Err(Code::Conflict.because(format!("{id} is still starting; try again when its _init has ended")));
         }
         self.check_creation(creator, &Some(script.clone()), &Packed::NIL, (0, 0))

@@ -14,7 +14,9 @@ use crate::ledger::{FORMAT, TurnRecord, Watch};
 use bytes::Bytes;
 use lanternfall_model::backup::{self, Backup};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Items, Name, Packed, Set, Slot, check_id, check_name, limits, slot_of, wire};
+use lanternfall_model::{
+    Code, Error, Items, Name, Packed, Set, Slot, check_id, check_name, handler_of, limits, slot_of, wire,
+};
 use lanternfall_script::{Invocation, Script};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -88,7 +90,8 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
             let is_period = |ms| (limits::TIMER_PERIOD_MS_MIN..=limits::COUNT_END).contains(&ms);
             let is_sound = timer.every_ms.is_none_or(is_period) && timer.in_ms <= limits::COUNT_END;
             require(is_sound, "a timer's time is out of range")?;
-            check_name("handler", &timer.name).and(timer.args.check("a timer's args"))
+            require(timer.name.len() <= limits::NAME_BYTES + 1 + limits::ID_BYTES, "a timer's id is too long")?;
+            check_name("handler", handler_of(&timer.name)).and(timer.args.check("a timer's args"))
         }
         Backup::Start { watches, .. } => {
             require(watches.len() <= limits::WATCHES_PER_OBJECT, "there are too many watches")?;
@@ -185,6 +188,7 @@ impl Owner {
         let kind = self.kind(&object.creator, &object.script, cx);
         let (state, items) = (Packed::EMPTY_MAP.patched(&object.state), Items::NONE.plus(&object.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
+        self.set_state_version(id, object.state_version.unwrap_or(1), cx);
         if is_dormant {
             let (due_ms, args) = (DORMANT_UNTIL_MS, Packed::NIL);
             self.set_timer(id, Timer { name: INIT_TIMER, due_ms, every_ms: None, args, alarm_lead_ms: 0 }, cx);

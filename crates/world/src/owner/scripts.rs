@@ -9,7 +9,7 @@
 use super::queue::{Caller, Job, Work};
 use super::{Owner, access};
 use crate::context::Context;
-use crate::ledger::{Binding, Delta, Effect, INIT_TIMER, Kind};
+use crate::ledger::{Binding, Delta, Effect, Kind, is_start_timer};
 use crate::replica::{Need, Part};
 use crate::{Output, Pace};
 use lanternfall_model::backup::Backup;
@@ -36,6 +36,8 @@ pub struct KindInUse {
     pub queue: usize,
     pub usage: usize,
     pub script: Option<Arc<Script>>,
+    /// The script's, which every event must look at.
+    pub state_version: u32,
 }
 
 /// A search for a script that the shard does not have.
@@ -133,10 +135,12 @@ impl Owner {
         let Kind { creator, script, code } = &self.store.kinds[position as usize];
         let queue = self.queues.of_creator(creator);
         self.queues.all[queue].kinds += 1;
+        let bound = code.and_then(|code| self.store.scripts.get(&code.hash).cloned());
         self.scripts.kinds.push(KindInUse {
             queue,
             usage: script.as_ref().map_or(usize::MAX, |script| cx.usage.position(creator, script)),
-            script: code.and_then(|code| self.store.scripts.get(&code.hash).cloned()),
+            state_version: bound.as_ref().map_or(1, |script| script.state_version()),
+            script: bound,
         });
         self.scripts.positions.insert((creator.clone(), script.clone()), position);
         for (id, _) in script.iter().flat_map(|script| homes(creator, script)) {
@@ -193,7 +197,8 @@ impl Owner {
         self.keep_script(&script, cx);
         self.scripts.may_have_unused |= kind.code.replace(Binding { hash: script.hash, rank }).is_some();
         self.record(Effect::Kind { position, kind: Box::new(kind) }, cx);
-        self.scripts.kinds[position as usize].script = Some(script);
+        let in_use = &mut self.scripts.kinds[position as usize];
+        (in_use.state_version, in_use.script) = (script.state_version(), Some(script));
     }
 
     /// Logs the code, unless the shard has it. It stays while a kind or a handler uses it.
@@ -297,7 +302,7 @@ impl Owner {
             self.fail_work(work, error.clone(), cx);
         }
         self.unpark(id, creator, cx.link.now);
-        if self.timer(id, &INIT_TIMER).is_some() {
+        if self.start_timer(id).is_some() {
             self.queues.park(id);
         }
     }
@@ -309,8 +314,8 @@ impl Owner {
                 if let Some(kind) = self.store.objects.get(&object).map(|object| object.kind) {
                     self.log_line(kind, &object, true, error.to_string(), cx);
                 }
-                match name == INIT_TIMER {
-                    true => self.init_failed(&object, &error, cx),
+                match is_start_timer(&name) {
+                    true => self.start_failed(&object, name, &error, cx),
                     false => self.cancel_timer(&object, &name, cx),
                 }
             }

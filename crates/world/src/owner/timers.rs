@@ -5,7 +5,7 @@ use super::handlers::Handler;
 use super::init::Retries;
 use super::queue::Work;
 use crate::context::Context;
-use crate::ledger::{Effect, INIT_TIMER, Start, Timer};
+use crate::ledger::{Effect, Start, Timer, is_start_timer};
 use lanternfall_model::{Error, Map, Name};
 use lanternfall_script::Invocation;
 use std::collections::{BTreeSet, hash_map::Entry};
@@ -62,13 +62,13 @@ impl Owner {
             plans.timers.iter().map(|timer| (timer.alarm_ms(), id.clone(), timer.name.clone()))
         });
         self.timers.alarms = timers.collect();
-        for (_, id, _) in self.timers.alarms.iter().filter(|(_, _, name)| *name == INIT_TIMER) {
+        for (_, id, _) in self.timers.alarms.iter().filter(|(_, _, name)| is_start_timer(name)) {
             self.queues.park(id);
         }
     }
 
     pub(super) fn timer(&self, id: &Name, name: &Name) -> Option<&Timer> {
-        self.store.plans.get(id)?.timers.iter().find(|timer| timer.name == *name)
+        self.store.plans.get(id)?.timers.get(name)
     }
 
     /// Says whether there is such a timer.
@@ -100,7 +100,7 @@ impl Owner {
     pub(super) fn drop_timers(&mut self, id: &Name) {
         self.timers.retries.forget(id);
         self.handlers.firings.forget(id);
-        for timer in self.store.plans.get(id).iter().flat_map(|plans| &plans.timers) {
+        for timer in self.store.plans.get(id).iter().flat_map(|plans| plans.timers.iter()) {
             self.timers.alarms.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
         }
     }
@@ -133,8 +133,9 @@ impl Owner {
         if !self.is_turn_of(kind) {
             return None;
         }
-        let is_init = name == INIT_TIMER;
-        if !is_init && self.queues.is_parked(&id) {
+        let is_init = is_start_timer(&name);
+        if !is_init && (self.queues.is_parked(&id) || self.is_behind_script(&id, kind)) {
+            self.plan_upgrade(&id, cx);
             self.queues.park(&id).push(Work::Timer { object: id.clone(), name, due_ms });
             return None;
         }
@@ -154,12 +155,8 @@ impl Owner {
             }
             None => self.cancel_timer(&id, &name, cx),
         }
-        if is_init && !script.has_handler("_init") {
-            self.init_succeeded(&id, cx);
-            return None;
-        }
-        let name = if is_init { Name::new_static("_init") } else { name };
-        let event = Invocation { object: id, name, args: timer.args, ..Invocation::default() };
+        let (name, args) = if is_init { self.begin_start(&id, &name, &script, cx)? } else { (name, timer.args) };
+        let event = Invocation { object: id, name, args, ..Invocation::default() };
         let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init };
         self.timer_began(&start);
         Some(Handler::new(start, script, true))
@@ -180,10 +177,7 @@ impl Owner {
         if let Some(timer) = timer_of(start) {
             self.let_next_tick_go(timer);
         } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
-            match error {
-                None => self.init_succeeded(&start.event.object, cx),
-                Some(error) => self.init_failed(&start.event.object, error, cx),
-            }
+            self.end_start(&start.event, error, cx);
         }
     }
 

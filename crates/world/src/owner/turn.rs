@@ -8,10 +8,10 @@ use super::gate::Gated;
 use super::handlers::Handler;
 use super::recall::{Asked, Recall};
 use crate::context::Context;
-use crate::ledger::{Awaited, Progress, Start, Timer, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
+use crate::ledger::{Awaited, Progress, Start, Timer, TimerSet, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
+use lanternfall_model::{Code, Error, Items, Map, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call, Host, Invocation, Query, Script, Ticket};
 
 pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
@@ -248,24 +248,43 @@ impl TurnHost<'_> {
         Ok(())
     }
 
-    /// How many timers or watches the object will have, if the turn sets `name` too.
-    fn planned(&self, is_timer: bool, name: &Name) -> usize {
+    /// Whether the object stays within `most` timers or watches, if the turn sets `name` too.
+    fn has_room_to_plan(&mut self, is_timer: bool, name: &Name, most: usize) -> bool {
         let plans = self.owner.store.plans.get(&self.start.event.object);
         let kept = plans.map_or(0, |plans| if is_timer { plans.timers.len() } else { plans.watches.len() });
-        if kept + self.actions.calls.len() < limits::TIMERS_PER_OBJECT.min(limits::WATCHES_PER_OBJECT) {
-            return 0;
+        if kept + self.actions.calls.len() < most {
+            return true;
         }
-        let timers = plans.iter().filter(|_| is_timer).flat_map(|plans| &plans.timers).map(|timer| &timer.name);
-        let watches = plans.iter().filter(|_| !is_timer).flat_map(|plans| &plans.watches).map(|watch| &watch.target);
-        let mut names: lanternfall_model::Set<&Name> = timers.chain(watches).collect();
+        self.actions.cost += 100 * self.actions.calls.len() as u64;
+        let mut will_be_set = Map::default();
         for (_, call) in &self.actions.calls {
             match (call, is_timer) {
-                (Call::Timer { name, .. }, true) | (Call::Watch { id: name, .. }, false) => names.insert(name),
-                (Call::Cancel { name }, true) | (Call::Unwatch { id: name }, false) => names.remove(name),
-                _ => false,
+                (Call::Timer { name, .. }, true) | (Call::Watch { id: name, .. }, false) => {
+                    will_be_set.insert(name, true)
+                }
+                (Call::Cancel { name }, true) | (Call::Unwatch { id: name }, false) => will_be_set.insert(name, false),
+                _ => None,
             };
         }
-        names.len() + usize::from(!names.contains(name))
+        will_be_set.insert(name, true);
+        let is_kept = |name: &Name| match is_timer {
+            true => plans.is_some_and(|plans| plans.timers.get(name).is_some()),
+            false => plans.is_some_and(|plans| plans.watches.iter().any(|watch| watch.target == *name)),
+        };
+        let counted = |count, (name, is_set)| count + usize::from(is_set) - usize::from(is_kept(name));
+        will_be_set.into_iter().fold(kept, counted) <= most
+    }
+
+    fn check_timer(&mut self, name: &Name, args: &Packed) -> Result<(), Error> {
+        let (most, most_bytes) = (limits::TIMERS_PER_OBJECT, limits::TIMER_ARGS_BYTES_PER_OBJECT);
+        limit(self.has_room_to_plan(true, name, most), || format!("an object may have {most} timers"))?;
+        let timers = self.owner.store.plans.get(&self.start.event.object).map(|plans| &plans.timers);
+        let old = timers.and_then(|timers| timers.get(name)).map(|timer| &timer.args);
+        let others = timers.map_or(0, TimerSet::args_bytes) - old.map_or(0, |old| old.bytes().len());
+        let is_within = others + args.bytes().len() <= most_bytes;
+        limit(is_within, || format!("an object's timers may have {most_bytes} bytes of arguments"))?;
+        let growth = timer_bytes(args).saturating_sub(old.map_or(0, timer_bytes));
+        if self.creator() == OPERATOR { Ok(()) } else { self.grow(growth) }
     }
 
     fn grow(&mut self, bytes: usize) -> Result<(), Error> {
@@ -294,19 +313,14 @@ impl TurnHost<'_> {
             }
             Call::Trade { with, give, take, .. } => self.check_trade(with, give, take).map(|()| 0)?,
             Call::Timer { name, ms, repeats, args } => {
-                let (most, least) = (limits::TIMERS_PER_OBJECT, limits::TIMER_PERIOD_MS_MIN);
-                limit(self.planned(true, name) <= most, || format!("an object may have {most} timers"))?;
+                let least = limits::TIMER_PERIOD_MS_MIN;
                 limit(!repeats || *ms >= least, || format!("world.every needs at least {least} ms"))?;
-                if creator != OPERATOR {
-                    let old = self.owner.timer(own, name).map_or(0, |timer| timer_bytes(&timer.args));
-                    self.grow(timer_bytes(args).saturating_sub(old))?;
-                }
-                args.bytes().len()
+                self.check_timer(name, args).map(|()| args.bytes().len())?
             }
             Call::Watch { id, max_age_ms, .. } => {
                 self.owner.check_watch(self.start.kind, id, *max_age_ms)?;
                 let most = limits::WATCHES_PER_OBJECT;
-                limit(self.planned(false, id) <= most, || format!("an object may have {most} watches"))?;
+                limit(self.has_room_to_plan(false, id, most), || format!("an object may have {most} watches"))?;
                 self.grow(WATCH_BYTES).map(|()| 0)?
             }
             Call::Emit { data, .. } => data.bytes().len(),

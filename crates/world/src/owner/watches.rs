@@ -299,7 +299,9 @@ impl Owner {
         if self.queues.serving != Some(watcher.queue) {
             return None;
         }
-        if self.queues.is_parked(&id) {
+        let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
+        if self.queues.is_parked(&id) || self.is_behind_script(&id, kind) {
+            self.plan_upgrade(&id, cx);
             self.queues.park(&id).push(Work::Watch { object: id.clone(), target });
             return None;
         }
@@ -307,7 +309,6 @@ impl Owner {
             self.watches.paced.insert((watcher.not_before_ms, id, target));
             return None;
         }
-        let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
         let seen = self.look_for_watch(&id, &target, groups[at].max_age_ms, kind, cx);
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");

@@ -201,7 +201,8 @@ mod tests {
         let file = NamedTempFile::new().unwrap();
         let mut writer = Writer::create(file.path()).unwrap();
         let (state, items) = (Packed::map([("n", Packed::number(1.5))]), Items::of([("coins", 7)]));
-        let contents = backup::Object { creator: "alice".into(), script: None, state, items, version: 3 };
+        let contents =
+            backup::Object { creator: "alice".into(), script: None, state, items, version: 3, state_version: None };
         writer
             .write(&Line::LanternfallBackup { format: FORMAT, unix_ms: 1, revoked_tokens: vec![2], tokens: vec![] })
             .unwrap();

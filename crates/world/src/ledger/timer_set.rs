@@ -1,0 +1,120 @@
+//! One object's timers, in order of name.
+
+use super::Timer;
+use lanternfall_model::Name;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
+
+const FEW: usize = 8;
+
+/// Most objects have one timer, and a tree would take ten times its memory. A list of thousands would be slow to change.
+#[derive(Clone)]
+pub enum TimerSet {
+    Few(Vec<Timer>),
+    Many(Box<Many>),
+}
+
+#[derive(Clone, Default)]
+pub struct Many {
+    by_name: BTreeMap<Name, Timer>,
+    args_bytes: usize,
+}
+
+fn args_bytes(timer: &Timer) -> usize {
+    timer.args.bytes().len()
+}
+
+impl Default for TimerSet {
+    fn default() -> TimerSet {
+        TimerSet::Few(Vec::new())
+    }
+}
+
+impl TimerSet {
+    pub fn len(&self) -> usize {
+        match self {
+            TimerSet::Few(few) => few.len(),
+            TimerSet::Many(many) => many.by_name.len(),
+        }
+    }
+
+    pub fn args_bytes(&self) -> usize {
+        match self {
+            TimerSet::Few(few) => few.iter().map(args_bytes).sum(),
+            TimerSet::Many(many) => many.args_bytes,
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, name: &Name) -> Option<&Timer> {
+        match self {
+            TimerSet::Few(few) => few.iter().find(|timer| timer.name == *name),
+            TimerSet::Many(many) => many.by_name.get(name),
+        }
+    }
+
+    /// Returns the timer that it replaces.
+    #[inline]
+    pub fn insert(&mut self, timer: Timer) -> Option<Timer> {
+        match self {
+            TimerSet::Few(few) if let Some(at) = few.iter().position(|set| set.name == timer.name) => {
+                Some(std::mem::replace(&mut few[at], timer))
+            }
+            TimerSet::Few(few) if few.len() < FEW => {
+                few.reserve_exact(1);
+                few.insert(few.partition_point(|set| set.name < timer.name), timer);
+                None
+            }
+            TimerSet::Few(few) => {
+                let all = std::mem::take(few).into_iter().chain([timer]);
+                *self = TimerSet::Many(Box::default());
+                all.for_each(|timer| _ = self.insert(timer));
+                None
+            }
+            TimerSet::Many(many) => {
+                many.args_bytes += args_bytes(&timer);
+                many.by_name.insert(timer.name.clone(), timer).inspect(|old| many.args_bytes -= args_bytes(old))
+            }
+        }
+    }
+
+    pub fn remove(&mut self, name: &Name) -> Option<Timer> {
+        match self {
+            TimerSet::Few(few) => few.iter().position(|timer| timer.name == *name).map(|at| few.remove(at)),
+            TimerSet::Many(many) => many.by_name.remove(name).inspect(|old| many.args_bytes -= args_bytes(old)),
+        }
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = &Timer> {
+        let (few, many) = match self {
+            TimerSet::Few(few) => (&few[..], None),
+            TimerSet::Many(many) => (&[][..], Some(many.by_name.values())),
+        };
+        few.iter().chain(many.into_iter().flatten())
+    }
+
+    pub fn keep_beats(&mut self, lost_ms: i64) {
+        match self {
+            TimerSet::Few(few) => few.iter_mut().for_each(|timer| timer.keep_beat(lost_ms)),
+            TimerSet::Many(many) => many.by_name.values_mut().for_each(|timer| timer.keep_beat(lost_ms)),
+        }
+    }
+}
+
+impl Serialize for TimerSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            TimerSet::Few(few) => serializer.collect_seq(few),
+            TimerSet::Many(many) => serializer.collect_seq(many.by_name.values()),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TimerSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<TimerSet, D::Error> {
+        let mut set = TimerSet::default();
+        Vec::deserialize(deserializer)?.into_iter().for_each(|timer| _ = set.insert(timer));
+        Ok(set)
+    }
+}

@@ -1,0 +1,13 @@
+test("a locker from the first version can be shared by its owner", function()
+    sim.deploy("locker", "return {}")
+    sim.spawn("gym:locker", { script = "locker", state = { owner = "ada" } })
+    sim.deploy("locker")
+    expect(sim.send("gym:locker", "share", { avatar = "cy", args = "cy" }), false)
+    expect(sim.send("gym:locker", "share", { avatar = "ada", args = "bo" }), true)
+    expect(sim.get("gym:locker").state, { owners = { ada = true, bo = true } })
+end)
+
+test("a new locker needs no upgrade", function()
+    sim.spawn("gym:locker", { script = "locker", state = { owners = { ada = true } } })
+    expect(sim.send("gym:locker", "share", { avatar = "ada", args = "bo" }), true)
+end)
