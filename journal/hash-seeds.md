@@ -26,9 +26,11 @@ Nothing stored holds a hash of this kind, since snapshots list entries and loadi
 | Seed Luau's hash | It needs a fork. Luau's own flag for a salted table salts the finished 32-bit hash, and strings with equal hashes are easy to make: four stages of three-letter blocks gave 88,128. |
 | Read the clock more often while decoding | A reading counts for 1.5 ms at most, so that a paused process fails no script. Long chains would still be undercharged, and the simulator has no clock. |
 | Refuse a string whose chain is long | VMs are shared, so one creator could fill the bucket of another's key and shut it out. |
-| Charge for the chain that each string and key met | Chosen. Chains of 16 or fewer are free, so honest work costs what it did. |
+| Charge for the chain that each string and key met | Chosen. Chains of 16 or fewer are free, so honest work is charged what it was. |
 
-The same two attacks now end with `limit`, and the longest turn was 5.2 ms, in a development build.
+The same two attacks now end with `limit`, and the longest turn was 5.2 ms, in a development build. Looking at the chains
+costs 0.4% more instructions for a purchase and 4% for ten reads (14,424 to 14,485, and 47,768 to 49,696, in the engine alone
+and without LTO).
 
 The kind had three more members. `string.split` makes all its pieces in one step, and so does a loop's sorted copy of
 its keys. And Luau makes all of a script's constants as it loads, on every node and with no meter, so those are tried at deploy.

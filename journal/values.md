@@ -46,3 +46,10 @@ Backups hold state as JSON, so a vector needs a form that comes back as a vector
 a list. The form is `{"$vector": [x, y, z]}`. At first scripts were forbidden to make a table that looks like that, but a
 state can be brought to that shape a field at a time, and one creator could then have made a whole backup fail to restore.
 Such a table is now escaped with another `$`.
+
+## A view's creator
+
+Suspended handlers hold views in the log, in a record with no spare field. The creator is therefore saved after the id,
+in the same string, and a view from before has none. A fifth field takes a view's table from four nodes to eight, which costs 110
+instructions for each view: 7,934 to 8,044 for one read, and 49,696 to 50,791 for ten. Making the field only for scripts that
+mention it would have saved that, but `return view` would then depend on what else the script says.

@@ -27,6 +27,9 @@ fn is_too_large(number: &str) -> bool {
 
 /// The rule inside scripts, which may compute with floats of any size: such a number must print as it was written.
 pub fn loses_digits(number: &str) -> bool {
+    if let Some(whole) = number.strip_prefix("0x").and_then(|digits| u64::from_str_radix(digits, 16).ok()) {
+        return whole as f64 as u128 != u128::from(whole);
+    }
     let digits = number.trim_start_matches(['-', '+', '0']).split('.').next().unwrap_or_default();
     is_too_large(number) && digits.parse::<f64>().is_ok_and(|held| held.is_finite() && held.to_string() != digits)
 }

@@ -144,8 +144,14 @@ impl Loaded {
                 Err(error) => Ok((mlua::Value::Nil, values::from_json(lua, &serde_json::json!(error))?)),
             }
         })?;
+        let beside = source.path.clone();
+        let load = lua.create_function(move |lua, name: String| {
+            let module = Source::read(&beside.with_file_name(format!("{name}.luau")));
+            let module = module.map_err(|cause| mlua::Error::runtime(format!("{cause:#}")))?;
+            lua.load(module.text).set_name(format!("={name}")).into_function()
+        })?;
         let (tests, run): (Table, Function) =
-            lua.load(include_str!("test_prelude.luau")).set_name("=sim").call(step)?;
+            lua.load(include_str!("test_prelude.luau")).set_name("=sim").call((step, load))?;
         let file = source.path.display();
         lua.load(&source.text)
             .set_name(format!("={CHUNK}"))

@@ -1,6 +1,7 @@
 -- The globals of a test file. `step` does one thing in the simulated world, and returns `value, error`.
+-- `load_module` compiles a file beside the test.
 --# selene: allow(global_usage)
-local step: (call: { [string]: any }) -> (any, any) = ...
+local step: (call: { [string]: any }) -> (any, any), load_module: (name: string) -> () -> any = ...
 
 local tests: { { name: string, body: () -> ...any } } = {}
 
@@ -89,6 +90,16 @@ function _G.print(...: any)
         parts[index] = if type(value) == "string" then value else show(value)
     end
     ask("print", { text = table.concat(parts, "\t") })
+end
+
+local modules: { [string]: any } = {}
+function _G.require(path: string): any
+    assert(string.sub(path, 1, 2) == "./", 'write require("./name")')
+    local name = string.sub(path, 3)
+    if modules[name] == nil then
+        modules[name] = load_module(name)()
+    end
+    return modules[name]
 end
 
 local sim: { [string]: (...any) -> any } = {}

@@ -60,6 +60,7 @@ fn a_fault_in_a_module_is_refused_with_its_place() {
         ("\nreturn require('./gone')", "m:2: cannot require ./gone: it is missing"),
         ("return require('./m')", "m:1: cannot require ./m: modules may not require each other in a circle"),
         ("return require('./../up')", "m:1: module name"),
+        ("return 0x0110_0001_0000_0001", "m:1: 0x0110_0001_0000_0001 is beyond 2^53"),
         ("\nreturn 76561198000000001", "m:2: 76561198000000001 is beyond 2^53"),
     ] {
         assert_error(bundle(source, &[("m", module)]).and_then(|it| compile("s", &it)), Code::Invalid, part);
