@@ -79,7 +79,8 @@ impl<K: Key, V: Clone> Part<K, V> {
 
     #[inline]
     fn writable(&mut self, hash: u64, key: &K, hasher: &Seeded, credit: &mut usize) -> Writable<'_, K, V> {
-        if Arc::strong_count(&self.base) > 1 {
+        // New parts share one empty table, and copying that must earn no credit.
+        if Arc::strong_count(&self.base) > 1 && !self.base.is_empty() {
             *credit += COPIES_PER_WRITE;
             match credit.checked_sub(self.base.len()) {
                 Some(left) => *credit = left,
