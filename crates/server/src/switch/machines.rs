@@ -4,7 +4,7 @@ use super::turns::Context;
 use super::{Config, distance::Distance};
 use crate::net::{Pool, Stream, TRUSTED_FRAME_BYTES};
 use lanternfall_client::transport::{HELLO_BYTES, Hello, Welcome, decode_opening, encode_opening, server_name};
-use lanternfall_grid::{LinkId, Opening, StationId, Switch};
+use lanternfall_grid::{LinkId, Opening, StationId, Switch, machine_id};
 use lanternfall_model::{Code, Error, MS, Map, Micros, SECOND};
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -13,9 +13,11 @@ use std::{io, mem, os::fd::OwnedFd, thread};
 /// Shorter than TCP's own first retry, so that a healed path is found sooner.
 const CONNECT_TIME_MAX: Micros = 500 * MS;
 const WELCOME_TIME_MAX: Micros = 3 * SECOND;
+/// The reason why a dead machine cannot be reached may change at every attempt.
+const COMPLAINT_INTERVAL: Micros = 5 * SECOND;
 const LOOKUP_INTERVAL: Micros = 2 * SECOND;
 
-/// What is known of a machine that has been dialled.
+/// What is known of a machine that has been dialled or has called.
 #[derive(Default)]
 struct Peer {
     address: String,
@@ -25,6 +27,7 @@ struct Peer {
     /// Since a link last opened.
     failures: usize,
     last_failure: String,
+    quiet_until: Micros,
 }
 
 pub struct Machines {
@@ -58,13 +61,19 @@ impl Machines {
     /// Takes over a connection that `machine` dialled.
     pub fn adopt(&mut self, now: Micros, mut stream: Stream, machine: StationId, grid: &mut Switch) {
         stream.queue(&encode_opening(&Ok::<_, Error>(Welcome::Machine { machine: grid.id() })));
-        self.peers.entry(machine).and_modify(Peer::note_success);
+        let peer = self.peers.entry(machine).or_default();
+        if peer.address.is_empty() {
+            let listed = grid.map().nodes.iter().find(|node| machine_id(&node.address) == machine);
+            peer.address = listed.map_or_else(|| stream.remote(), |node| node.address.clone());
+        }
+        peer.note_success();
         grid.link_opened(now, self.pool.insert(stream, machine), machine, Opening::Accepted);
     }
 
     pub fn close(&mut self, link: LinkId) {
         if let Some(member) = self.pool.remove(link) {
-            tracing::info!(to = member.stream.remote(), "closed a link that was silent, replaced or no longer needed");
+            let address = &self.peers[&member.tag].address;
+            tracing::info!(address, "closed a link that was silent, replaced or no longer needed");
         }
     }
 
@@ -89,10 +98,10 @@ impl Machines {
             }
             let Some(reason) = stream.failure.take() else { continue };
             if self.dialling.remove(&link).is_some() {
-                self.peers.entry(machine).or_default().note_failure(&reason);
+                self.peers.entry(machine).or_default().note_failure(now, &reason);
                 grid.dial_failed(now, machine);
             } else {
-                tracing::info!(to = stream.remote(), reason, "lost a link");
+                tracing::info!(address = self.peers[&machine].address, reason, "lost a link");
                 grid.link_closed(now, link);
             }
             self.pool.remove(link);
@@ -116,7 +125,7 @@ impl Machines {
                     self.check_at = self.check_at.min(now + CONNECT_TIME_MAX);
                 }
                 Err(error) => {
-                    peer.note_failure(&error.to_string());
+                    peer.note_failure(now, &error.to_string());
                     grid.dial_failed(now, machine);
                 }
             }
@@ -177,12 +186,11 @@ impl Peer {
         if mem::take(&mut self.failures) > 0 {
             tracing::info!(address = self.address, "link is up");
         }
-        self.last_failure.clear();
     }
 
-    fn note_failure(&mut self, reason: &str) {
-        if self.last_failure != reason {
-            self.last_failure = reason.into();
+    fn note_failure(&mut self, now: Micros, reason: &str) {
+        if self.failures == 0 || (self.last_failure != reason && now >= self.quiet_until) {
+            (self.last_failure, self.quiet_until) = (reason.into(), now + COMPLAINT_INTERVAL);
             tracing::warn!(address = self.address, reason, "link is down");
         }
         self.failures += 1;

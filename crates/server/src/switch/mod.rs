@@ -3,7 +3,7 @@
 //!
 //! Callers start in the `lobby`, and become `machines`, `clients` or `nodes`. A turn reads every socket that has input,
 //! then the clock, hands it all to the grid, steps that, and writes once to each socket. The switch keeps nothing on disk.
-//! Its nodes give it the map, so it takes no other caller until one of them has attached.
+//! Its nodes give it the map, so it takes no other caller while none of them is attached.
 
 mod clients;
 mod distance;
@@ -89,7 +89,7 @@ pub fn run(config: Config) -> Result<()> {
     let poll = mio::Poll::new()?;
     let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess, poll.registry())?;
     crate::spawn_essential("switch", move || turns.run(poll).expect("the switch's poller failed"))?;
-    tracing::info!(cluster = config.credentials.cluster_id(), config.address, listen = %config.listen, "started");
+    tracing::info!(cluster = config.credentials.cluster_id(), address = config.address, listen = %config.listen, "started");
     crate::announce_ready();
 
     signals.forever().find(|signal| *signal != SIGXFSZ);

@@ -187,7 +187,11 @@ fn frames_of_any_size_cross_one_link_both_ways_by_address_or_by_name() {
 fn callers_are_told_why_they_are_refused() {
     let keys = keys();
     let mut early = Machine::new(&keys, "127.0.0.1", false);
-    assert!(early.refusal(&early.operator()).contains("no node has attached"));
+    assert!(early.refusal(&early.operator()).contains("no node is attached"));
+    early.attach(1, &map_of(&[&early.config.address]));
+    early.node = None;
+    early.run_until(|left| left.turns.connections.nodes.count() == 0);
+    assert!(early.refusal(&early.operator()).contains("no node is attached"));
 
     let mut switch = Machine::serving(&keys, false);
     let (ours, theirs) = (switch.config.credentials.tokens(), Tokens::new(b"theirs"));

@@ -192,8 +192,10 @@ impl Turns {
         match caller {
             Caller::Node(_, Purpose::Attach { layout, .. }) => self.context.check_layout(*layout),
             Caller::Node(..) => Ok(()),
-            // Until then it knows neither the layout nor which tokens are revoked.
-            _ if self.reviewed == 0 => Err(Code::Refused.because("no node has attached to this switch yet")),
+            // Only its nodes tell it of new machines and revoked tokens.
+            _ if self.reviewed == 0 || self.connections.nodes.count() == 0 => {
+                Err(Code::Refused.because("no node is attached to this switch"))
+            }
             Caller::Machine(_) => Ok(()),
             Caller::Client(client) => self.connections.clients.check_room(&client.grant),
         }
