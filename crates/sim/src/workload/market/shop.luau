@@ -1,4 +1,6 @@
 --!strict
+--!nolint FunctionUnused
+--# selene: allow(unused_variable)
 -- What the generated handlers share. They follow it, and then the script returns `shop`.
 
 type Run = { visit: any, seen: { number }, has_changed: boolean, is_noting: boolean }
