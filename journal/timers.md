@@ -25,7 +25,7 @@ paused six times, the ticks moved by 304 ms at the first pause and by 1,768 ms i
 | Advance the shard's clock by the wall clock | Not built. A wrong wall clock would end sleeps and keys early. |
 | Log the loss that the wall clocks show, and move only repeating timers | Chosen |
 
-The same run then moved the ticks by 10 ms in all, over a dozen takeovers. Each can lose up to a millisecond in rounding.
+The same six pauses then moved the ticks by 10 ms in all, and by 7 ms in a second run. Each takeover can lose up to a millisecond in rounding.
 
 The price is that two owners' wall clocks, if they differ by under a minute, move a repeating timer by that difference. A
 larger loss is taken for a wrong clock and ignored, so a daily reward cannot come hours early.

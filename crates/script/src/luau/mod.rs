@@ -11,15 +11,17 @@
 #![allow(unsafe_code)]
 
 mod collisions;
+mod functions;
 mod keys;
 mod layout;
 mod stack;
 mod steps;
 mod vm;
 
+pub use functions::Function;
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
-pub use stack::{Function, Kind, Ref, Slot, Stack};
+pub use stack::{Kind, Ref, Slot, Stack};
 pub use steps::Step;
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 

@@ -1,0 +1,64 @@
+//! Functions: loading them, and asking where they come from and what they hold.
+
+use super::{Slot, Stack};
+use mlua::ffi;
+use std::ffi::{CStr, CString, c_int};
+use std::mem;
+
+/// Which function of a bundle a closure runs.
+pub struct Function {
+    /// None for the script itself.
+    pub module: Option<String>,
+    /// Where it stands in that file's bytecode.
+    pub number: usize,
+}
+
+impl Stack<'_> {
+    /// The slot of the running native function's upvalue, counted from 1.
+    pub fn upvalue(self, number: Slot) -> Slot {
+        ffi::lua_upvalueindex(number)
+    }
+
+    /// Pushes a function's upvalue, counted from 1, if it has so many.
+    pub fn push_upvalue_of(self, function: Slot, number: Slot) -> bool {
+        unsafe { !ffi::lua_getupvalue(self.raw, function, number).is_null() }
+    }
+
+    pub fn is_native(self, function: Slot) -> bool {
+        unsafe { ffi::lua_iscfunction(self.raw, function) != 0 }
+    }
+
+    pub(super) fn info(self, level: c_int, what: &CStr) -> Option<ffi::lua_Debug> {
+        let mut info = unsafe { mem::zeroed() };
+        (unsafe { ffi::lua_getinfo(self.raw, level, what.as_ptr(), &mut info) } != 0).then_some(info)
+    }
+
+    /// The function on top, if it is written in Luau.
+    pub fn function(self) -> Option<Function> {
+        let info = self.info(-1, c"ps")?;
+        let number = info.bytecodeid.try_into().ok()?;
+        Some(Function { module: module_of(&info).map(|name| String::from_utf8_lossy(name).into_owned()), number })
+    }
+
+    /// The line that the innermost function of the script itself has reached. Its modules' lines are not its own.
+    pub fn line(self) -> Option<u32> {
+        let frames = (0..).map_while(|level| self.info(level, c"ls"));
+        frames.filter(|info| module_of(info).is_none()).find_map(|info| info.currentline.try_into().ok())
+    }
+
+    /// Pushes a local variable, counted from 1, of the function `level` calls up, if it has so many.
+    pub fn push_local(self, level: Slot, number: Slot) -> bool {
+        unsafe { !ffi::lua_getlocal(self.raw, level, number).is_null() }
+    }
+
+    /// Pushes the main function of bytecode that this crate compiled, or else a message.
+    pub fn load(self, name: &str, is_module: bool, bytecode: &[u8], globals: Slot) -> bool {
+        // Luau's messages show neither sign.
+        let name = CString::new(format!("{}{name}", if is_module { '@' } else { '=' })).unwrap_or_default();
+        unsafe { ffi::luau_load(self.raw, name.as_ptr(), bytecode.as_ptr().cast(), bytecode.len(), globals) == 0 }
+    }
+}
+
+fn module_of(info: &ffi::lua_Debug) -> Option<&[u8]> {
+    unsafe { CStr::from_ptr(info.source) }.to_bytes().strip_prefix(b"@")
+}
