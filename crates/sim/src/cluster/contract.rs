@@ -7,7 +7,7 @@ use super::packet::Flow;
 use super::{Address, Cluster};
 use lanternfall_grid::Class;
 use lanternfall_model::{MS, Map, Micros, SECOND};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Past the time after which a channel gives up, and that between a client's heartbeats.
 const SETTLING: Micros = 16 * SECOND;
@@ -44,7 +44,8 @@ struct Record {
     reset_at: u64,
     /// From a client, when its node was last told that it is open.
     opened_at: u64,
-    newest_lost: u64,
+    /// Those that later ones have passed. A restarted switch may yet be sent them again.
+    passed: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -98,22 +99,22 @@ impl Contract {
         let at = self.next();
         let record = self.flows.entry(flow).or_default();
         if serial <= record.newest_arrived {
+            record.passed.remove(&serial);
             return (self.reset_at(flow) > serial).then_some(false).ok_or("came late or twice with no reset since");
         }
-        let lost = std::iter::from_fn(|| record.on_the_way.pop_front_if(|earlier| *earlier < serial)).last();
+        let has_gap = record.on_the_way.front().is_some_and(|earliest| *earliest < serial);
+        record.passed.extend(std::iter::from_fn(|| record.on_the_way.pop_front_if(|earlier| *earlier < serial)));
         record.on_the_way.pop_front_if(|next| *next == serial);
-        (record.newest_arrived, record.newest_lost) = (serial, lost.unwrap_or(record.newest_lost));
+        record.newest_arrived = serial;
         let arrived_at = std::mem::replace(&mut record.arrived_at, at);
-        (lost.is_none() || self.reset_at(flow) > arrived_at)
-            .then_some(lost.is_some())
-            .ok_or("followed a gap with no reset")
+        (!has_gap || self.reset_at(flow) > arrived_at).then_some(has_gap).ok_or("followed a gap with no reset")
     }
 
     /// An end that has yet to be told of the loss of a frame up to `serial`.
     fn untold(&self, flow: Flow, serial: u64) -> Option<Address> {
         let record = &self.flows[&flow];
         let missing = record.on_the_way.iter().rfind(|sent| **sent <= serial).copied();
-        let newest_lost = missing.unwrap_or(if record.newest_lost <= serial { record.newest_lost } else { 0 });
+        let newest_lost = missing.or(record.passed.range(..=serial).next_back().copied()).unwrap_or(0);
         if newest_lost > self.reset_at(flow.back()) {
             return Some(flow.from);
         }
