@@ -9,7 +9,6 @@ mod check;
 pub mod cluster;
 mod errands;
 mod faults;
-mod grid_faults;
 mod history;
 mod load;
 mod report;

@@ -2,14 +2,17 @@
 //!
 //! Only one assumption of the design is kept: a disk is damaged only when no other is waiting for repair.
 
+mod damage;
+mod grid;
+
 use crate::backups::{self, Taken};
 use crate::chance::{Mix, spread};
 use crate::cluster::{Address, Cluster, Crash, SimDisk, Space, Weather};
-use crate::grid_faults::{self, GridFault};
 use crate::scenario::{Scenario, Trouble};
 use crate::workload::Plan;
 use crate::{load, reshaping};
 use fastrand::Rng;
+use grid::GridFault;
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND, Set, ShardId, limits};
 use std::collections::BTreeMap;
 
@@ -225,10 +228,10 @@ impl Faults {
     fn fell_one_victim(&mut self, cluster: &mut Cluster) {
         let (node, span, mut rng) = (self.target(cluster), self.rng.u64(100 * MS..4 * SECOND), self.rng.fork());
         let owners: Vec<_> = self.actors.iter().filter_map(|actor| cluster.owner_of(actor)).collect();
-        let mut bystanders = grid_faults::thoroughfares(cluster);
+        let mut bystanders = grid::thoroughfares(cluster);
         bystanders.retain(|machine| owners.iter().all(|owner| cluster.host(*owner).machine != *machine));
         let machine = [None, Some(cluster.host(node).machine), rng.choice(bystanders.clone())][rng.usize(..3)];
-        let machine = machine.filter(|machine| grid_faults::can_be_spared(cluster, *machine));
+        let machine = machine.filter(|machine| grid::can_be_spared(cluster, *machine));
         let is_bystander = machine.is_some_and(|machine| bystanders.contains(&machine));
         let nodes = machine.map_or(vec![node], |machine| cluster.machine(machine).nodes.clone());
         let owned = nodes.iter().flat_map(|node| cluster.host(*node).status().expect("nothing else has failed").owned);
@@ -357,7 +360,7 @@ impl Faults {
         self.start_at(back_at, node);
     }
 
-    pub fn start_at(&mut self, time: Micros, node: NodeId) {
+    fn start_at(&mut self, time: Micros, node: NodeId) {
         self.at(time, move |faults, cluster| {
             if faults.kept_down.0 != node || cluster.now() >= faults.kept_down.1 {
                 cluster.start(node);
@@ -365,14 +368,14 @@ impl Faults {
         });
     }
 
-    pub fn slow(&mut self, cluster: &mut Cluster, from: Address, to: Address, end: Micros) {
+    fn slow(&mut self, cluster: &mut Cluster, from: Address, to: Address, end: Micros) {
         let delay = spread(&mut self.rng, 10 * MS, SECOND);
         cluster.tell(format!("{from} to {to} is {} ms slower for {} ms", delay / MS, (end - cluster.now()) / MS));
         cluster.network.slow_one_way(from, to, delay);
         self.at(end, move |_, cluster| cluster.network.slow_one_way(from, to, 0));
     }
 
-    pub fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
+    fn cut(&mut self, cluster: &mut Cluster, from: Vec<Address>, to: Vec<Address>, both_ways: bool, end: Micros) {
         let names = |side: &[Address]| side.iter().map(Address::to_string).collect::<Vec<_>>().join(", ");
         let (arrow, ms) = (if both_ways { "<-x->" } else { "-x->" }, end.saturating_sub(cluster.now()) / MS);
         cluster.tell(format!("{} {arrow} {} for {ms} ms", names(&from), names(&to)));
@@ -389,39 +392,4 @@ impl Faults {
         let drift = [-DRIFT_PER_MILLION, DRIFT_PER_MILLION, any][self.rng.usize(..3)];
         cluster.set_drift(cluster.host(node).machine, drift);
     }
-
-    fn damage_disk(&mut self, cluster: &mut Cluster, node: NodeId, kind: Kind, back_at: Micros) {
-        if self.damage.last().is_some_and(|(_, damaged)| *damaged != node && !is_repaired(cluster, *damaged)) {
-            return;
-        }
-        self.crash(cluster, node, back_at);
-        self.damage.push((cluster.now(), node));
-        cluster.host_mut(node).forget_map();
-        let disk = &mut cluster.host_mut(node).disk;
-        let what = match kind {
-            Kind::OldDisk => {
-                *disk = self.disk_copies.get(&node).cloned().unwrap_or_default();
-                disk.space = Space::Plenty;
-                disk.lose_power(&mut self.rng);
-                "is an old copy".into()
-            }
-            Kind::EmptyDisk => {
-                *disk = SimDisk::default();
-                "is empty".into()
-            }
-            _ => format!("has {}", disk.corrupt(&mut self.rng)),
-        };
-        cluster.tell(format!("node {node}'s disk {what}"));
-    }
-}
-
-/// Whether the node again has a full copy, and a vote, in every group that anyone counts it in.
-fn is_repaired(cluster: &Cluster, node: NodeId) -> bool {
-    let statuses: Vec<_> = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).collect();
-    let Some(own) = statuses.iter().find(|status| status.node == node && status.ready) else { return false };
-    let mapped = cluster.map().shards.iter().filter(|shard| shard.members.contains(&node)).map(|shard| shard.id);
-    let groups = statuses.iter().flat_map(|status| &status.groups).filter(|group| group.voters.contains(&node));
-    mapped.chain(groups.map(|group| group.shard)).all(|shard| {
-        own.groups.iter().any(|group| group.shard == shard && group.caught_up && group.learners.is_empty())
-    })
 }

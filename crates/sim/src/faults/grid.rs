@@ -1,8 +1,8 @@
 //! Faults of the grid: of switches, of single links, and of whole machines.
 
+use super::Faults;
 use crate::chance::spread;
 use crate::cluster::{Address, Cluster, Crash, MachineNumber, Weather};
-use crate::faults::Faults;
 use fastrand::Rng;
 use lanternfall_model::{MS, Micros, SECOND};
 
