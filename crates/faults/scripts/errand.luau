@@ -1,4 +1,4 @@
--- Has an effect, suspends in the kind of call that the event names, and records how it ended.
+-- Changes its state, suspends in the kind of call that the event names, and records how it ended.
 local errand = {}
 
 -- The harness deploys new editions during a run. A handler must end on the one it began with.
@@ -69,6 +69,10 @@ function errand.run(self: Self, event: Event): string
     -- Replay must give the same draw and the same time.
     local stamp = `{EDITION}/{math.random(1000000)}/{world.now()}`
     push(self, "began" .. token, stamp)
+    -- Otherwise a read or a trade is waited for with the change still private, and a failover runs the request again.
+    if event.args.effect_first then
+        world.sleep(1)
+    end
     local ok, failure = pcall(wait_in :: (...any) -> any, self, event.args.kind, token, event.args)
     local how = if ok then "ok" else failure.code or tostring(failure)
     push(self, "ended" .. token, { stamp = stamp, how = how })

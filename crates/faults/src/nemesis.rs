@@ -260,8 +260,10 @@ impl Nemesis<'_> {
         // The second `lock` waits for the first.
         let mut tokens = Vec::new();
         for kind in ERRAND_KINDS.into_iter().chain(["lock"]) {
-            let ask =
-                Ask { timeout_ms: 20_000, ..driver.ask(&errand, |token| load::errand(token, kind, 1_000, 10_000)) };
+            let ask = Ask {
+                timeout_ms: 20_000,
+                ..driver.ask(&errand, |token| load::errand(token, kind, 1_000, 10_000, true))
+            };
             tokens.push(ask.token);
             driver.tasks.spawn(driver.send(ask, driver.route(0)));
         }

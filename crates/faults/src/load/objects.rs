@@ -160,8 +160,11 @@ pub async fn errand_objects(lane: &mut Lane) -> Result<(Name, Name)> {
     Ok((errand, depot))
 }
 
-pub fn errand(token: u64, kind: &str, sleep_ms: u32, timeout_ms: u32) -> Op {
-    event("run", json!({"token": token, "kind": kind, "sleep_ms": sleep_ms, "timeout_ms": timeout_ms}))
+pub fn errand(token: u64, kind: &str, sleep_ms: u32, timeout_ms: u32, effect_first: bool) -> Op {
+    let args = json!({
+        "token": token, "kind": kind, "sleep_ms": sleep_ms, "timeout_ms": timeout_ms, "effect_first": effect_first
+    });
+    event("run", args)
 }
 
 async fn run_errands(mut lane: Lane) -> Result<()> {
@@ -174,7 +177,7 @@ async fn run_errands(mut lane: Lane) -> Result<()> {
             let asks = (0..lane.rng.usize(1..6)).map(|_| {
                 let (kind, sleep_ms, timeout_ms) =
                     (lane.pick(&ERRAND_KINDS), lane.rng.u32(1..80), lane.pick(&[50, 2_000]));
-                lane.driver.ask(&id, |token| errand(token, kind, sleep_ms, timeout_ms))
+                lane.driver.ask(&id, |token| errand(token, kind, sleep_ms, timeout_ms, token % 2 == 0))
             });
             let asks = asks.collect();
             burst(&mut lane, asks).await;
