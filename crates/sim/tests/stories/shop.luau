@@ -20,10 +20,38 @@ function shop.buy(self: any, event: any)
     if left == 0 then
         return "sold out"
     end
-    sell(event, self.state.price)
+    if event.args == "beside a read" then
+        world.all({
+            function()
+                sell(event, self.state.price)
+            end,
+            function()
+                world.read(event.avatar, { fresh = true })
+                world.read(event.avatar, { fresh = true })
+            end,
+        })
+    else
+        sell(event, self.state.price)
+    end
     self.state.stock.left -= 1
     assert(event.args ~= "and fail", "the till is jammed")
     return left
+end
+
+function shop.buy_for_the_till(self: any, event: any)
+    if world.count(self.id, "coins") < 30 then
+        sell(event, 10)
+    end
+end
+
+function shop.read_twice(self: any, event: any)
+    local function read(timeout_ms: number)
+        return function()
+            return (pcall(world.read, event.args, { timeout_ms = timeout_ms }))
+        end
+    end
+    self.state.n += 1
+    return world.all({ read(1), read(2000), read(1) })
 end
 
 function shop.buy_last(_: any, event: any)

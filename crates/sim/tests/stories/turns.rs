@@ -39,7 +39,12 @@ impl Shop {
     }
 
     fn buy(&mut self, buyer: &str, args: Json) -> RequestId {
-        self.cluster.begin(&self.id, buy(buyer, args))
+        self.offer(buyer, "buy", args)
+    }
+
+    fn offer(&mut self, buyer: &str, name: &str, args: Json) -> RequestId {
+        let Op::Event { args, avatar, offer, .. } = buy(buyer, args) else { unreachable!() };
+        self.cluster.begin(&self.id, Op::Event { name: name.into(), args, avatar, offer })
     }
 
     fn state(&mut self) -> Json {
@@ -65,7 +70,7 @@ fn is_fetched(message: &PeerMessage) -> bool {
 
 #[test]
 fn rivals_buy_exactly_the_stock_with_one_vote_each() {
-    for how in [json!(null), json!("after a sleep"), json!("after a count"), json!("after a fresh count")] {
+    for how in ["", "after a sleep", "after a count", "after a fresh count", "beside a read"].map(Json::from) {
         let mut shop = Shop::new(3);
         let buyers = shop.buyers(12);
         // A replica that is subscribed shows the purchase's own hold.
@@ -82,6 +87,22 @@ fn rivals_buy_exactly_the_stock_with_one_vote_each() {
         let apples: u64 = buyers.iter().map(|buyer| shop.cluster.count(buyer, "apple")).sum();
         assert_eq!((apples, shop.cluster.count(&shop.id, "coins"), &shop.state()["stock"]["left"]), (3, 30, &json!(0)));
     }
+}
+
+#[test]
+fn a_check_of_the_objects_own_items_is_as_safe_as_one_of_its_state() {
+    let mut shop = Shop::new(0);
+    let buyers = shop.buyers(8);
+    let sent: Vec<_> = buyers.iter().map(|buyer| shop.offer(buyer, "buy_for_the_till", json!(null))).collect();
+    assert!(sent.into_iter().all(|request| shop.cluster.wait(request).is_ok()));
+    assert_eq!(shop.cluster.count(&shop.id, "coins"), 30);
+}
+
+#[test]
+fn a_second_run_gives_each_read_its_own_timeout() {
+    let mut shop = Shop::new(0);
+    let other = shop.buyers(1).remove(0);
+    assert_eq!(shop.cluster.event(&shop.id, "read_twice", json!(other)), Ok(json!([false, true, false])));
 }
 
 #[test]
@@ -256,10 +277,8 @@ fn a_second_run_gets_views_with_true_ages() {
     for (opts, n) in [(json!({ "fresh": true }), 0), (json!({ "max_age_ms": 2000 }), 0), (json!({}), 1)] {
         let mut shop = Shop::new(1);
         let [buyer, other] = <[Name; 2]>::try_from(shop.buyers(2)).unwrap();
-        let Op::Event { avatar, offer, .. } = buy(&buyer, json!(null)) else { unreachable!() };
-        let args = Packed::from_json(&json!({ "id": other, "opts": opts }));
         shop.cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
-        let request = shop.cluster.begin(&shop.id, Op::Event { name: "age".into(), args, avatar, offer });
+        let request = shop.offer(&buyer, "age", json!({ "id": other, "opts": opts }));
         shop.cluster.await_held();
         shop.cluster.set_n(&other, 1);
         let changed_ms = shop.cluster.unix_ms();

@@ -17,6 +17,8 @@ use lanternfall_script::{self as script, Call, Engine, Ticket};
 
 /// A turn that has run this often and got no further goes before its rivals.
 const FAIR_RUNS: u32 = 3;
+/// Branches whose reads are never all within their bounds at once must not rehearse for ever.
+const REHEARSALS: u32 = 8;
 const RUNS: u32 = 1_000;
 
 /// A turn that has paused or must run again.
@@ -28,11 +30,23 @@ pub struct Draft {
     /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
     furthest: Ticket,
     setbacks: u32,
+    rehearsals: u32,
     /// When this run first paused, and how long the one before it waited.
     paused_ms: Option<u64>,
     pub waited_ms: u64,
     /// When it asked for the right of way.
     pub asked_ms: Option<u64>,
+}
+
+impl Handler {
+    /// Whether a branch still waits for a read, and not for a hold that could be the handler's own. A first trade returns
+    /// only after those, as it would if they were warm.
+    pub fn is_reading(&self) -> bool {
+        self.progress.waits.iter().any(|wait| match &wait.on {
+            Awaited::Read { attempt, .. } => !attempt.is_held,
+            on => matches!(on, Awaited::Turn(_)),
+        })
+    }
 }
 
 impl Owner {
@@ -53,6 +67,7 @@ impl Owner {
         }
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
         actions.is_interleaved |= frame.is_forked() && is_reading();
+        self.wake_for_votes(handler);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
         self.log_start(handler, cx);
@@ -61,6 +76,15 @@ impl Owner {
         let draft = handler.draft.get_or_insert_default();
         draft.paused = Some(actions);
         draft.paused_ms.get_or_insert(self.clock_ms);
+    }
+
+    /// Has the handler take the votes that it has kept or put off, before any rival can outdate it.
+    pub(super) fn wake_for_votes(&mut self, handler: &Handler) {
+        for wait in handler.progress.waits.iter().rev() {
+            if matches!(wait.on, Awaited::Trade { number, .. } if self.trades.has_vote(number)) {
+                self.queues.push_resume_first(self.queue_of_handler(handler), handler.id, wait.ticket);
+            }
+        }
     }
 
     /// Makes its sender's later requests to the object wait until this turn has ended.
@@ -82,8 +106,10 @@ impl Owner {
         let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
         let has_read_change =
             is_changed && (frame.is_outdated(&object.state, object.version) || frame.needs_trace(&object.state));
+        let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items);
         self.queues.charge(bytes / 8);
         has_read_change
+            || has_other_items
             || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))
             || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())
     }
@@ -91,7 +117,23 @@ impl Owner {
     /// Whether a turn that has ended must run again, because its branches took turns at waiting for reads. They would
     /// not have on warm replicas, and they may have lost each other's updates.
     pub(super) fn was_rehearsal(handler: &Handler, actions: &Actions, patch: &Packed) -> bool {
-        actions.is_interleaved && (patch.has_fields() || handler.runs < FAIR_RUNS)
+        actions.is_interleaved
+            && (patch.has_fields() || handler.draft.as_ref().is_some_and(|it| it.rehearsals < FAIR_RUNS))
+    }
+
+    pub(super) fn end_rehearsal(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let draft = handler.draft.get_or_insert_default();
+        draft.rehearsals += 1;
+        if draft.rehearsals < REHEARSALS {
+            return self.run_again(handler, engine, cx);
+        }
+        self.fail(
+            handler,
+            Code::Stale.because("world.all: its reads cannot all be kept within their bounds"),
+            None,
+            cx,
+        );
+        (false, 0)
     }
 
     /// Runs a turn that was outdated while it waited for `ticket` again, now or once it has the right of way.

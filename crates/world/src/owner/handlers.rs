@@ -214,8 +214,13 @@ impl Owner {
             return self.replay(handler, ticket, engine, cx);
         }
         let is_private = !handler.progress.had_effect && !frame.has_first_rules();
-        let Some(answer) = self.take_answer(handler, ticket, is_private, cx) else {
+        let is_trade = handler.wait(ticket).is_some_and(|wait| matches!(wait.on, Awaited::Trade { .. }));
+        let is_early = paused.is_some() && is_trade && handler.is_reading();
+        let Some(answer) = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten() else {
             handler.frame = Frame::Suspended(frame);
+            if paused.is_some() && !is_trade {
+                self.wake_for_votes(handler);
+            }
             handler.draft.iter_mut().for_each(|draft| draft.paused = paused.take());
             return (true, 0);
         };
@@ -324,7 +329,7 @@ impl Owner {
                 engine.discard(frame);
             }
             self.set_aside(handler, &actions);
-            if was_rehearsal { self.run_again(handler, engine, cx) } else { self.yield_way(handler, cx) }
+            if was_rehearsal { self.end_rehearsal(handler, engine, cx) } else { self.yield_way(handler, cx) }
         } else if let TurnEnd::Restart = turn.end {
             self.restart(handler, engine, cx)
         } else {
@@ -412,6 +417,9 @@ impl Owner {
             engine.discard(frame);
             self.fail(handler, error, None, cx);
             return false;
+        }
+        if handler.draft.is_some() {
+            self.wake_for_votes(handler);
         }
         self.close_draft(handler, cx);
         engine.take_notes(&mut frame, &mut handler.notes);

@@ -21,6 +21,8 @@ pub struct ReadAttempt {
     holds_as_of: Micros,
     /// When an earlier run of the reader's turn found these items under no transfer.
     settled: Micros,
+    /// Whether it waits for a transfer's verdict.
+    pub is_held: bool,
     /// The fetches that it still waits for.
     pub missing: u32,
     rounds: u8,
@@ -86,6 +88,7 @@ impl Owner {
             holds_up_to: self.store.revision,
             holds_as_of: cx.link.now,
             settled: 0,
+            is_held: false,
             missing: 0,
             rounds: 0,
         }
@@ -195,6 +198,7 @@ impl Owner {
                 Err(unready) => unready,
             };
             attempt.missing += 1;
+            attempt.is_held = matches!(unready, Unready::Held | Unready::Remote(Miss { settle: true, .. }));
             awaits_change |= !matches!(unready, Unready::Remote(Miss { settle: false, lacks_own: false, .. }));
             let Reader { handler, ticket, timeout_ms, .. } = reader;
             match unready {

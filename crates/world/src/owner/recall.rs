@@ -6,6 +6,7 @@
 use super::Owner;
 use super::handlers::{Frame, Handler};
 use super::turn::Actions;
+use super::waits::NO_TICKET;
 use crate::context::Context;
 use crate::ledger::Awaited;
 use lanternfall_model::{Code, Error};
@@ -13,6 +14,7 @@ use lanternfall_script::{Query, Ticket};
 
 /// A read or a trade, and how far it had come.
 pub struct Asked {
+    ticket: Ticket,
     pub on: Awaited,
     /// Its deadline, if it was still waiting.
     pub due_ms: Option<u64>,
@@ -35,22 +37,28 @@ pub struct Recall {
 impl Recall {
     /// Notes a call that has its answer, unless asking anew would do as well.
     #[inline]
-    pub fn note(&mut self, on: Awaited, failure: Option<&Error>) {
+    pub fn note(&mut self, ticket: Ticket, on: Awaited, failure: Option<&Error>) {
         let is_read = matches!(on, Awaited::Read { .. });
         let failure = failure.filter(|error| !is_read || error.code != Code::NotFound).cloned();
         let is_plain =
             matches!(on, Awaited::Read { query: Query::State(_) | Query::States(_), max_age_ms: Some(_), .. });
         if failure.is_some() || !is_plain {
-            self.asked.push(Asked { on, due_ms: None, failure });
+            self.asked.push(Asked { ticket, on, due_ms: None, failure });
         }
     }
 
-    /// Takes an earlier run's call, and adds the search to `cost`.
+    /// Takes an earlier run's call, and adds the search to `cost`. One from another place in the handler may have had
+    /// another timeout, so its deadline does not count.
     #[inline]
-    pub fn take(&mut self, cost: &mut u64, is_same: impl Fn(&Awaited) -> bool) -> Option<Asked> {
-        let found = self.spare.iter().rposition(|asked| is_same(&asked.on));
-        *cost += 20 * (self.spare.len() - found.unwrap_or(0)) as u64;
-        found.map(|at| self.spare.remove(at))
+    pub fn take(&mut self, ticket: Ticket, cost: &mut u64, is_same: impl Fn(&Awaited) -> bool) -> Option<Asked> {
+        let mut fits = |asked: &Asked, is_in_place: bool| {
+            *cost += 20;
+            let timed_out = asked.failure.as_ref().is_some_and(|error| error.code == Code::Timeout);
+            (if is_in_place { asked.ticket == ticket } else { !timed_out }) && is_same(&asked.on)
+        };
+        let found = [true, false].into_iter().find_map(|place| self.spare.iter().rposition(|asked| fits(asked, place)));
+        let asked = self.spare.remove(found?);
+        Some(Asked { due_ms: asked.due_ms.filter(|_| asked.ticket == ticket), ..asked })
     }
 
     pub fn bytes(&self) -> usize {
@@ -68,15 +76,20 @@ impl Owner {
     pub(super) fn set_aside(&mut self, handler: &mut Handler, actions: &Actions) {
         let recall = &mut handler.recall;
         if let Some(number) = recall.trade.take() {
-            recall.asked.push(Asked { on: self.trades.awaited(number), due_ms: None, failure: None });
+            recall.asked.push(Asked {
+                ticket: NO_TICKET,
+                on: self.trades.awaited(number),
+                due_ms: None,
+                failure: None,
+            });
         }
         for wait in std::mem::take(&mut handler.progress.waits) {
             self.handlers.deadlines.remove(&(wait.due_ms, handler.id, wait.ticket));
             if let Awaited::Trade { number, .. } = wait.on {
-                self.trades.hand_to(number, handler.id, super::waits::NO_TICKET);
+                self.trades.hand_to(number, handler.id, NO_TICKET);
             }
             if let Awaited::Read { .. } | Awaited::Trade { .. } = wait.on {
-                recall.asked.push(Asked { on: wait.on, due_ms: Some(wait.due_ms), failure: None });
+                recall.asked.push(Asked { ticket: wait.ticket, on: wait.on, due_ms: Some(wait.due_ms), failure: None });
             }
         }
         recall.spare.extend(recall.asked.drain(..).rev());

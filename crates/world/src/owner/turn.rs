@@ -40,6 +40,8 @@ pub struct Actions {
     /// Whether the answer that began it came with an effect.
     pub has_recorded: bool,
     pub was_preempted: bool,
+    /// The object's items, if the turn has read any of them.
+    pub items: Option<Items>,
     /// Whether it has paused for a read inside `world.all`.
     pub is_interleaved: bool,
     /// What the host's part of the turn has cost, in the engine's units.
@@ -64,6 +66,7 @@ impl Actions {
             locks_before,
             has_recorded: false,
             was_preempted: false,
+            items: None,
             is_interleaved: false,
             cost: 0,
             bytes: 0,
@@ -128,12 +131,12 @@ impl TurnHost<'_> {
 
     #[inline]
     fn read(&mut self, ticket: Ticket, query: Query, max_age_ms: Option<u32>, timeout_ms: u32) -> Option<Answer> {
-        let earlier = self.recall.take(&mut self.actions.cost, |on| {
+        let earlier = self.recall.take(ticket, &mut self.actions.cost, |on| {
             matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
         });
         let timeout_ms = self.time_left(earlier.as_ref(), timeout_ms);
         let mut attempt = match earlier {
-            Some(Asked { on, failure: Some(error), .. }) => return self.answer(on, Err(error)),
+            Some(Asked { on, failure: Some(error), .. }) => return self.answer(ticket, on, Err(error)),
             Some(Asked { on: Awaited::Read { attempt, .. }, .. }) => attempt.again(),
             _ => self.owner.new_read(self.cx),
         };
@@ -152,6 +155,11 @@ impl TurnHost<'_> {
             };
             return Some(Ok(Answered::View(view)));
         }
+        if let Query::Count(id, _) | Query::Items(id) = &query
+            && *id == self.start.event.object
+        {
+            self.actions.items = self.owner.store.objects.get(id).map(|object| object.items.clone());
+        }
         if let Query::States(ids) = &query {
             self.actions.cost += 300 * ids.len() as u64;
             self.cx.replicas.warm(ids.iter());
@@ -166,27 +174,27 @@ impl TurnHost<'_> {
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);
         let on = Awaited::Read { query, max_age_ms, attempt };
         match answer {
-            Some(answer) => self.answer(on, answer),
+            Some(answer) => self.answer(ticket, on, answer),
             None => self.wait(ticket, timeout_ms.into(), on),
         }
     }
 
     #[inline]
-    fn answer(&mut self, on: Awaited, answer: Answer) -> Option<Answer> {
-        self.recall.note(on, answer.as_ref().err());
+    fn answer(&mut self, ticket: Ticket, on: Awaited, answer: Answer) -> Option<Answer> {
+        self.recall.note(ticket, on, answer.as_ref().err());
         Some(answer)
     }
 
     /// Takes up the trade of an earlier run, if this is the same one.
     fn trade(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
         let Call::Trade { with, give, take, timeout_ms } = &call else { unreachable!("the caller matched it") };
-        let earlier = self.recall.take(&mut self.actions.cost, |on| {
+        let earlier = self.recall.take(ticket, &mut self.actions.cost, |on| {
             matches!(on, Awaited::Trade { with: other, give: given, take: taken, .. }
                 if (other, given, taken) == (with, give, take))
         });
         let timeout_ms = self.time_left(earlier.as_ref(), *timeout_ms);
         match earlier {
-            Some(Asked { on, failure: Some(error), .. }) => self.answer(on, Err(error)),
+            Some(Asked { on, failure: Some(error), .. }) => self.answer(ticket, on, Err(error)),
             Some(Asked { on: on @ Awaited::Trade { number, .. }, .. })
                 if self.owner.trades.hand_to(number, self.handler, ticket) =>
             {
@@ -194,13 +202,7 @@ impl TurnHost<'_> {
                     self.owner.abort_trade(number, self.cx);
                     return Some(Err(error));
                 }
-                if !self.owner.trades.has_vote(number) || self.actions.waiting != Waiting::Pauses {
-                    return self.wait_briefly(ticket, timeout_ms.into(), on);
-                }
-                self.stop_pausing();
-                self.progress.offer_used |= !take.is_empty();
-                self.recall.trade = Some(number);
-                Some(NOTHING)
+                self.wait(ticket, timeout_ms.into(), on)
             }
             _ => self.act(ticket, call).transpose(),
         }

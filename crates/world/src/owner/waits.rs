@@ -68,7 +68,7 @@ impl Owner {
         let failure = answer.as_ref().err().cloned();
         let on = std::mem::replace(&mut wait.on, Awaited::Turn(answer));
         if handler.draft.is_some() && matches!(on, Awaited::Read { .. } | Awaited::Trade { .. }) {
-            handler.recall.note(on, failure.as_ref());
+            handler.recall.note(ticket, on, failure.as_ref());
         }
         self.wake(id, ticket);
     }
@@ -109,7 +109,7 @@ impl Owner {
         progress.had_effect |= self.store.revision != before;
         self.handlers.deadlines.remove(&(wait.due_ms, *id, ticket));
         if is_private && matches!(wait.on, Awaited::Read { .. }) {
-            recall.note(wait.on, answer.as_ref().err());
+            recall.note(ticket, wait.on, answer.as_ref().err());
         }
         Some(answer)
     }
