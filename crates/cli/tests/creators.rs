@@ -131,6 +131,33 @@ fn a_handler_that_the_first_version_suspended_keeps_its_rules_for_values() {
     assert_eq!(wait_for("the handler to end", || Some(state()).filter(|state| !state["after"].is_null())), expected);
 }
 
+/// Version 0.1.0 suspended three handlers, and this is the state that it went on to reach. Today's rules would freeze one's
+/// table at a free lock and show it its own change, refuse the second's write, and undo the third's trade.
+#[test]
+fn handlers_that_the_first_version_suspended_keep_its_rules_for_turns() {
+    let cluster = Cluster::start(4);
+    fs::write(cluster.dir().join("old.jsonl"), include_str!("turns-0.1.0.jsonl")).unwrap();
+    assert!(run(cluster.dir(), "restore old.jsonl").1);
+    let get = |id| cluster.ok(1, "GET", &format!("/v1/objects/{id}"), "");
+    cluster.ok(1, "PATCH", "/v1/objects/hall:elder", json!({ "set": { "released": true, "scores": { "ada": 50 } } }));
+    let expected = json!({
+        "began": true, "overwriting": true, "released": true,
+        "counts": { "kept": 4 }, "unseen": [0, 2], "scores": { "ada": 2 },
+    });
+    let has_ended = || get("hall:elder")["state"] == expected && get("ada")["items"] == json!({ "coins": 1 });
+    wait_for("all three to end as they would have", || has_ended().then_some(()));
+}
+
+#[test]
+fn a_warning_fails_neither_check_nor_deploy() {
+    let cluster = Cluster::start(4);
+    let source = "return { go = function(self)\nlocal n = self.state.n; world.sleep(1)\nself.state.n = n + 1\nend }";
+    save(cluster.dir(), &[("s", source)]);
+    let (lines, is_clean) = run(cluster.dir(), "check s.luau");
+    assert_eq!((is_clean, &lines[0]["problems"], &lines[0]["warnings"][0]["line"]), (true, &json!([]), &json!(3)));
+    assert!(run(cluster.dir(), "deploy s.luau").1);
+}
+
 #[test]
 fn deploy_and_test_refuse_what_check_refuses() {
     let cluster = Cluster::start(4);

@@ -212,6 +212,10 @@ pub trait Host {
     fn object(&self) -> (&Packed, u64);
     /// Returns `None` to suspend the calling branch until `Engine::resume` answers `ticket`.
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer>;
+    /// Asked when a branch has begun to wait and others could run. If true, they wait too, and the turn must pause.
+    fn blocks(&self) -> bool {
+        false
+    }
     /// Asked when every branch waits. `None` ends the turn. Otherwise the turn only pauses, and this is how many
     /// more bytes the host must keep for it meanwhile.
     fn pause(&mut self) -> Option<usize>;

@@ -11,7 +11,7 @@ use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
 use crate::trace::Trace;
-use crate::{Answer, Answered, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
+use crate::{Answer, Answered, Host, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
 use lanternfall_model::{Code, Error, Name, Packed, handler_of};
 
 const TURN_COST: usize = 150;
@@ -226,7 +226,7 @@ impl Context<'_> {
     /// Runs until the turn or the slice ends. A replay goes on through turns.
     pub fn run_slice(&mut self, heap: &mut Heap) -> Result<SliceEnd, Error> {
         loop {
-            if self.run.ready.is_empty() {
+            if self.run.ready.is_empty() || self.run.is_paused {
                 self.end_wait(heap)?;
             }
             if let Some(end) = self.run_branches(heap)? {
@@ -286,6 +286,14 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// Whether the branches that could run must wait for the one that has just begun to.
+    fn is_blocked(&mut self) -> bool {
+        if self.run.notes.replaying() {
+            return self.run.notes.replay::<()>(Tag::Block).is_ok();
+        }
+        self.host.as_deref().is_some_and(Host::blocks) && self.run.notes.put(Tag::Block, &()) > 0
+    }
+
     /// Pauses the turn, unless it must end, and says whether it has changed the state.
     #[inline(never)]
     fn pause(&mut self, stack: Stack) -> Option<bool> {
@@ -319,6 +327,8 @@ impl Context<'_> {
                 (Resumed::Waiting | Resumed::Raising, _) => {
                     if let Some((list, count)) = self.run.forked.take() {
                         self.run.start_branches(heap, list, count);
+                    } else if !self.run.ready.is_empty() && self.is_blocked() {
+                        break;
                     }
                 }
                 (_, Some(parent)) => self.run.end_branch(heap, parent, resumed == Resumed::Returned),

@@ -100,7 +100,9 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
     rig.host.had_effect = true;
     let (mut step, mut replays) = (rig.start(), 0);
     while let Step::Waits(mut handler) = step {
-        if chaos.bool() {
+        // A paused turn is not in the notes, and must not go on if the state has changed.
+        let is_paused = rig.host.pauses;
+        if chaos.bool() && !is_paused {
             rig.engine.take_notes(&mut handler, &mut rig.notes);
             if crashes && chaos.bool() {
                 rig.engine.discard(handler);
@@ -114,11 +116,13 @@ fn history(seed: u64, crashes: bool) -> (String, Vec<u64>, usize) {
                 replays += 1;
             }
         }
-        rig.set(json!({ random.choice(["a", "b", "other"]).unwrap(): random.u32(..100) }));
-        if random.u8(..4) == 0 {
+        if !is_paused {
+            rig.set(json!({ random.choice(["a", "b", "other"]).unwrap(): random.u32(..100) }));
+        }
+        if random.u8(..4) == 0 && !is_paused {
             rig.set(json!({ "t": { random.choice(["a", "b"]).unwrap(): random.u32(..100) } }));
         }
-        rig.host.cold = random.bool();
+        (rig.host.cold, rig.host.pauses) = (random.bool(), seed % 2 == 1 && random.bool());
         step = rig.resume(handler, random.usize(..rig.host.waiting.len()));
     }
     (format!("{:?} {:?} {:?}", step.outcome(), rig.patches, rig.host.calls), rig.slice_costs, replays)

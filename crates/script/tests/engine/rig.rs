@@ -69,6 +69,10 @@ impl Host for Mock {
         Some(answer(&call))
     }
 
+    fn blocks(&self) -> bool {
+        self.pauses && self.cold
+    }
+
     fn pause(&mut self) -> Option<usize> {
         self.pauses.then_some(0)
     }

@@ -94,9 +94,9 @@ end
 
 function shop.sum(self: any, event: any)
     local branches = {}
-    for index, id in event.args do
+    for index, id in event.args.ids do
         branches[index] = function()
-            self.state.n += world.read(id).state.n
+            self.state.n += world.read(id, event.args.opts).state.n
             self.state.trail ..= index
         end
     end

@@ -210,13 +210,16 @@ fn a_handler_does_the_same_on_a_cold_replica_and_a_warm_one() {
 
 #[test]
 fn cold_reads_side_by_side_are_like_warm_ones() {
-    let mut shop = Shop::new(1);
-    let ids = [(3, "slow"), (4, "quick")].map(|(node, name)| shop.cluster.object_on(node, name, &[]));
-    ids.iter().for_each(|id| shop.cluster.set_n(id, 5));
-    shop.cluster.network.slow(&[1], &[3], 40 * MS);
-    shop.cluster.event(&shop.id, "sum", json!(ids)).unwrap();
-    let state = shop.state();
-    assert_eq!((&state["n"], &state["trail"]), (&json!(10), &json!("12")));
+    // The tighter bound is past for one view by the time that the other has come.
+    for max_age_ms in [250, 110] {
+        let mut shop = Shop::new(1);
+        let ids = [(3, "slow"), (4, "quick")].map(|(node, name)| shop.cluster.object_on(node, name, &[]));
+        ids.iter().for_each(|id| shop.cluster.set_n(id, 5));
+        shop.cluster.network.slow(&[1], &[3], 40 * MS);
+        shop.cluster.event(&shop.id, "sum", json!({ "ids": ids, "opts": { "max_age_ms": max_age_ms } })).unwrap();
+        let state = shop.state();
+        assert_eq!((&state["n"], &state["trail"]), (&json!(10), &json!("12")));
+    }
 }
 
 #[test]

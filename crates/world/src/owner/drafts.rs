@@ -5,6 +5,9 @@
 //! that run the first one's views and vote, so it usually gets to its end without waiting. Either way it is as if the
 //! whole turn ran at the moment that it ends.
 //!
+//! A run whose branches took turns at waiting for reads is only a *rehearsal*. On warm replicas they would have run in
+//! order, and they may have lost each other's updates. It has fetched what they need, and the next run counts.
+//!
 //! A turn after a sleep or a lock runs again from there, by a replay of the turns before it.
 
 use super::Owner;
@@ -17,8 +20,6 @@ use lanternfall_script::{self as script, Call, Engine, Ticket};
 
 /// A turn that has run this often and got no further goes before its rivals.
 const FAIR_RUNS: u32 = 3;
-/// Branches whose reads are never all within their bounds at once must not rehearse for ever.
-const REHEARSALS: u32 = 8;
 const RUNS: u32 = 1_000;
 
 /// A turn that has paused or must run again.
@@ -30,7 +31,6 @@ pub struct Draft {
     /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
     furthest: Ticket,
     setbacks: u32,
-    rehearsals: u32,
     /// When this run first paused, and how long the one before it waited.
     paused_ms: Option<u64>,
     pub waited_ms: u64,
@@ -66,7 +66,7 @@ impl Owner {
             self.keep_place(handler);
         }
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
-        actions.is_interleaved |= frame.is_forked() && is_reading();
+        actions.is_interleaved |= frame.is_forked() && is_reading() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
@@ -112,28 +112,6 @@ impl Owner {
             || has_other_items
             || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))
             || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())
-    }
-
-    /// Whether a turn that has ended must run again, because its branches took turns at waiting for reads. They would
-    /// not have on warm replicas, and they may have lost each other's updates.
-    pub(super) fn was_rehearsal(handler: &Handler, actions: &Actions, patch: &Packed) -> bool {
-        actions.is_interleaved
-            && (patch.has_fields() || handler.draft.as_ref().is_some_and(|it| it.rehearsals < FAIR_RUNS))
-    }
-
-    pub(super) fn end_rehearsal(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let draft = handler.draft.get_or_insert_default();
-        draft.rehearsals += 1;
-        if draft.rehearsals < REHEARSALS {
-            return self.run_again(handler, engine, cx);
-        }
-        self.fail(
-            handler,
-            Code::Stale.because("world.all: its reads cannot all be kept within their bounds"),
-            None,
-            cx,
-        );
-        (false, 0)
     }
 
     /// Runs a turn that was outdated while it waited for `ticket` again, now or once it has the right of way.

@@ -323,13 +323,14 @@ impl Owner {
             TurnEnd::Failed { .. } => Some(&Packed::EMPTY_MAP),
             TurnEnd::Paused { .. } | TurnEnd::Preempted { .. } | TurnEnd::Restart => None,
         };
-        let was_rehearsal = patch.is_some_and(|patch| Self::was_rehearsal(handler, &actions, patch));
+        let was_rehearsal = patch.is_some() && actions.is_interleaved;
+        handler.recall.rehearsals += u8::from(was_rehearsal);
         let (is_alive, more) = if was_rehearsal || patch.is_some_and(|it| self.must_yield(handler, &actions, it)) {
             if let TurnEnd::Suspended { handler: frame, .. } = turn.end {
                 engine.discard(frame);
             }
             self.set_aside(handler, &actions);
-            if was_rehearsal { self.end_rehearsal(handler, engine, cx) } else { self.yield_way(handler, cx) }
+            if was_rehearsal { self.run_again(handler, engine, cx) } else { self.yield_way(handler, cx) }
         } else if let TurnEnd::Restart = turn.end {
             self.restart(handler, engine, cx)
         } else {

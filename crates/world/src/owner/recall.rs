@@ -12,6 +12,8 @@ use crate::ledger::Awaited;
 use lanternfall_model::{Code, Error};
 use lanternfall_script::{Query, Ticket};
 
+const REHEARSALS: u8 = 2;
+
 /// A read or a trade, and how far it had come.
 pub struct Asked {
     ticket: Ticket,
@@ -28,6 +30,8 @@ pub struct Recall {
     pub opening: Option<Ticket>,
     /// A first trade that the script has been told of. It commits with this turn, or not at all.
     pub trade: Option<u64>,
+    /// How many runs of this turn have been undone because their branches overtook each other.
+    pub rehearsals: u8,
     /// This run's, in order.
     asked: Vec<Asked>,
     /// Earlier runs', the next one last.
@@ -61,13 +65,18 @@ impl Recall {
         Some(Asked { due_ms: asked.due_ms.filter(|_| asked.ticket == ticket), ..asked })
     }
 
+    /// Whether a branch that waits for a read holds up the others. That is slow, but needs no further run.
+    pub fn reads_in_order(&self) -> bool {
+        self.rehearsals >= REHEARSALS
+    }
+
     pub fn bytes(&self) -> usize {
         size_of::<Asked>() * (self.asked.len() + self.spare.len())
     }
 
     #[inline]
     pub fn forget(&mut self) {
-        (self.asked, self.spare, self.opening) = (Vec::new(), Vec::new(), None);
+        (self.asked, self.spare, self.opening, self.rehearsals) = (Vec::new(), Vec::new(), None, 0);
     }
 }
 

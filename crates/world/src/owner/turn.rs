@@ -413,6 +413,11 @@ impl Host for TurnHost<'_> {
         }
     }
 
+    fn blocks(&self) -> bool {
+        let is_read = matches!(self.progress.waits.last(), Some(Wait { on: Awaited::Read { .. }, .. }));
+        is_read && self.actions.waiting == Waiting::Pauses && self.recall.reads_in_order()
+    }
+
     fn pause(&mut self) -> Option<usize> {
         let Actions { waiting: Waiting::Pauses, calls, prints, bytes, kept_bytes, .. } = self.actions else {
             return None;

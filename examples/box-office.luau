@@ -1,0 +1,12 @@
+local office = {}
+
+function office.buy(self: Self, event: AvatarEvent): string
+    if self.state.seats[event.args] then
+        return "taken"
+    end
+    world.trade({ with = event.avatar, take = { coins = 5 } })
+    self.state.seats[event.args] = event.avatar
+    return "yours"
+end
+
+return office
