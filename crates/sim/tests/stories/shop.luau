@@ -11,9 +11,9 @@ function shop.buy(self: any, event: any)
     if event.args == "after a sleep" then
         world.sleep(100)
     elseif event.args == "after a count" then
-        assert(world.count(event.avatar, "coins") >= 10)
+        assert(world.count(event.avatar, "coins") >= 10, "too poor")
     elseif event.args == "after a fresh count" then
-        assert(world.count(event.avatar, "coins", { fresh = true }) >= 10)
+        assert(world.count(event.avatar, "coins", { fresh = true }) >= 10, "too poor")
     end
     local left = self.state.stock.left
     print(left, math.random(1e9))

@@ -11,7 +11,8 @@ use crate::ledger::Timer;
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Map, Name};
 
-/// A timer that is always set again while its handler waits would never run, so only so many in a row are dropped.
+/// A timer that is always set to fire at once while its handler waits would never run. It cannot be early, so only so
+/// many in a row are dropped.
 const DROPS: u8 = 3;
 
 #[derive(Default)]
@@ -74,13 +75,13 @@ impl Owner {
         }
     }
 
-    /// A script sets or cancels a timer.
+    /// A script cancels a timer, or sets it to fire after `ms`.
     #[inline]
-    pub(super) fn drop_firings(&mut self, object: &Name, timer: &Name, is_set: bool, cx: &mut Context) {
+    pub(super) fn drop_firings(&mut self, object: &Name, timer: &Name, ms: Option<u64>, cx: &mut Context) {
         let firings = &mut self.handlers.firings;
         let Some(mut firing) = (!firings.0.is_empty()).then(|| firings.take(object, timer)).flatten() else { return };
-        if !is_set || firing.drops < DROPS {
-            firing.drops += u8::from(!firing.handlers.is_empty());
+        if ms != Some(0) || firing.drops < DROPS {
+            firing.drops += u8::from(!firing.handlers.is_empty() && ms == Some(0));
             // One that sets its own timer is running, so it is not in the table.
             for id in firing.handlers.drain(..) {
                 self.work_on(id, |owner, handler| {
@@ -92,7 +93,7 @@ impl Owner {
                 });
             }
         }
-        if is_set {
+        if ms == Some(0) {
             self.handlers.firings.0.entry(object.clone()).or_default().insert(timer.clone(), firing);
         }
     }

@@ -569,13 +569,13 @@ impl Owner {
     fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
         match call {
             Call::Timer { name, ms, repeats, args } => {
-                self.drop_firings(own, &name, true, cx);
+                self.drop_firings(own, &name, Some(ms), cx);
                 let timer =
                     Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
                 self.set_timer(own, timer, cx);
             }
             Call::Cancel { name } => {
-                self.drop_firings(own, &name, false, cx);
+                self.drop_firings(own, &name, None, cx);
                 self.cancel_timer(own, &name, cx);
             }
             Call::Watch { id, name, max_age_ms, max_hz } => {
