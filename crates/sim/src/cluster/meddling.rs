@@ -76,14 +76,14 @@ impl Cluster {
         self.take_held().into_iter().for_each(|packet| self.deliver(packet));
     }
 
-    /// Hands a frame to its receiver now, past any hook.
+    /// Hands a frame to its receiver, past any hook. It does not pass what is delayed, which may hold its reset.
     pub fn deliver(&mut self, packet: Packet) {
         let flow = packet.flow();
         if packet.is_copy {
             self.lose(flow);
         }
         self.pay_reset(flow);
-        self.hand_over(flow, Item::Frame(packet));
+        self.pass(flow, Item::Frame(packet));
     }
 
     /// Takes a batch that a switch has written to one of its nodes.
