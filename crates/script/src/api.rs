@@ -245,22 +245,17 @@ pub enum TurnEnd {
     Finished {
         result: Packed,
         patch: Packed,
+        /// The turn took nothing but its answer and did nothing, and any error in that answer's place would have ended the
+        /// handler there. So the handler can do no more, however often it is replayed.
+        is_foregone: bool,
     },
     /// Every live branch waits on a ticket.
-    Suspended {
-        handler: crate::Handler,
-        patch: Packed,
-    },
+    Suspended { handler: crate::Handler, patch: Packed },
     /// The same, but the turn is not over and its changes are still private. The object's state may change
     /// meanwhile, so resume it only if it is not `Handler::is_outdated`.
-    Paused {
-        handler: crate::Handler,
-        has_changes: bool,
-    },
+    Paused { handler: crate::Handler, has_changes: bool },
     /// The turn has used its slice and is not over. The object's state must stay as it is until it ends.
-    Preempted {
-        handler: crate::Handler,
-    },
+    Preempted { handler: crate::Handler },
     /// The handler is over, and this turn's actions must be dropped. `place` is `script:line`, for the creator's log.
     Failed {
         error: Error,

@@ -219,9 +219,9 @@ impl Engine {
             Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },
             Ok(SliceEnd::Paused { has_changes }) => TurnEnd::Paused { handler, has_changes },
             Ok(SliceEnd::Preempted) => TurnEnd::Preempted { handler },
-            Ok(SliceEnd::Finished { result, patch }) => {
+            Ok(SliceEnd::Finished { result, patch, is_foregone }) => {
                 self.retire(handler, true);
-                TurnEnd::Finished { result, patch }
+                TurnEnd::Finished { result, patch, is_foregone }
             }
             Err(error) => {
                 let place = run.line.map(|line| format!("{}:{line}", run.script));

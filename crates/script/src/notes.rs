@@ -153,6 +153,11 @@ impl Notes {
         self.earlier_bytes + self.fresh.len()
     }
 
+    /// Whether nothing has been noted since `total_bytes` was this.
+    pub fn ends_at(&self, bytes: usize) -> bool {
+        self.held.is_empty() && self.total_bytes() == bytes
+    }
+
     pub fn take(&mut self, notes: &mut Vec<u8>) {
         let whole_bytes = mem::take(&mut self.whole_bytes);
         self.earlier_bytes += whole_bytes;

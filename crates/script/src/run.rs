@@ -41,6 +41,8 @@ pub struct Run {
     pub max_age_ms: u32,
     pub turn: u32,
     is_paused: bool,
+    /// The size of the notes when this turn began, if nothing would have caught an error in place of its answer.
+    unguarded_at: Option<usize>,
     /// Waits for anything but a read.
     waits: u32,
     pub next_ticket: Ticket,
@@ -67,7 +69,7 @@ pub struct Run {
 }
 
 pub enum SliceEnd {
-    Finished { result: Packed, patch: Packed },
+    Finished { result: Packed, patch: Packed, is_foregone: bool },
     Suspended { patch: Packed },
     Paused { has_changes: bool },
     Preempted,
@@ -153,7 +155,7 @@ impl Run {
         self.prefetch.clear();
         (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
         (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
-        (self.failed_in_world, self.is_paused, self.waits) = (false, false, 0);
+        (self.failed_in_world, self.is_paused, self.waits, self.unguarded_at) = (false, false, 0, None);
     }
 
     #[inline(never)]
@@ -270,10 +272,12 @@ impl Context<'_> {
         };
         let (_, branch) = run.waiting.swap_remove(at);
         run.current = branch;
-        run.turn += u32::from(!std::mem::take(&mut run.is_paused));
+        let begins_turn = !std::mem::take(&mut run.is_paused);
+        run.turn += u32::from(begins_turn);
         run.waits += u32::from(matches!(answer, Ok(Answered::Value(_)) | Err(_)));
         let stack = run.stack(heap, branch);
         stack.reserve(4);
+        run.unguarded_at = (begins_turn && branch == 0 && !stack.is_protected()).then(|| run.notes.total_bytes());
         let wake = match answer {
             Ok(answer) if world::shows(answer, &run.object) => Wake::With(self.push_own_answer(stack, answer.clone())?),
             Ok(answer) => Wake::With(world::push_answer(stack, answer)?),
@@ -336,8 +340,10 @@ impl Context<'_> {
                 (_, None) if self.run.notes.replaying() => return Err(Stop::Diverged.into()),
                 (Resumed::Returned, None) => {
                     let result = self.encode(stack, 1, "the result")?;
+                    let Run { unguarded_at, notes, state, turn, .. } = &self.run;
+                    let is_foregone = unguarded_at.is_some_and(|at| notes.ends_at(at) && !state.was_touched_in(*turn));
                     let (patch, _) = self.end_state_turn(stack, false)?;
-                    return Ok(Some(SliceEnd::Finished { result, patch }));
+                    return Ok(Some(SliceEnd::Finished { result, patch, is_foregone }));
                 }
                 (Resumed::Failed, None) => {
                     self.run.line = self.run.failing_line(stack);

@@ -182,6 +182,10 @@ impl State {
         })
     }
 
+    pub fn was_touched_in(&self, turn: u32) -> bool {
+        self.fields.iter().any(|field| field.turn == Some(turn))
+    }
+
     /// Whether this turn has read anything that is different now.
     pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
         self.version.is_some_and(|read| read != version)

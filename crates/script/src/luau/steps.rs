@@ -97,6 +97,11 @@ impl<'a> Stack<'a> {
         is_called_by_luau && Instruction(unsafe { *(*caller).next_word }).op() == op::NOP
     }
 
+    /// Whether a waiting thread is inside a `pcall`, or any other builtin than the one that waits.
+    pub fn is_protected(self) -> bool {
+        (1..).map_while(|level| self.info(level, c"l")).any(|info| info.currentline < 0)
+    }
+
     /// The name of a function that is not written in Luau.
     pub fn native_name(self, function: Slot) -> Option<&'a [u8]> {
         self.is_native(function).then(|| self.push_copy(function))?;

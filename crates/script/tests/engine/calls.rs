@@ -225,3 +225,30 @@ fn a_missed_read_prefetches_the_rest_of_its_list_once() {
     rig.run().unwrap();
     assert_eq!(rig.host.prefetched.iter().map(Vec::len).collect::<Vec<_>>(), [64, 34]);
 }
+
+#[test]
+fn an_end_is_foregone_only_if_no_replay_could_do_more() {
+    for (body, is_foregone) in [
+        ("return CALL", true),
+        ("self.state.n += 1; local function f() return CALL + 1 end; local n = f(); print(n); return { n }", true),
+        ("pcall(world.sleep, 1); return CALL", true),
+        ("return 1", false),
+        ("return pcall(world.call, 'a', 'f', 1)", false),
+        ("return pcall(function() return CALL end)", false),
+        ("local function f() return CALL end; local ok = pcall(f); return ok", false),
+        ("return xpcall(function() return CALL end, print)", false),
+        ("return world.all({ function() return CALL end })", false),
+        ("local n = CALL; self.state.n = 1", false),
+        ("return CALL + self.state.n", false),
+        ("return CALL + self.version", false),
+        ("return CALL + world.now()", false),
+        ("return CALL + math.random()", false),
+        ("return CALL + world.count('a', 'coins')", false),
+        ("world.emit('done', CALL)", false),
+        ("local _ = CALL; return self.state", false),
+    ] {
+        let mut rig = Rig::new(&body.replace("CALL", "world.call('a', 'f', 1)"), json!({"n": 1}));
+        rig.run().unwrap();
+        assert_eq!(rig.was_foregone, is_foregone, "{body}");
+    }
+}

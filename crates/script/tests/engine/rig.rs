@@ -140,6 +140,7 @@ pub struct Rig {
     pub slice_costs: Vec<u64>,
     /// Of the last handler that started, as far as they have been taken.
     pub notes: Vec<u8>,
+    pub was_foregone: bool,
 }
 
 /// A script whose handler `go` has this body, which starts on line 2.
@@ -158,6 +159,7 @@ impl Rig {
             patches: Vec::new(),
             slice_costs: Vec::new(),
             notes: Vec::new(),
+            was_foregone: false,
         }
     }
 
@@ -172,7 +174,10 @@ impl Rig {
             self.slice_costs.push(turn.cost);
             match turn.end {
                 TurnEnd::Preempted { handler } => turn = self.engine.proceed(handler, &mut self.host),
-                TurnEnd::Finished { result, patch } => break (Step::Done(result.to_json()), patch),
+                TurnEnd::Finished { result, patch, is_foregone } => {
+                    self.was_foregone = is_foregone;
+                    break (Step::Done(result.to_json()), patch);
+                }
                 TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
                 TurnEnd::Paused { handler, .. } => return Step::Waits(handler),
                 TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place),

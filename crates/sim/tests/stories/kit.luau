@@ -57,6 +57,14 @@ function kit.call_add(_: any, event: any)
     return world.call(event.args, "add", nil, { timeout_ms = 10000 })
 end
 
+function kit.call_or_note(self: any, event: any)
+    local ok, result = pcall(world.call, event.args, "add")
+    if not ok then
+        self.state.trail = "failed"
+    end
+    return result
+end
+
 function kit.call_impatiently(_: any, event: any)
     world.call(event.args, "add_slowly", nil, { timeout_ms = 100 })
 end

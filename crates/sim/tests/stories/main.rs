@@ -2,6 +2,7 @@
 
 mod backup;
 mod capacities;
+mod early;
 mod failover;
 mod fuzz;
 mod grid;

@@ -23,7 +23,24 @@ impl Owner {
     }
 
     /// Answers a request. `unlogged` is the revision that the outcome depends on, if the request changed nothing.
-    pub(super) fn answer(&mut self, origin: Origin, mut outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
+    pub(super) fn answer(&mut self, origin: Origin, outcome: Outcome, unlogged: Option<u64>, cx: &mut Context) {
+        self.answer_after(origin, outcome, unlogged, u64::MAX, cx);
+    }
+
+    /// Logs an outcome, but gives it as soon as revision `needs` is saved.
+    pub(super) fn answer_early(&mut self, origin: Origin, outcome: Outcome, needs: u64, cx: &mut Context) {
+        self.answer_after(origin, outcome, None, needs, cx);
+    }
+
+    /// A logged outcome waits for its own record, unless revision `enough` is already saved.
+    fn answer_after(
+        &mut self,
+        origin: Origin,
+        mut outcome: Outcome,
+        unlogged: Option<u64>,
+        enough: u64,
+        cx: &mut Context,
+    ) {
         let Origin { session: id, seq, key, place } = origin;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.code != Code::Overloaded) {
             cx.link.counters.errors[error.code as usize] += 1;
@@ -64,7 +81,7 @@ impl Owner {
             Ok(Reply::Deployed { .. }) if self.scripts.is_spreading(cx.link.now) => {
                 self.store.emit_at(cx.link.now + super::scripts::SPREAD, Gated::Answer { session: id, seq, outcome });
             }
-            _ => self.store.emit(Gated::Answer { session: id, seq, outcome }),
+            _ => self.store.emit_after(enough, Gated::Answer { session: id, seq, outcome }),
         }
     }
 

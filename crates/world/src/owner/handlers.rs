@@ -214,6 +214,7 @@ impl Owner {
             return self.replay(handler, ticket, engine, cx);
         }
         let is_private = !handler.progress.had_effect && !frame.has_first_rules();
+        let is_receipt = handler.wait(ticket).is_some_and(|wait| wait.letter.is_some());
         let is_trade = handler.wait(ticket).is_some_and(|wait| matches!(wait.on, Awaited::Trade { .. }));
         let is_early = paused.is_some() && is_trade && handler.is_reading();
         let Some(answer) = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten() else {
@@ -228,6 +229,7 @@ impl Owner {
         if handler.recall.trade.is_some() {
             actions.waiting = Waiting::AlwaysEnds;
         }
+        actions.began_with_receipt = is_receipt;
         actions.has_recorded = self.store.revision != before;
         if !self.load_object(handler, &mut actions, cx) {
             engine.discard(frame);
@@ -366,10 +368,13 @@ impl Owner {
             }
         }
         match end {
-            TurnEnd::Finished { result, patch } => match self.commit_turn(handler, patch, actions, cx) {
-                Ok(version) => self.end(handler, Ok(Reply::Result { result, version }), cx),
-                Err(error) => self.fail(handler, error, None, cx),
-            },
+            TurnEnd::Finished { result, patch, is_foregone } => {
+                let is_foregone = is_foregone && actions.began_with_receipt;
+                match self.commit_turn(handler, patch, actions, cx) {
+                    Ok(version) => self.end_as(handler, Ok(Reply::Result { result, version }), is_foregone, cx),
+                    Err(error) => self.fail(handler, error, None, cx),
+                }
+            }
             TurnEnd::Suspended { handler: frame, patch } => {
                 return self.suspend(handler, frame, patch, actions, engine, cx);
             }
@@ -485,8 +490,15 @@ impl Owner {
         error
     }
 
-    #[inline]
     pub(super) fn end(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, cx: &mut Context) {
+        self.end_as(handler, outcome, false, cx);
+    }
+
+    /// An outcome that `is_foregone` follows from a receipt alone, so it need not wait for this turn's record. If that is
+    /// lost, a new owner gets the same receipt, or a timeout that ends the handler with nothing more done. A client that
+    /// has had its answer never hears of that, but a key would keep it.
+    #[inline]
+    fn end_as(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, is_foregone: bool, cx: &mut Context) {
         let (had_effect, was_logged) = (handler.progress.had_effect, handler.logged.is_there);
         self.close_draft(handler, cx);
         if !handler.progress.waits.is_empty() || !handler.progress.locks.is_empty() {
@@ -496,6 +508,9 @@ impl Owner {
         self.timer_ended(&handler.start, outcome.as_ref().err(), cx);
         if let Some(origin) = handler.start.origin.take() {
             let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });
+            if is_foregone && origin.key.is_none() && handler.session.is_some() {
+                return self.answer_early(origin, outcome, handler.needs, cx);
+            }
             self.answer(origin, outcome, (!had_effect && !was_logged).then_some(handler.needs), cx);
         }
     }

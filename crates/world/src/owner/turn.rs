@@ -39,6 +39,7 @@ pub struct Actions {
     pub locks_before: usize,
     /// Whether the answer that began it came with an effect.
     pub has_recorded: bool,
+    pub began_with_receipt: bool,
     pub was_preempted: bool,
     /// The object's items, if the turn has read any of them.
     pub items: Option<Items>,
@@ -65,6 +66,7 @@ impl Actions {
             waiting,
             locks_before,
             has_recorded: false,
+            began_with_receipt: false,
             was_preempted: false,
             items: None,
             is_interleaved: false,
