@@ -31,3 +31,7 @@ read or has a key, so the gateway instead gives a request up after one second an
 in the same session every half second was rejected: over a long round trip no try would ever finish. Creators have a shared
 session apart from game servers. What remains is that 64 MiB of results within that second can hold a shared session until
 the second ends, and that slow requests can hold back other slow ones.
+
+**Result.** Three Python processes sent about 5,000 changes a second to one shard for eight minutes, with default keys and no error. The
+clients, which shared three cores with the nodes, set that rate. Memory was level from the fourth minute: 470 to 490 MB at the owner
+and 255 MB at the others, when every member still kept a ledger. A million live keys make snapshots heavy, and one turn took 150 ms.

@@ -6,8 +6,8 @@ use crate::{Gateway, Grant, keys};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
-use axum::http::{HeaderMap, StatusCode, header, request::Parts};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, StatusCode, Uri, header, request::Parts};
+use axum::response::IntoResponse;
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId};
@@ -29,7 +29,7 @@ pub struct Caller {
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
     timeout_ms: Option<u32>,
-    upload: OnceLock<Upload>,
+    upload: OnceLock<Box<Upload>>,
 }
 
 #[derive(Deserialize)]
@@ -38,11 +38,10 @@ struct Deadline {
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
-    type Rejection = Response;
+    type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Caller, Response> {
-        let Query(deadline) = Query::try_from_uri(&parts.uri).map_err(IntoResponse::into_response)?;
-        Caller::new(parts, deadline, gateway).map_err(IntoResponse::into_response)
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Caller> {
+        Caller::of(&parts.uri, &parts.headers, gateway)
     }
 }
 
@@ -59,8 +58,10 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl Caller {
-    fn new(parts: &Parts, deadline: Deadline, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        let (holder, token_id) = identify(&parts.headers, gateway)?;
+    pub fn of(uri: &Uri, headers: &HeaderMap, gateway: &Arc<Gateway>) -> Answer<Caller> {
+        let Query::<Deadline>(deadline) =
+            Query::try_from_uri(uri).map_err(|bad| Code::Invalid.because(bad.body_text()))?;
+        let (holder, token_id) = identify(headers, gateway)?;
         let grant = Grant::new(holder, token_id)?;
         let timeout_ms = match deadline.timeout_ms {
             Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
@@ -69,7 +70,7 @@ impl Caller {
             }
             ms => ms.map(|ms| ms as u32),
         };
-        let key = parts.headers.get(keys::HEADER).map(keys::parse).transpose()?;
+        let key = headers.get(keys::HEADER).map(keys::parse).transpose()?;
         Ok(Caller {
             gateway: gateway.clone(),
             asker: grant.asker(),

@@ -108,5 +108,5 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     };
     let gateway = Arc::new(gateway);
     tokio::spawn(gather::answer_inquiries(gateway.clone(), inquiries));
-    listen::accept_for_ever(listener, tls, routes::router(gateway)).await
+    listen::accept_for_ever(listener, tls, routes::Api::new(gateway)).await
 }

@@ -1,15 +1,15 @@
 //! Accepts HTTP connections, with or without TLS, and keeps each one's buffer small.
 
-use axum::Router;
+use crate::routes::Api;
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use lanternfall_client::transport::Stream;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::{io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,10 +35,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn accept_for_ever(
     listener: std::net::TcpListener,
     tls: Option<Arc<rustls::ServerConfig>>,
-    router: Router,
+    api: Api,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
+    let (listener, api) = (TcpListener::from_std(listener)?, Arc::new(api));
     let [places, long_places] = [CONNECTIONS, LONG_HEADED_CONNECTIONS].map(|count| Arc::new(Semaphore::new(count)));
     loop {
         let place = places.clone().acquire_owned().await.expect("the semaphore stays open");
@@ -46,7 +46,7 @@ pub async fn accept_for_ever(
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let connection = converse(socket, tls.clone().map(TlsAcceptor::from), router.clone(), long_places.clone());
+        let connection = converse(socket, tls.clone().map(TlsAcceptor::from), api.clone(), long_places.clone());
         tokio::spawn(async move {
             _ = connection.await;
             drop(place);
@@ -57,7 +57,7 @@ pub async fn accept_for_ever(
 async fn converse(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
-    router: Router,
+    api: Arc<Api>,
     long_places: Arc<Semaphore>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
@@ -66,12 +66,11 @@ async fn converse(
         Some(tls) => Box::new(timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
         None => Box::new(socket),
     };
-    let (is_serving, router) = (&AtomicBool::new(false), TowerToHyperService::new(router));
+    let (is_serving, api) = (&AtomicBool::new(false), &*api);
     let mut metered = Metered { stream: stream.take(0), is_serving, head_bytes: 0, long_places, long_place: None };
     let service = service_fn(|request| {
         is_serving.store(true, Relaxed);
-        let response = router.call(request);
-        async move { response.await.inspect(|_| is_serving.store(false, Relaxed)) }
+        api.answer(request).inspect(|_| is_serving.store(false, Relaxed)).map(Ok::<_, Infallible>)
     });
     http1::Builder::new()
         .timer(TokioTimer::new())

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 /// A well-formed object id. The runtime's own objects have ids that are not, so they stay out of reach.
 #[derive(Deserialize)]
-pub struct Id(Name);
+pub struct Id(pub Name);
 
 impl Id {
     pub fn checked(&self) -> Result<&str, Error> {

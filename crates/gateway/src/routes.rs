@@ -1,21 +1,25 @@
 //! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
 
+use crate::caller::Caller;
 use crate::failure::Failure;
-use crate::{Gateway, Shared, bulk, cluster, keys, logs, metrics, objects, register, scripts, watch};
+use crate::objects::Id;
+use crate::{Gateway, bulk, cluster, keys, logs, metrics, objects, register, scripts, watch};
 use axum::Router;
-use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::body::Body;
+use axum::extract::{Path, Request};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
+use hyper::{body::Incoming, service::Service};
+use hyper_util::service::TowerToHyperService;
 use lanternfall_model::Code;
 use std::{sync::Arc, time::Instant};
 
 const OPENAPI: &str = include_str!("../openapi.yaml");
 const REJECTION_BYTES: usize = 64 << 10;
 
-pub fn router(gateway: Arc<Gateway>) -> Router {
-    let api = Router::new()
+fn router(gateway: Arc<Gateway>) -> Router {
+    Router::new()
         .route("/v1/scripts", get(scripts::list))
         .route("/v1/scripts/{name}", get(scripts::source).put(scripts::deploy).delete(scripts::delete))
         .route("/v1/scripts/{name}/rollback", post(scripts::rollback))
@@ -45,40 +49,75 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))
         .route("/openapi.yaml", get(async || ([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
-        .with_state(gateway.clone())
-        .merge(lanternfall_console::router());
-    // Nested as a fallback, so that the layer also sees what the router itself refuses.
-    Router::new().fallback_service(api).layer(from_fn_with_state(gateway, finish))
+        .with_state(gateway)
+        .merge(lanternfall_console::router())
 }
 
-/// Times and counts the request, gives every error the one shape, and returns the caller's key.
-async fn finish(State(gateway): Shared, request: Request, next: Next) -> Response {
-    let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
-    let key = request.headers().get(keys::HEADER).cloned();
-    let mut response = next.run(request).await;
-    let status = response.status();
-    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
-    if status.is_client_error() && !is_json {
+/// The object and the handler, if this is an event whose path needs no decoding.
+fn plain_event<'a>(method: &Method, path: &'a str) -> Option<(&'a str, &'a str)> {
+    let (id, rest) = path.strip_prefix("/v1/objects/")?.split_once('/')?;
+    let name = rest.strip_prefix("events/")?;
+    let is_plain = |part: &str| !part.is_empty() && !part.bytes().any(|byte| matches!(byte, b'/' | b'%'));
+    (method == Method::POST && is_plain(id) && is_plain(name)).then_some((id, name))
+}
+
+pub struct Api {
+    gateway: Arc<Gateway>,
+    router: TowerToHyperService<Router>,
+}
+
+impl Api {
+    pub fn new(gateway: Arc<Gateway>) -> Api {
+        Api { router: TowerToHyperService::new(router(gateway.clone())), gateway }
+    }
+
+    /// Also times and counts the request, gives every error the one shape, and returns the caller's key.
+    pub async fn answer(&self, request: Request<Incoming>) -> Response {
+        let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
+        let (path, key) = (uri.path(), request.headers().get(keys::HEADER).cloned());
+        // Events are most of the traffic, and the router and its extractors cost as much as running one.
+        let mut response = match plain_event(&method, path) {
+            Some((id, name)) => match Caller::of(&uri, request.headers(), &self.gateway) {
+                Ok(caller) => {
+                    let (path, body) = (Path((Id(id.into()), name.into())), Body::new(request.into_body()));
+                    objects::event(caller, path, body).await.into_response()
+                }
+                Err(failure) => failure.into_response(),
+            },
+            None => Box::pin(self.route(request, &method, path)).await,
+        };
+        response.extensions().get().into_iter().for_each(|code| self.gateway.errors.note(*code));
+        if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if let Some(key) = key {
+            response.headers_mut().insert(keys::HEADER, key);
+        }
+        response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
+        if path.starts_with("/v1/objects/") || path == "/v1/transfers" {
+            self.gateway.latency.record(started.elapsed());
+        }
+        response
+    }
+
+    async fn route(&self, request: Request<Incoming>, method: &Method, path: &str) -> Response {
+        let Ok(response) = self.router.call(request).await;
+        let status = response.status();
+        let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+        if is_json || !status.is_client_error() {
+            return response;
+        }
         let (mut parts, body) = response.into_parts();
         let error = match status {
-            StatusCode::NOT_FOUND => Code::NotFound.because(format!("there is no route {}", uri.path())),
-            StatusCode::METHOD_NOT_ALLOWED => Code::Invalid.because(format!("{} does not take {method}", uri.path())),
+            StatusCode::NOT_FOUND => Code::NotFound.because(format!("there is no route {path}")),
+            StatusCode::METHOD_NOT_ALLOWED => Code::Invalid.because(format!("{path} does not take {method}")),
             _ => {
                 let reason = axum::body::to_bytes(body, REJECTION_BYTES).await.unwrap_or_default();
                 Code::Invalid.because(String::from_utf8_lossy(&reason))
             }
         };
-        response = Failure { status, error }.into_response();
+        let mut response = Failure { status, error }.into_response();
         response.headers_mut().extend(parts.headers.remove(header::ALLOW).map(|allow| (header::ALLOW, allow)));
+        response
     }
-    response.extensions().get().into_iter().for_each(|code| gateway.errors.note(*code));
-    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
-    }
-    response.headers_mut().extend(key.map(|key| (keys::HEADER, key)));
-    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    if uri.path().starts_with("/v1/objects/") || uri.path() == "/v1/transfers" {
-        gateway.latency.record(started.elapsed());
-    }
-    response
 }

@@ -4,6 +4,7 @@
 //! has left too many. So no request stays long in a shared session. One that is slow is given up there, and asked again
 //! in a session of slow requests. That is safe because it is a read, or has a key, under which it joins its first try.
 
+use futures_util::FutureExt;
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_model::protocol::{Key, Outcome};
 use lanternfall_model::{Code, Error, Role};
@@ -50,17 +51,21 @@ impl Sessions {
     }
 
     /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
-    pub async fn ask(&self, role: Role, mut call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
+    pub async fn ask(&self, role: Role, call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
         let (sent, first_ms) = (Instant::now(), call.timeout_ms.min(SHARED_MS));
         let (outcome, made_key) = send(self.shared(role), call.clone().timeout_ms(first_ms), needs_key).await;
         let Some(first) = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms) else {
             return (outcome, made_key);
         };
-        if let Some(key) = &made_key {
-            call = call.key(key.clone());
-        }
-        let (sent, rest_ms) = (Instant::now(), call.timeout_ms - first_ms);
-        let (outcome, later_key) = send(&self.slow, call.timeout_ms(rest_ms), needs_key && made_key.is_none()).await;
+        let call = made_key.iter().cloned().fold(call, Call::key);
+        // Boxed, so that the common case moves a small future about.
+        let (outcome, later_key) = Box::pin(self.ask_again(call, first, needs_key && made_key.is_none())).await;
+        (outcome, made_key.or(later_key))
+    }
+
+    async fn ask_again(&self, call: Call, first: Code, needs_key: bool) -> (Outcome, Option<Key>) {
+        let (sent, rest_ms) = (Instant::now(), call.timeout_ms - SHARED_MS);
+        let (outcome, made_key) = send(&self.slow, call.timeout_ms(rest_ms), needs_key).await;
         let says_not_done = given_up(&outcome, sent, rest_ms) == Some(Code::Refused)
             || outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded);
         // The first try may yet be done.
@@ -68,15 +73,19 @@ impl Sessions {
             Err(error) if says_not_done && first == Code::Timeout => Err(Code::Timeout.because(error.message)),
             outcome => outcome,
         };
-        (outcome, made_key.or(later_key))
+        (outcome, made_key)
     }
 }
 
-async fn send(client: &Client, mut call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
-    if !needs_key {
-        return (client.request(call).await, None);
-    }
-    call.extra.get_or_insert_default().is_first_try = true;
-    let (answer, key) = client.request_with_made_key(call);
-    (answer.await, key.await.ok())
+fn send(client: &Client, mut call: Call, needs_key: bool) -> impl Future<Output = (Outcome, Option<Key>)> + use<> {
+    let (answer, key) = match needs_key {
+        true => {
+            call.extra.get_or_insert_default().is_first_try = true;
+            let (answer, key) = client.request_with_made_key(call);
+            (answer, Some(key))
+        }
+        false => (client.request(call), None),
+    };
+    // A key is made before the call is sent, so it is there once the answer is.
+    answer.map(|outcome| (outcome, key.and_then(|mut key| key.try_recv().ok())))
 }

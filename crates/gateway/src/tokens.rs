@@ -2,9 +2,9 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
-use lanternfall_model::{Code, Error, OPERATOR, Principal, Set};
+use lanternfall_model::{Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
-use std::sync::RwLock;
+use std::sync::{Mutex, RwLock};
 
 /// The id that the root token shows.
 const ROOT_SHOWN: u64 = 0;
@@ -12,6 +12,7 @@ const ROOT_SHOWN: u64 = 0;
 const NODES: u64 = 1;
 /// Signed in front of the claims of every token that the register knows. Older tokens lack it.
 const LISTED: &str = "listed:";
+const VERIFIED_TOKENS: usize = 4_096;
 
 /// What a good token says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,13 +37,15 @@ pub struct Tokens {
     key: hmac::Key,
     signer: u64,
     revoked: RwLock<Set<u64>>,
+    /// Tokens whose signatures were good, since HTTP shows one with every request.
+    verified: Mutex<Map<Box<str>, (TokenHolder, TokenId)>>,
 }
 
 impl Tokens {
     pub fn new(secret: &[u8]) -> Tokens {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let signer = *hmac::sign(&key, b"signer").as_ref().first_chunk().expect("a tag has 32 bytes");
-        Tokens { key, signer: u64::from_le_bytes(signer), revoked: RwLock::default() }
+        Tokens { key, signer: u64::from_le_bytes(signer), revoked: RwLock::default(), verified: Mutex::default() }
     }
 
     /// Names the secret. It is also the root token's number, so that a backup which revokes one cluster's root token
@@ -87,12 +90,25 @@ impl Tokens {
     }
 
     pub(crate) fn identify(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
-        let (claims, is_listed) = self.verify(token)?;
-        let (holder, shown) = parse(claims).ok_or_else(|| Code::Denied.because("the token is not a client's"))?;
-        let id = TokenId { number: self.number_of(shown), is_unlisted: !is_listed && shown != ROOT_SHOWN };
+        let (holder, id) = self.read(token)?;
         if self.is_revoked(id) {
             return Err(Code::Denied.because("the token has been revoked"));
         }
+        Ok((holder, id))
+    }
+
+    fn read(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
+        let mut verified = self.verified.lock().expect("no holder of the lock panics");
+        if let Some(known) = verified.get(token) {
+            return Ok(known.clone());
+        }
+        let (claims, is_listed) = self.verify(token)?;
+        let (holder, shown) = parse(claims).ok_or_else(|| Code::Denied.because("the token is not a client's"))?;
+        let id = TokenId { number: self.number_of(shown), is_unlisted: !is_listed && shown != ROOT_SHOWN };
+        if verified.len() >= VERIFIED_TOKENS {
+            verified.clear();
+        }
+        verified.insert(token.into(), (holder.clone(), id));
         Ok((holder, id))
     }
 

@@ -102,9 +102,9 @@ impl Uploads {
     }
 
     /// Reads a whole body. The reservation is for as long as the request is under way.
-    pub async fn read(&self, holder: &Principal, body: Body) -> Result<(Vec<u8>, Option<Upload>), Error> {
+    pub async fn read(&self, holder: &Principal, body: Body) -> Result<(Vec<u8>, Option<Box<Upload>>), Error> {
         let declared = body.size_hint().exact().map(|bytes| bytes as usize);
-        let (mut chunks, mut bytes, mut upload) = (body.into_data_stream(), Vec::new(), None);
+        let (mut chunks, mut bytes, mut upload) = (body.into_data_stream(), Vec::new(), None::<Box<Upload>>);
         let mut chunk = Bytes::new();
         loop {
             let size = declared.unwrap_or(bytes.len() + chunk.len());
@@ -112,17 +112,17 @@ impl Uploads {
                 return Err(Code::Limit.because(format!("the request's body is larger than {BODY_BYTES} bytes")));
             }
             if size > SMALL_BYTES && upload.is_none() {
-                upload = Some(self.reserve(holder, declared.unwrap_or(BODY_BYTES))?);
+                upload = Some(Box::new(self.reserve(holder, declared.unwrap_or(BODY_BYTES))?));
             }
             bytes.reserve(size - bytes.len());
             bytes.extend_from_slice(&std::mem::take(&mut chunk));
             let next = match &upload {
-                Some(upload) => upload.unless_stopped(chunks.next()).await?,
+                Some(upload) => Box::pin(upload.unless_stopped(chunks.next())).await?,
                 None => chunks.next().await,
             };
             match next {
                 Some(next) => chunk = next.map_err(|_| broken_off())?,
-                None => return Ok((bytes, upload.map(Upload::finish))),
+                None => return Ok((bytes, upload.map(|upload| Box::new(upload.finish())))),
             }
         }
     }

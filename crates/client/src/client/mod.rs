@@ -15,6 +15,7 @@ use lanternfall_grid::{Settings, Uplink};
 use lanternfall_model::protocol::*;
 use lanternfall_model::*;
 use link::{Links, Network};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{collections::BTreeSet, pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::{oneshot, watch};
@@ -106,6 +107,9 @@ macro_rules! pick {
 struct Shared {
     mailbox: Arc<Mailbox<Command>>,
     holder: Principal,
+    /// Both begin at random, so made keys differ from every other client's without a system call for each.
+    key_prefix: u64,
+    keys_made: AtomicU64,
     map: watch::Receiver<Arc<ShardMap>>,
 }
 
@@ -133,7 +137,8 @@ impl Client {
 
     pub async fn connect_with(cluster: &ClusterFile, options: Options) -> Result<Client, Error> {
         let Options { linger, in_flight_per_shard, home, via, machine, mut grid } = options;
-        let [nonce, id, seed] = [(); 3].map(|()| getrandom::u64().expect("the system has randomness"));
+        let [nonce, id, seed, key_prefix, first_key] =
+            [(); 5].map(|()| getrandom::u64().expect("the system has randomness"));
         let (dialer, token) = (Dialer::new(cluster.ca.as_deref())?, cluster.token.clone());
         let network = Arc::new(Network { dialer, token, nonce, via });
         let listed: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.address).collect();
@@ -150,7 +155,8 @@ impl Client {
         let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
         let (links, (map_sender, map)) = (Links::new(network, mailbox.clone(), first.client), watch::channel(map));
         tokio::spawn(Driver::new(endpoint, links, mailbox.clone(), map_sender).run(first));
-        Ok(Client { shared: Arc::new(Shared { mailbox, holder, map }), timeout_ms: limits::DEFAULT_TIMEOUT_MS })
+        let shared = Arc::new(Shared { mailbox, holder, key_prefix, keys_made: first_key.into(), map });
+        Ok(Client { shared, timeout_ms: limits::DEFAULT_TIMEOUT_MS })
     }
 
     /// Drops this handle. If it is the last, waits until the calls under way have ended and the cluster has been told.
@@ -183,9 +189,8 @@ impl Client {
     /// Like `request`, under a key made for the purpose. The key comes once the call is sent, or not at all. With it,
     /// another client can repeat the call for a few minutes and learn its outcome.
     pub fn request_with_made_key(&self, call: Call) -> (Answer<Reply>, oneshot::Receiver<Key>) {
-        let mut nonce = [0; 16];
-        getrandom::fill(&mut nonce).expect("the system has randomness");
-        let call = call.key(session::unstamped_key(u128::from_le_bytes(nonce)));
+        let nonce = u128::from(self.shared.key_prefix) << 64 | u128::from(self.shared.keys_made.fetch_add(1, Relaxed));
+        let call = call.key(session::unstamped_key(nonce));
         let (sender, key) = oneshot::channel();
         (self.ask(Some, |waiter| Command::CallWithMadeKey(call, waiter, sender)), key)
     }

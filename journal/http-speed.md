@@ -1,0 +1,18 @@
+# The cost of an HTTP event
+
+**Problem.** A key check over HTTP cost 32 µs, several times its cost by the binary protocol. Each step was measured with
+`scripts/measure-http`, in key checks for each second of server CPU. The middle rows are single runs of builds without link-time optimisation.
+
+| Step | Key checks |
+|---|---|
+| 0.1.0 | 30,900 to 32,400 |
+| [An event that changes nothing logs no key](http-keys.md), and the switch | 44,400 to 47,700 |
+| No second router or middleware layer, a short cut for an event's path, and no system call for a key's nonce | 54,300 |
+| Smaller futures, tokens verified once, one ledger on the owner, and link-time optimisation | 69,600 to 72,200 |
+
+The profile was flat: no function of the gateway took 2%, and the kernel's sockets took 30%. The gain came from removing layers, each of which
+allocated and moved the request. The short cut calls the same handler as the router, and leaves it any path that needs decoding.
+
+**What is left.** A change still costs 25 to 28 µs. Much of the difference is its key, which is logged, put in a table and written to snapshots for
+three minutes, although a caller who has its answer never needs it. Forgetting it then would break the documented resend, so it stays.
+Replacing hyper with a parser of our own was not tried.
