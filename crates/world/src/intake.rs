@@ -67,7 +67,10 @@ impl Intake {
             return;
         }
         let delay = self.now.saturating_sub(sent_after);
-        let peer = self.peers.entry(from).or_insert(Peer { quickest: [delay; 2], voted_at: 0 });
+        let Some(peer) = self.peers.get_mut(&from) else {
+            self.peers.insert(from, Peer { quickest: [delay; 2], voted_at: self.now });
+            return;
+        };
         peer.quickest[0] = peer.quickest[0].min(delay);
         if std::mem::replace(&mut peer.voted_at, self.now) < self.window_began {
             self.votes.push(delay.saturating_sub(peer.quickest[0].min(peer.quickest[1])));

@@ -5,13 +5,15 @@
 
 use lanternfall_grid::Class;
 use lanternfall_model::protocol::{Op, Outcome};
-use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot};
+use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot, wire};
 use lanternfall_script::Ticket;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
+    /// It comes first for the sake of `take_watermark`.
+    Feed(Feed),
     Log(lanternfall_log::Message),
 
     /// Asks who owns a shard. Only a serving owner answers.
@@ -53,7 +55,6 @@ pub enum PeerMessage {
         view: View,
     },
     Subscribe(Subscribe),
-    Feed(Feed),
 
     Letters(Letters),
     /// The outcomes of letters from `shard`.
@@ -173,7 +174,20 @@ pub struct Subscribe {
 }
 
 /// The shards whose leases a node holds.
-pub type Leases = smallvec::SmallVec<[(ShardId, Reign); 6]>;
+pub type Leases = Vec<(ShardId, Reign)>;
+
+/// Takes a watermark off the front of a frame, if that is what comes next.
+///
+/// A node of a large cluster gets more of them than of all else, so they are read without building a message.
+#[inline]
+pub fn take_watermark(frame: &mut &[u8], mut lease: impl FnMut(ShardId, Reign)) -> Result<bool, Error> {
+    let Some(rest) = frame.strip_prefix(&[0, 0]) else { return Ok(false) };
+    *frame = rest;
+    for _ in 0..wire::take::<usize>(frame)? {
+        lease(wire::take(frame)?, wire::take(frame)?);
+    }
+    Ok(true)
+}
 
 /// What an owner streams to a subscriber. A view that `is_leased` holds every change that was saved before it was sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -289,4 +303,19 @@ pub struct ShardReport {
     /// Members that have been silent for too long.
     pub lost: Vec<NodeId>,
     pub requests_per_s: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watermark_is_taken_as_it_was_encoded_and_nothing_else_is() {
+        let (sent, mut taken) = (vec![(7_999, 130), (0, 1 << 40)], Leases::new());
+        let bytes = [Feed::Watermark(sent.clone()), Feed::Forgotten { epoch: 0 }].map(PeerMessage::Feed);
+        let mut frame = &wire::encode(&bytes)[..];
+        let found = [(); 2].map(|()| take_watermark(&mut frame, |shard, reign| taken.push((shard, reign))).unwrap());
+        assert_eq!((found, taken), ([true, false], sent));
+        assert!(matches!(wire::decode(frame), Ok(PeerMessage::Feed(Feed::Forgotten { epoch: 0 }))));
+    }
 }

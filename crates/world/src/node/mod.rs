@@ -14,7 +14,7 @@ use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
 use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
-use lanternfall_model::{Error, Micros, Routes, ShardId, ShardInfo, ShardMap};
+use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
 use peers::Received;
 use shards::{Leased, Shards};
@@ -31,6 +31,8 @@ pub struct Node {
     /// The nodes that have been told, in this step, that a shard is not here.
     redirected: Vec<(lanternfall_model::NodeId, ShardId)>,
     inbox: Vec<Received>,
+    /// They count only after the inbox, which may hold updates that came before them.
+    watermarks: Vec<(ShardId, Reign, Micros)>,
     time_shares: TimeShares,
     placement: placement::Placement,
     cx: Context,
@@ -59,6 +61,7 @@ impl Node {
             clients: Default::default(),
             redirected: Vec::new(),
             inbox: Vec::new(),
+            watermarks: Vec::new(),
             time_shares: TimeShares::default(),
             placement: Default::default(),
             cx: Context {

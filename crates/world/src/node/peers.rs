@@ -5,7 +5,7 @@ use super::shards::Leased;
 use crate::context::Context;
 use crate::directory::MAP_ID;
 use crate::owner::Owner;
-use crate::{Feed, PeerMessage};
+use crate::{Feed, PeerMessage, take_watermark};
 use lanternfall_grid::Class;
 use lanternfall_model::{Error, Micros, NodeId, Reign, ShardId, wire};
 
@@ -20,6 +20,7 @@ pub struct Received {
 
 impl Node {
     /// The frame was sent by a step that began no earlier than `sent_after` on this node's clock.
+    #[inline]
     pub(super) fn handle_peer_frame(
         &mut self,
         from: NodeId,
@@ -30,6 +31,9 @@ impl Node {
         // What was asked in the same microsecond must not pass for answered.
         let sent_after = sent_after.min(self.cx.link.now).saturating_sub(1);
         while !frame.is_empty() {
+            if take_watermark(&mut frame, |shard, reign| self.watermarks.push((shard, reign, sent_after)))? {
+                continue;
+            }
             self.inbox.push(Received { from, sent_after, message: wire::take(&mut frame)? });
             if self.inbox.len() >= WARMED_MESSAGES {
                 self.empty_inbox();
@@ -45,6 +49,9 @@ impl Node {
         }
         inbox.drain(..).for_each(|received| self.handle_peer_message(received));
         self.inbox = inbox;
+        for (shard, reign, sent_after) in self.watermarks.drain(..) {
+            self.cx.replicas.handle_watermark(shard, reign, sent_after, self.cx.link.now);
+        }
     }
 
     /// Starts loading what these messages will need into the processor's cache.

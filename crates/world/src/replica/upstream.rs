@@ -141,11 +141,9 @@ impl Replicas {
 
     /// `sent_after` is no later than the moment at which the sender checked its leases.
     #[inline]
-    pub fn handle_watermark(&mut self, leases: &[(ShardId, Reign)], sent_after: Micros, now: Micros) {
-        for &(shard, reign) in leases {
-            if let Some(cover) = self.upstream.covers.get_mut(shard as usize).filter(|cover| cover.reign == reign) {
-                (cover.vouched, cover.heard) = (cover.vouched.max(sent_after), now);
-            }
+    pub fn handle_watermark(&mut self, shard: ShardId, reign: Reign, sent_after: Micros, now: Micros) {
+        if let Some(cover) = self.upstream.covers.get_mut(shard as usize).filter(|cover| cover.reign == reign) {
+            (cover.vouched, cover.heard) = (cover.vouched.max(sent_after), now);
         }
     }
 
@@ -153,7 +151,9 @@ impl Replicas {
         let vouched = |is_leased| if is_leased { sent_after } else { 0 };
         let epoch_now = |upstream: &Upstream| upstream.streams.get(&from).map(|stream| stream.epoch);
         match feed {
-            Feed::Watermark(leases) => self.handle_watermark(&leases, sent_after, link.now),
+            Feed::Watermark(leases) => {
+                leases.into_iter().for_each(|(shard, reign)| self.handle_watermark(shard, reign, sent_after, link.now))
+            }
             Feed::Update { is_leased, view } => self.take_streamed(from, view, vouched(is_leased), None),
             Feed::First { epoch, shard, reign, is_leased, view } => {
                 let is_current = epoch_now(&self.upstream) == Some(epoch) && self.upstream.follow_reign(shard, reign);
