@@ -11,9 +11,12 @@
 
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, SECOND};
 
-/// Each peer has one vote in a window. If fewer than this many vote, the silent ones count as on time.
+/// Each peer has one vote in a window, which stays open until most peers have voted, or this many. A starved switch
+/// brings frames in bursts, and the lulls between them must not pass for calm.
 const WINDOW: Micros = 50 * MS;
-const VOTES_MIN: usize = 8;
+const QUORUM: usize = 8;
+/// A window that is this long is over all the same, and counts as on time.
+const WINDOW_MAX: Micros = 500 * MS;
 /// Two windows whose median is later than this mean congestion.
 const LATE: Micros = 45 * MS;
 /// What a node takes as congestion begins also fills every queue, so it can keep up only part of that.
@@ -24,7 +27,7 @@ const CUT_INTERVAL: Micros = 150 * MS;
 const MEMORY: Micros = 15 * SECOND;
 /// Requests a second. If so few leave frames late for this long, they are not the cause.
 const RATE_MIN: f64 = 300.0;
-const TRIAL: Micros = SECOND;
+const TRIAL: Micros = 3 * SECOND;
 /// How much the limit grows in a window whose frames are not late at all.
 const GROWTH: f64 = 0.12;
 /// How much of an unused rate is saved up.
@@ -106,8 +109,9 @@ impl Intake {
             let most = limit.per_second * seconds(BURST.max(elapsed));
             limit.allowance = (limit.allowance + limit.per_second * seconds(elapsed)).min(most);
         }
-        if now >= self.window_began + WINDOW {
-            self.end_window();
+        let has_quorum = self.votes.len() >= QUORUM.min(self.peers.len() / 2 + 1);
+        if now >= self.window_began + if has_quorum { WINDOW } else { WINDOW_MAX } {
+            self.end_window(has_quorum);
         }
         if now >= self.spell_began + MEMORY {
             self.spell_began = now;
@@ -116,13 +120,12 @@ impl Intake {
         }
     }
 
-    fn end_window(&mut self) {
+    fn end_window(&mut self, has_quorum: bool) {
         let now = self.now;
         let span = now - std::mem::replace(&mut self.window_began, now);
         self.rate = (self.rate + std::mem::take(&mut self.taken) as f64 / seconds(span)) / 2.0;
-        self.votes.resize(self.votes.len().max(self.peers.len().min(VOTES_MIN)), 0);
         let middle = self.votes.len().saturating_sub(1) / 2;
-        let median = if self.votes.is_empty() { 0 } else { *self.votes.select_nth_unstable(middle).1 };
+        let median = if has_quorum { *self.votes.select_nth_unstable(middle).1 } else { 0 };
         self.votes.clear();
         let last_median = std::mem::replace(&mut self.last_median, median);
         if median < self.tolerated {
@@ -207,7 +210,7 @@ mod tests {
     fn a_network_that_has_become_slow_is_soon_put_up_with() {
         let intake = &mut Intake::default();
         offer(intake, SECOND, |_, _| MS);
-        assert!(offer(intake, 3 * SECOND, |_, _| 200 * MS) < 0.5);
+        assert!(offer(intake, 5 * SECOND, |_, _| 200 * MS) < 0.5);
         assert_eq!(offer(intake, 40 * SECOND, |_, _| 200 * MS), 1.0);
     }
 }
