@@ -22,9 +22,6 @@ pub struct Args {
     /// Have each node watch this many objects that never change
     #[arg(long, group = "load", value_name = "OBJECTS")]
     idle: Option<u64>,
-    /// The round trip on a link between two machines
-    #[arg(long, default_value_t = 0)]
-    rtt_ms: u64,
     /// Machines in a row of the grid [default: as for a real cluster]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     cell_size: Option<u32>,
@@ -37,13 +34,12 @@ pub struct Args {
     pacing: Pacing,
 }
 
-pub fn run(
-    Args { nodes, machines, pacing, mix, concert, idle, rtt_ms, cell_size, seconds, seed }: Args,
-) -> anyhow::Result<()> {
+pub fn run(Args { nodes, machines, pacing, mix, concert, idle, cell_size, seconds, seed }: Args) -> anyhow::Result<()> {
     let load = mix.map(Load::Mix).or(concert.map(Load::Concert)).or(idle.map(Load::Idle)).expect("clap requires one");
     let machines = machines.unwrap_or(nodes);
     ensure!(machines <= nodes, "--machines cannot be more than --nodes");
     let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);
+    let rtt_ms = pacing.round_trip() / lanternfall_model::MS;
     let figures =
         measure(Settings { nodes, machines, cell_size, grid: pacing.settings(), rtt_ms, seconds, seed, load });
     println!("{}", serde_json::to_string(&figures)?);
