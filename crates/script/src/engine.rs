@@ -11,6 +11,8 @@ use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
 use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+/// A traced handler ran 4 to 12 times slower. Its budgets stretch to match, since a rival's change is not its fault.
+const TRACED_SLOWDOWN: u64 = 12;
 const SPARE_HANDLERS: usize = 1_024;
 /// Dead strings hurry the collector as if each were this large, so that they do not pile up in a VM's string table.
 const DEAD_STRING_WEIGHT: usize = 128;
@@ -203,7 +205,9 @@ impl Engine {
         let (Context { run, host }, meter) = (context, heap.vm.meter());
         let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
         heap.vm.records().swap_lent(&mut run.records);
+        let forgiven = if run.trace.is_some() { meter.spent() - meter.spent() / TRACED_SLOWDOWN } else { 0 };
         run.usage = meter.usage();
+        (run.usage.cost, run.usage.turn_cost) = (run.usage.cost - forgiven, run.usage.turn_cost - forgiven);
         if !is_live || matches!(end, Ok(SliceEnd::Suspended { .. } | SliceEnd::Paused { .. })) {
             run.usage.turn_cost = 0;
         }

@@ -143,3 +143,11 @@ fn a_read_that_is_only_printed_does_not_lose_an_update_that_a_restart_would_save
         assert_eq!(run("print(self.state.PATH)", true), Some(Some(json!(11))), "{path}");
     }
 }
+
+#[test]
+fn a_handler_does_not_run_out_of_cpu_for_being_traced() {
+    let (step, rig) =
+        contested("local _ = s.scores.bo; wait(); local t = s.scores; for _ = 1, 1e6 do t.bo += 1 end", true);
+    assert_eq!((step.outcome(), &rig.state()["scores"]["bo"]), (Ok(Json::Null), &json!(1_000_001)));
+    assert_error(contested("local _ = s.scores.bo; wait(); while true do end", true).0.outcome(), Code::Limit, "CPU");
+}
