@@ -44,6 +44,8 @@ Two cases needed more:
 - Copying the whole state, waiting, and assigning the copy back removed a field that another handler had added. A test
   found it. Listing the state now counts as reading every absent field.
 
+This was the rule of 0.1, and it lost updates inside tables; [turns](turns.md) has what replaced it.
+
 Nested tables are plain Luau tables, compared with their old bytes when the turn ends and then frozen. Proxies would
 see each write, but `table.insert`, `table.sort` and `ipairs` ignore metamethods. Freezing has one trap:
 `self.state.scores[id] = world.count(id, "coins")` takes the table before the read, so it works on a warm replica and
