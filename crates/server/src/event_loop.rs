@@ -1,17 +1,19 @@
 //! The core thread. A turn reads what has arrived, then the clock, steps the core, and writes what it put out.
 //!
-//! It waits for nothing but input and deadlines. Under load the switch gathers the input, which makes turns few and large.
+//! Under load the switch gathers the input, which makes turns few and large. The node then *rests* between them: what
+//! comes due waits for the next, and the end of a sync is only acknowledged, so that it starts no second one.
 
 use crate::admission::Admission;
 use crate::mailbox::{Mail, Mailer};
 use crate::net::wait_for_events;
-use crate::{clock, compiler::Compiler, disk::Lanes, port::Port, switch::Turns};
+use crate::{clock, compiler::Compiler, disk::Lanes, pace::Pace, port::Port, switch::Turns};
 use lanternfall_gateway::{Inquiry, LogRing};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap, protocol::ToClient, wire};
 use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 /// How often to ask the core whether it has started, or has handed everything over.
 const PHASE_CHECK: Micros = 20 * MS;
@@ -36,6 +38,7 @@ pub struct EventLoop {
     pub port: Port,
     /// If the node is alone on its machine. A thread of its own would cost two wake-ups on every hop.
     pub switch: Option<Turns>,
+    pub pace: Pace,
     pub admission: Admission,
     pub mailer: Mailer,
     pub lanes: Lanes,
@@ -50,20 +53,23 @@ impl EventLoop {
     pub fn run(&mut self) -> io::Result<()> {
         let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
         let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
-        let (mut phase_check_at, mut longest_turn) = (0, 0);
+        let (mut phase_check_at, mut longest_turn, mut rests_until, mut awaits_sync_until) = (0, 0, 0, 0);
         loop {
-            self.wait(&mut events, phase_check_at)?;
-            events.iter().for_each(|event| self.port.note(event));
-            if let Some(switch) = &mut self.switch {
-                switch.read(&events);
-                self.port.expect_input(switch.turn(clock::now()));
+            let due = self.core.deadline().min(phase_check_at).max(rests_until);
+            if !self.await_sync(std::mem::take(&mut awaits_sync_until)) {
+                self.wait(&mut events, due)?;
+                events.iter().for_each(|event| self.port.note(event));
+                if let Some(switch) = &mut self.switch {
+                    switch.read(&events);
+                    self.port.expect_input(switch.turn(clock::now()));
+                }
             }
             let has_input = self.port.has_input();
             self.port.read();
             self.mailer.collect(&mut mail);
 
             let now = clock::now();
-            if !has_input && mail.is_empty() && now < self.core.deadline().min(phase_check_at) {
+            if !has_input && mail.is_empty() && now < due {
                 // Only the switch had work, or the port has room again.
                 self.port.flush();
                 continue;
@@ -88,8 +94,15 @@ impl EventLoop {
                     }
                 }
             }
-            self.port.deliver(|delivery| self.admission.pass(delivery, &mut self.core));
-            self.core.step();
+            if has_input || now >= rests_until {
+                let bytes = self.port.deliver(|delivery| self.admission.pass(delivery, &mut self.core));
+                let gap = self.pace.gap_after(now, bytes);
+                // Longer than the switch gathers for, so that input usually ends the rest.
+                (rests_until, awaits_sync_until) = (now + gap * 3 / 2, now + gap / 2);
+                self.core.step();
+            } else {
+                self.core.acknowledge();
+            }
             self.write_outputs(now);
             longest_turn = longest_turn.max(clock::now() - now);
 
@@ -101,8 +114,14 @@ impl EventLoop {
         }
     }
 
-    fn wait(&mut self, events: &mut Events, phase_check_at: Micros) -> io::Result<()> {
-        let deadline = if self.port.has_input() { 0 } else { self.core.deadline().min(phase_check_at) };
+    /// A quick sync is waited for, so that its acknowledgements reach the switch with the rest of the turn's output.
+    fn await_sync(&self, until: Micros) -> bool {
+        let patience = until.saturating_sub(clock::now());
+        self.core.is_writing() && patience > 0 && self.mailer.await_mail(Duration::from_micros(patience))
+    }
+
+    fn wait(&mut self, events: &mut Events, due: Micros) -> io::Result<()> {
+        let deadline = if self.port.has_input() { 0 } else { due };
         let is_switch_idle = self.switch.as_mut().map_or(Ok(true), |switch| switch.rest(deadline))?;
         let now = clock::now();
         let may_block = now < deadline && is_switch_idle && self.mailer.begin_waiting();

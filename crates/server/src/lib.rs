@@ -17,6 +17,7 @@ mod mailbox;
 mod membership;
 mod net;
 mod node;
+mod pace;
 mod port;
 pub mod switch;
 

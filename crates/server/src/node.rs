@@ -5,6 +5,7 @@ use crate::disk::{Folder, Lanes};
 use crate::door::Door;
 use crate::mailbox::{Mail, Mailer};
 use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
+use crate::pace::Pace;
 use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
@@ -100,6 +101,7 @@ pub fn run(config: Config) -> Result<()> {
         poll,
         port,
         switch: inner_switch,
+        pace: Pace::new(config.switch.settings.gather),
         admission: Admission::new(tokens),
         lanes: Lanes::start(&folder, &mailer)?,
         compiler: Compiler::start(config.compiler, &mailer)?,

@@ -79,11 +79,15 @@ impl Port {
         }
     }
 
-    pub fn deliver(&mut self, mut receive: impl FnMut(Delivery)) {
-        let Some(stream) = &mut self.stream else { return };
+    /// Returns how many bytes there were.
+    pub fn deliver(&mut self, mut receive: impl FnMut(Delivery)) -> usize {
+        let Some(stream) = &mut self.stream else { return 0 };
+        let mut bytes = 0;
         stream.take_frames(TRUSTED_FRAME_BYTES, |batch| {
+            bytes += batch.len();
             deliveries(batch).try_for_each(|delivery| delivery.map(&mut receive))
         });
+        bytes
     }
 
     pub fn flush(&mut self) {

@@ -12,6 +12,8 @@ use std::io;
 
 /// Large files are synced in pieces, so that a commit never queues behind much dirty data.
 const PIECE_BYTES: usize = 1 << 20;
+/// Linux caches a file in pages as large as the writes that first filled it, and each commit walks all of its page.
+const ZEROED_BYTES: usize = 16 << 10;
 
 pub struct DiskJob<M>(pub(crate) Job<M>);
 pub struct DiskDone<M>(pub(crate) Done<M>);
@@ -119,7 +121,9 @@ impl<M: Machine> DiskJob<M> {
                 Ok(bytes) => Done::Written { bytes },
                 Err(error) => Done::NotWritten(write, error),
             },
-            Job::PrepareSpare { bytes } => Done::SparePrepared(write_afresh(disk, SPARE_NAME, &vec![0; bytes])),
+            Job::PrepareSpare { bytes } => {
+                Done::SparePrepared(write_afresh(disk, SPARE_NAME, &vec![0; bytes], ZEROED_BYTES))
+            }
             Job::Remove(files) => {
                 // What cannot be removed now is found and removed at the next start.
                 files.iter().for_each(|file| drop(disk.remove(file)));
@@ -198,20 +202,22 @@ fn save_received(
 }
 
 fn save_snapshot(disk: &mut dyn Disk, shard: ShardId, seat: Seat, file: &[u8]) -> io::Result<()> {
-    write_afresh(disk, DRAFT_NAME, file)?;
+    write_afresh(disk, DRAFT_NAME, file, PIECE_BYTES)?;
     disk.rename(DRAFT_NAME, &snapshot_name(shard, seat))?;
     disk.sync_folder()
 }
 
 /// Leaves nothing behind if it fails, so that a full disk keeps its last space for the log.
-fn write_afresh(disk: &mut dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+fn write_afresh(disk: &mut dyn Disk, name: &str, bytes: &[u8], write_bytes: usize) -> io::Result<()> {
     match disk.remove(name) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
         _ => {}
     }
-    (bytes.chunks(PIECE_BYTES).enumerate())
-        .try_for_each(|(at, piece)| {
-            disk.write_at(name, (at * PIECE_BYTES) as u64, piece).and_then(|()| disk.sync(name))
-        })
-        .inspect_err(|_| drop(disk.remove(name)))
+    let write_piece = |(piece, start): (&[u8], usize)| {
+        let mut writes = piece.chunks(write_bytes).zip((start as u64..).step_by(write_bytes));
+        writes.try_for_each(|(bytes, offset)| disk.write_at(name, offset, bytes))?;
+        disk.sync(name)
+    };
+    let written = bytes.chunks(PIECE_BYTES).zip((0..).step_by(PIECE_BYTES)).try_for_each(write_piece);
+    written.inspect_err(|_| drop(disk.remove(name)))
 }

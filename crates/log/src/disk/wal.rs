@@ -142,6 +142,10 @@ impl Wal {
         self.next_sequence
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.writing_since.is_some()
+    }
+
     pub fn can_write(&self) -> bool {
         self.writing_since.is_none() && (self.offset == 0 || self.pending_count > 0)
     }

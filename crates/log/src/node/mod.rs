@@ -207,6 +207,11 @@ impl<M: Machine> Log<M> {
         if self.cx.wal.can_write() {
             self.start_write();
         }
+        self.seal();
+    }
+
+    /// The part of a step that makes messages.
+    pub fn seal(&mut self) {
         if self.cx.links.has_unsealed() {
             let health = self.cx.health();
             self.cx.links.seal(self.cx.wal.disk(), health);
@@ -292,6 +297,10 @@ impl<M: Machine> Log<M> {
                 return Some(Event::Committed { shard, data });
             }
         }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.cx.wal.is_writing()
     }
 
     pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {

@@ -118,8 +118,24 @@ impl Node {
             let shard = owner.shard;
             owner.store.take_entries().for_each(|entry| self.log.propose(shard, entry));
         }
-        self.step_log();
+        self.log.step(self.cx.link.now);
+        self.send_all();
+    }
 
+    /// Whether a write of the log is under way.
+    pub fn is_writing(&self) -> bool {
+        self.log.is_writing()
+    }
+
+    /// Sends what a write that has just ended lets out. It runs no script and begins no write.
+    pub fn acknowledge(&mut self) {
+        self.log.advance(self.cx.link.now);
+        self.log.seal();
+        self.send_all();
+    }
+
+    fn send_all(&mut self) {
+        self.take_log_output();
         let now = self.cx.link.now;
         for owner in &mut self.shards.owners {
             owner.release(self.log.holds_lease(owner.shard, now), &mut self.cx);
@@ -139,8 +155,7 @@ impl Node {
         }
     }
 
-    fn step_log(&mut self) {
-        self.log.step(self.cx.link.now);
+    fn take_log_output(&mut self) {
         self.take_log_events();
         while let Some((to, message)) = self.log.poll_message() {
             self.cx.link.send(to, PeerMessage::Log(message));

@@ -130,6 +130,8 @@ impl Cluster {
         let stamp = clock.monotonic(now);
         (process.rests_until, process.unread_bytes) = (now + self.setup.step_gap, 0);
         process.node.set_time(stamp, clock.unix_ms(now));
+        // As on a busy server.
+        let is_resting = matches!(process.inbox[..], [Input::Disk(_)]) && self.rng.bool();
         for input in std::mem::take(&mut process.inbox) {
             let credentials = |client: ClientIndex| wire::encode(&self.clients[client].holder);
             match input {
@@ -148,7 +150,11 @@ impl Cluster {
                 Input::Compiled(job, script) => process.node.handle_compiled(job, *script),
             }
         }
-        process.node.step();
+        if is_resting {
+            process.node.acknowledge()
+        } else {
+            process.node.step()
+        }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
         let next_step = clock.when(process.node.deadline());
