@@ -155,14 +155,12 @@ impl Ports {
         }
     }
 
-    fn close_all(&mut self, client: StationId) {
-        for node in self.ports.keys().copied().collect::<Vec<_>>() {
-            self.close(client, node);
-        }
+    fn open_nodes(&self, client: StationId) -> Vec<NodeId> {
+        self.ports.keys().copied().filter(|node| self.is_open(client, *node)).collect()
     }
 
     pub fn remove_client(&mut self, client: StationId) {
-        self.close_all(client);
+        self.open_nodes(client).into_iter().for_each(|node| self.close(client, node));
         self.clients.remove(&client);
     }
 
@@ -191,7 +189,7 @@ impl Ports {
             Record::Credentials(credentials) if credentials.len() <= CREDENTIALS_BYTES => {
                 self.clients.entry(client).or_default().credentials = Some(credentials.into());
             }
-            Record::Reset(node) => self.close(client, node),
+            Record::Reset(node) => self.close_and_tell(client, node),
             Record::Goodbye => self.notices.push(Notice::ClientLeft(client)),
             _ => {}
         }
@@ -289,7 +287,8 @@ impl Inbox for Ports {
 
     fn handle_reset(&mut self, peer: StationId, class: Class) {
         if is_client(peer) {
-            return self.close_all(peer);
+            // The client may know of the reset already. But it may since have had older frames, and the gap is behind those.
+            return self.open_nodes(peer).into_iter().for_each(|node| self.close_and_tell(peer, node));
         }
         let nodes = self.residents.get(&peer).cloned().unwrap_or_default();
         self.reset(class, &nodes);
