@@ -250,9 +250,8 @@ impl Session {
                 self.timers.push(Reverse((due, shard)));
             }
         }
-        while let Some((since, shard)) = self.reports.pop_due(now) {
-            let is_ripe = self.reports.is_ripe(since, &self.lanes[shard as usize].report);
-            let was_sent = is_ripe && self.with_lane(now, shard, Lane::send_report);
+        while let Some(shard) = self.reports.pop_due(now, |shard| &self.lanes[shard as usize].report) {
+            let was_sent = self.with_lane(now, shard, Lane::send_report);
             self.reports.settle(now, shard, &mut self.lanes[shard as usize].report, was_sent);
         }
     }

@@ -1,10 +1,10 @@
 //! When to tell an owner what has been heard from it, so that it can free those outcomes.
 //!
-//! Every batch says so, and a report is needed only once a shard has fallen out of use. All reports wait equally
-//! long, so they stand in one queue, with at most one place for each shard.
+//! Every batch says so, and a report is needed only once a shard has fallen out of use. Reports wait long, so
+//! they have a queue of their own, with at most one place for each shard.
 
 use lanternfall_model::{MS, Micros, ShardId};
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 const DELAY: Micros = 200 * MS;
 /// A client of a large cluster uses each shard seldom, and a prompt report would cost a message for every request.
@@ -23,7 +23,7 @@ pub struct Report {
 
 #[derive(Default)]
 pub struct Reports {
-    queue: VecDeque<(Micros, ShardId)>,
+    queue: BinaryHeap<Reverse<(Micros, ShardId)>>,
     delay: Micros,
     is_hurried: bool,
 }
@@ -41,29 +41,31 @@ impl Reports {
     pub fn want(&mut self, now: Micros, shard: ShardId, report: &mut Report) {
         report.tries = 0;
         if report.wanted_at.replace(now).is_none() {
-            self.queue.push_back((now, shard));
+            self.queue.push(Reverse((now, shard)));
         }
     }
 
     pub fn deadline(&self) -> Micros {
         let delay = if self.is_hurried { 10 * MS } else { self.delay };
-        self.queue.front().map_or(Micros::MAX, |(since, _)| since + delay)
+        self.queue.peek().map_or(Micros::MAX, |Reverse((since, _))| since + delay)
     }
 
-    /// The shard at the front of the queue and when it joined, if it has waited long enough.
-    pub fn pop_due(&mut self, now: Micros) -> Option<(Micros, ShardId)> {
-        if now >= self.deadline() { self.queue.pop_front() } else { None }
-    }
-
-    /// Whether a shard that has left the queue was unused for as long as it stood there.
-    pub fn is_ripe(&self, since: Micros, report: &Report) -> bool {
-        self.is_hurried || report.wanted_at == Some(since)
+    /// A shard whose report has waited long enough. `report_of` says which have been used again meanwhile.
+    pub fn pop_due<'a>(&mut self, now: Micros, report_of: impl Fn(ShardId) -> &'a Report) -> Option<ShardId> {
+        while now >= self.deadline() {
+            let Reverse((since, shard)) = self.queue.pop()?;
+            match report_of(shard).wanted_at.filter(|wanted_at| *wanted_at > since) {
+                Some(later) => self.queue.push(Reverse((later, shard))),
+                None => return Some(shard),
+            }
+        }
+        None
     }
 
     /// Puts a shard back in the queue, unless its report has been sent.
     pub fn settle(&mut self, now: Micros, shard: ShardId, report: &mut Report, was_sent: bool) {
         report.tries += 1;
         report.wanted_at = (!was_sent && report.tries < TRIES).then_some(now);
-        self.queue.extend(report.wanted_at.map(|since| (since, shard)));
+        self.queue.extend(report.wanted_at.map(|since| Reverse((since, shard))));
     }
 }

@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 use crate::faults::Faults;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Micros, SECOND};
+use lanternfall_model::{MS, Micros, SECOND};
 use lanternfall_world::Gauges;
 
 const RECOVERY: Micros = 10 * SECOND;
@@ -78,7 +78,9 @@ pub fn await_answers(cluster: &mut Cluster) -> Verdict {
 
 pub fn await_rest(cluster: &mut Cluster) -> Verdict {
     let end = cluster.now() + DRAINING;
-    while !cluster.poll_until(SECOND, |cluster| cluster.is_ready() && busy(cluster, is_working).is_empty()) {
+    // A client puts off its last report for 10 ms for each shard, and a nudge would put it off again.
+    let patience = SECOND.max(cluster.map().shards.len() as u64 * 13 * MS);
+    while !cluster.poll_until(patience, |cluster| cluster.is_ready() && busy(cluster, is_working).is_empty()) {
         require!(
             cluster.now() < end,
             "the world does not come to rest: {:?} {}",
