@@ -176,7 +176,8 @@ impl<M: Machine> Log<M> {
         }
     }
 
-    fn start_stored_snapshot(&mut self, shard: ShardId) {
+    /// Answers `SnapshotWanted` with no state at hand: the snapshot is made from this node's files.
+    pub fn start_stored_snapshot(&mut self, shard: ShardId) {
         let applied = self.groups.all[&shard].applied();
         if let Some(recipe) = self.recipe(shard, applied).filter(|recipe| recipe.through() == applied) {
             self.start_snapshot(shard, Source::Stored(recipe));

@@ -233,3 +233,24 @@ fn an_emptied_node_is_not_ready_while_a_group_that_it_is_leaving_still_counts_on
     cluster.stop_intercepting();
     write_until(&mut cluster, 60, |cluster| cluster.map().node(leaver).is_none());
 }
+
+#[test]
+fn a_split_that_needs_a_member_who_is_far_behind_is_still_saved() {
+    let mut cluster = Cluster::ready(Setup { snapshot_after_bytes: 2 << 10, ..Setup::new(5, 1) });
+    let (id, [owner, behind, dead, _]) =
+        (cluster.id_in(0, "o"), [0, 1, 2, 3].map(|at| cluster.map().shards[0].members[at]));
+    cluster.create(&id, None, json!({}), &[]).unwrap();
+    cluster.network.cut(&[owner], &[behind]);
+    cluster.run_for(3 * SECOND);
+    for n in 0..20 {
+        let set = Packed::from_json(&json!({ "n": n, format!("text{n}"): "x".repeat(1_000) }));
+        cluster.call(&id, Op::Write(Write { set, ..Write::default() })).unwrap();
+    }
+    cluster.network.slow(&[owner], &[dead], 20 * MS);
+    (6..=10).for_each(|node| _ = cluster.begin(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))));
+    let is_splitting = |cluster: &Cluster| cluster.host(owner).status().unwrap().owned.iter().all(|it| it.shard != 0);
+    assert!(cluster.run_until(10 * SECOND, is_splitting));
+    cluster.crash(dead, Crash::PowerLoss);
+    cluster.network.heal();
+    assert_eq!(cluster.get(&id).unwrap().state.to_json()["n"], 19);
+}

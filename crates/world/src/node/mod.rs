@@ -183,6 +183,9 @@ impl Node {
                     if let Some(owner) = self.shards.owner(shard) {
                         owner.store.take_entries().for_each(|entry| self.log.propose(shard, entry));
                         self.log.snapshot(shard, Box::new(Ledger::clone(&owner.store)));
+                    } else {
+                        // The shard is splitting, and the split may be waiting for the member that needs this.
+                        self.log.start_stored_snapshot(shard);
                     }
                 }
             }
