@@ -1,13 +1,13 @@
-//! `self` and `self.state`.
+//! The fields of `self.state` that a handler has touched, and the lost-update rule for whole fields.
 //!
-//! Both are empty frozen tables whose metamethods look at the running handler, so an event makes neither. A field is
-//! decoded when it is first read in a turn. A table that the script got from a field, or put in one, is encoded
-//! again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change in a
-//! later turn would be lost.
+//! A field is decoded when it is first read in a turn. A table that the script got from a field, or put in one, is
+//! encoded again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change
+//! in a later turn would be lost. A pause does none of that, and only remembers what the turn has found.
 
 use crate::context::{Context, outside_handler};
 use crate::fingerprint::Fingerprint;
-use crate::luau::{Flow, Kind, Known, Ref, Slot, Stack, ends};
+use crate::lookup::{Lookup, part};
+use crate::luau::{Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
 use crate::notes::{Held, Tag};
 use crate::trace::lost_update;
@@ -18,8 +18,6 @@ use std::ops::Range;
 
 const ACCESS_COST: usize = 40;
 const FEW_FIELDS: usize = 8;
-/// A state is scanned for this many fields in a turn, and then indexed.
-const SCANS_BEFORE_INDEX: u32 = 8;
 
 /// A field's value as a branch last read or wrote it.
 #[derive(Clone)]
@@ -73,44 +71,6 @@ impl Field {
     fn current(&self, stack: Stack, met: &mut Met) -> Result<Packed, Error> {
         let Some(table) = &self.table else { return Ok(self.value.clone()) };
         value::encode_field(stack, stack.kept(table), &self.key, met)
-    }
-}
-
-/// Finds fields in the state as it was at the start of the turn.
-#[derive(Default)]
-struct Lookup {
-    scans: u32,
-    index: Vec<(Range<u32>, Range<u32>)>,
-}
-
-fn part(state: &Packed, range: Range<u32>) -> &[u8] {
-    &state.bytes()[range.start as usize..range.end as usize]
-}
-
-impl Lookup {
-    fn forget(&mut self) {
-        self.scans = 0;
-        self.index.clear();
-    }
-
-    fn find(&mut self, stack: Stack, state: &Packed, key: &str) -> Range<u32> {
-        let bytes = state.bytes();
-        let range = |part: &[u8]| {
-            let start = (part.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
-            start..start + part.len() as u32
-        };
-        self.scans += 1;
-        if self.scans <= SCANS_BEFORE_INDEX {
-            stack.meter().charge(bytes.len() / 8);
-            let value = state.field(key.as_bytes());
-            return if value.is_empty() { 0..0 } else { range(value) };
-        }
-        if self.index.is_empty() {
-            self.index.extend(state.fields().map(|(key, value)| (range(key), range(value))));
-            stack.meter().allocated_outside(size_of_val(&self.index[..]));
-        }
-        let found = self.index.binary_search_by(|(name, _)| part(state, name.clone()).cmp(key.as_bytes()));
-        found.map_or(0..0, |at| self.index[at].1.clone())
     }
 }
 
@@ -274,7 +234,7 @@ impl Context<'_> {
     }
 
     #[inline(always)]
-    fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
+    pub fn write_field(&mut self, stack: Stack, key: &str, slot: Slot) -> Result<(), Error> {
         let value = value::encode_field(stack, stack.at(slot), key, &mut Met::default())?;
         stack.meter().allocated_outside(value.bytes().len());
         let (turn, branch) = (self.run.turn, self.run.branch_id());
@@ -341,6 +301,11 @@ impl Context<'_> {
         let keys = self.peek_at_keys(stack)?;
         self.run.state.listing = self.run.state.whole.clone().map(|whole| (self.run.turn, whole));
         Ok(keys)
+    }
+
+    pub fn version(&mut self, stack: Stack) -> Result<u64, Error> {
+        let version = self.input(stack, Tag::Version, |host| Ok(host.object().1))?;
+        Ok(*self.run.state.version.insert(version))
     }
 
     /// The state without this turn's changes.
@@ -494,83 +459,4 @@ fn check_state_size(bytes: usize) -> Result<(), Error> {
         return Err(Code::Limit.because(format!("self.state is larger than {VALUE_BYTES} bytes")));
     }
     Ok(())
-}
-
-fn index_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    context.push_field(stack, 2)?;
-    Ok(Flow::Return(1))
-}
-
-fn assign_state(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    let Some(key) = stack.at(2).utf8() else {
-        return Err(Code::Invalid.because(format!("keys of self.state must be text, not a {}", stack.type_name(2))));
-    };
-    context.write_field(stack, key, 3)?;
-    Ok(Flow::Return(0))
-}
-
-fn index_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    if stack.is(2, Known::Id) {
-        stack.push_text(context.run.object.as_str());
-    } else if stack.is(2, Known::Version) {
-        let version = context.input(stack, Tag::Version, |host| Ok(host.object().1))?;
-        context.run.state.version = Some(version);
-        stack.push_number(version as f64);
-    } else {
-        // So that `self:helper()` finds the script's own functions.
-        stack.push_ref(&context.run.handlers);
-        stack.push_copy(2);
-        stack.get(-2);
-    }
-    Ok(Flow::Return(1))
-}
-
-fn assign_self(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    if stack.is(2, Known::State) {
-        context.replace_state(stack, Some(3))?;
-        return Ok(Flow::Return(0));
-    }
-    let key = value::excerpt(stack.text(2).unwrap_or(b"field"));
-    Err(Code::Invalid.because(format!("self.{key} cannot be set; what should last goes in self.state.{key}")))
-}
-
-pub fn install(stack: Stack) {
-    let proxy = |known, push_index: &dyn Fn(), push_assign: &dyn Fn()| {
-        stack.push_table(0, 0);
-        stack.push_table(0, 3);
-        push_index();
-        stack.set_field("__index");
-        push_assign();
-        stack.set_field("__newindex");
-        stack.push_bool(false);
-        stack.set_field("__metatable");
-        stack.freeze(-1);
-        stack.set_metatable(-2);
-        stack.freeze(-1);
-        stack.make_known(known);
-    };
-    proxy(Known::StateProxy, &|| stack.push_native(c"state", 0, index_state), &|| {
-        stack.push_native(c"state", 0, assign_state)
-    });
-    // Luau finds `self.state` in this table without a call, and asks `index_self` for the rest.
-    let push_index = || {
-        stack.push_table(0, 1);
-        stack.push_known(Known::StateProxy);
-        stack.set_field("state");
-        stack.push_table(0, 1);
-        stack.push_native(c"self", 0, index_self);
-        stack.set_field("__index");
-        stack.set_metatable(-2);
-    };
-    proxy(Known::SelfProxy, &push_index, &|| stack.push_native(c"self", 0, assign_self));
-
-    stack.push_table(0, 1);
-    stack.push_known(Known::StateProxy);
-    stack.set_field("state");
-    stack.push_known(Known::SelfProxy);
-    stack.push_metatable(-1);
-    stack.set_metatable(-3);
-    stack.pop(1);
-    stack.freeze(-1);
-    stack.make_known(Known::PlainSelf);
 }

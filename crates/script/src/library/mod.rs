@@ -7,7 +7,7 @@ pub use guards::refuse_weak;
 
 use crate::luau::{Known, Native, Stack};
 use crate::value::marks;
-use crate::{compile, failure, order, state, world};
+use crate::{compile, failure, order, proxies, world};
 use std::ffi::CStr;
 use std::sync::LazyLock;
 
@@ -105,7 +105,7 @@ pub fn install(stack: Stack) {
         stack.make_known(known);
     }
     marks::install(stack);
-    state::install(stack);
+    proxies::install(stack);
     failure::install(stack);
 
     stack.push_globals();
