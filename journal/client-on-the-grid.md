@@ -41,7 +41,7 @@ One run of each, on a busy machine:
 
 The peak memory fell from 81 to 15 MB. We had suspected the question before each shard's first use, and the reports. Under
 load they are one message for each shard, ever, and none. The cost was elsewhere: each request left a stale 80 s timer for its
-report in the session's heap, and each frame was a new allocation in a tree. Reports now stand in one queue, with one place for
+report in the session's heap, and each frame was a new allocation in a tree. Reports now have a queue of their own, with one place for
 each shard, and frames are reused.
 
 A light client does pay: at 100 calls a second spread over the whole world, 72% of calls wait one more round trip. We kept that.

@@ -1,13 +1,57 @@
 # Packets at scale, counted in the simulator
 
-No fleet that could be rented was as large as the target, so `lanternfall sim-scale` counted what each node must send.
+No fleet that could be rented was as large as the target, so `lanternfall sim-scale` counts what each machine must send.
+
+## On the grid
+
+**Every figure is simulated**, from one run each on the code of `23257bf`, with no error or wrong answer. Machines have two
+nodes, links take 0.2 ms there and back, and there is a game server for every 16 nodes. Virtual time has no CPU in it.
+Links and packets include those to clients, but not TCP's own acknowledgements, and a packet may be larger than an MTU.
+Figures are for one second: the mean, and after it the busiest machine or node.
+
+### The standard mix
+
+| Machines | Rows of | Events/s for each node | Links | Packets | MB | Bundles forwarded | p99, ms |
+|---|---|---|---|---|---|---|---|
+| 16 | 16 | 500 | 15, 18 | 5,357, 9,887 | 1.2, 3.3 | 2,306, 18,455 | 21 |
+| 64 | 8 | 500 | 15, 18 | 7,768, 10,238 | 2.2, 4.9 | 8,562, 31,233 | 26 |
+| 256 | 16 | 500 | 31, 35 | 8,357, 10,516 | 2.7, 7.9 | 12,568, 54,397 | 34 |
+| **1,000** | 10, in three dimensions | 500 | **28, 32** | **8,497, 10,507** | 4.0, 9.4 | 24,168, 68,297 | 42 |
+| 16 | 16 | 10,000 | 15, 18 | 7,814, 9,986 | 9.4, 29 | 4,443, 35,548 | 32 |
+| 64 | 8 | 10,000 | 15, 18 | 8,247, 9,990 | 18, 49 | 36,521, 141,077 | 39 |
+| 128 | 12 | 10,000 | 22, 31 | 8,251, 10,004 | 22, 62 | 58,567, 236,191 | 46 |
+
+The packets are the two budgets, 8,000 to machines and 2,500 to clients, whatever the load and size. The price is time: the
+p99 here is all waiting for a link's turn and for a node's 2 ms steps. The hit rate was 97% and the p99 age under 90 ms throughout.
+
+The run on 1,000 machines answered a million events a second, and took ten minutes of CPU and 14 GB. The world's full rate
+there is too slow to simulate. The last three rows suggest that it would not stay under 50 ms. They also show that the machines
+which clients happen to pick forward four to eight times the mean, since nothing spreads clients by load.
+
+### At rest
+
+| Machines | No watches: frames that a node sends | Packets | 64 watches each: frames that a node gets | Packets | 1,000 watches each: frames | Packets |
+|---|---|---|---|---|---|---|
+| 16 | 81, 111 | 231, 263 | 319, 469 | 536, 592 | 467, 482 | 570, 629 |
+| 64 | 81, 207 | 228, 325 | 604, 1,391 | 2,306, 2,611 | 1,666, 1,732 | 2,901, 3,052 |
+| 256 | 80, 251 | 221, 378 | 789, 3,006 | 4,980, 6,492 | 5,447, 6,355 | 7,844, 7,956 |
+| 1,000 | 80, 80 | 222, 279 | 856, 4,506 | 7,527, 7,762 | not run | not run |
+
+A node with nothing to watch costs the same in any cluster: its logs' heartbeats. **A node that watches unchanging objects does
+not.** It gets a watermark every 80 ms from each node that owns one of them, so its traffic grows with the cluster until there
+are more owners than watches, and its machine ends up spending its whole budget of packets. What it sends stays at 93 frames.
+Relays had hidden this: with them, a node of 64 sent 470 frames a second however much it watched. One watermark for each
+machine would divide the count by the nodes on a machine. That is not built.
+
+## Before the grid
+
 The run with 2,000 nodes and `--mix 500 --seconds 1` took 22 minutes and 10 GB on a busy machine.
 
 **Every figure below is simulated**, from one run each on commit `bf66562`, with no error or wrong answer. Virtual time
 has no CPU in it, so they say what a node must send, not whether it can. They count frames, without a transport's
 acknowledgements. A node has four shards, and cells have √N nodes past 32.
 
-## The standard mix
+### The standard mix
 
 Nodes step every 2 ms, as a busy server does, and there is one game server for every 16 nodes. Frames that one node sends
 each second:
@@ -31,7 +75,7 @@ and step. The replica hit rate is 97 to 98% throughout. The p99 age of a replica
 The world's full rate on 2,000 nodes is too slow to simulate. Adding the columns up suggests about 7,000 frames a second
 to peers there: 2,900 for the log, 1,800 for streams and 2,300 for requests.
 
-## The concert
+### The concert
 
 50,000 lights on 2,000 nodes watch a performer who moves at 30 Hz, which runs 1.5 million handlers a second.
 
@@ -40,7 +84,7 @@ to peers there: 2,900 for the log, 1,800 for streams and 2,300 for requests.
 | 0.2 ms | 2,640 | under 20 ms | 2 ms | 141, 4,957 |
 | 40 ms | 2,640 | under 110 ms | 81 ms | 139, 4,955 |
 
-## Idle subscriptions
+### Idle subscriptions
 
 On 64 nodes that each watch 500, 2,000 or 10,000 objects that never change, a node sends 470 frames a second in all three
 cases. The bytes in the first two counted seconds do rise, from 44 to 79 KB/s, but that is a burst after the watches are
