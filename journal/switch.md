@@ -67,7 +67,8 @@ can, would not be paced. With the switch on its own thread, a gap of 2 ms in pla
 
 Much of the rest is the node's own turns: 1,600 a second, not 490, since each finished sync and each timer starts one. A trial in which a busy node woke only for
 its switch halved its turns and syncs. It gave 24,700 against 20,200 with the logs on disk, and 23,200 against 22,100 in
-memory. The worst p99 went from 62 to 37 ms in the first pair, and from 33 to 47 in the second.
+memory. The worst p99 went from 62 to 37 ms in the first pair, and from 33 to 47 in the second. Commit 64567df then
+let a busy node rest but still acknowledge its syncs at once.
 
 ## Other choices
 

@@ -82,7 +82,7 @@ impl EventLoop {
                     Mail::Attached(socket) => self.port.adopt(socket, self.core.map())?,
                     Mail::ToClient(client, frame) => self.port.commands.send_to_client(client, &frame),
                     Mail::WantStatus(asker) => {
-                        let mut status = self.core.status();
+                        let mut status = self.status();
                         status.gauges.longest_turn_us = longest_turn;
                         drop(asker.send(status));
                     }
@@ -162,6 +162,12 @@ impl EventLoop {
         self.admission.revoke(&map, &mut self.core);
     }
 
+    /// A joiner has no shards at first, and would otherwise be ready with no switch.
+    fn status(&self) -> Status {
+        let status = self.core.status();
+        Status { ready: status.ready && self.port.is_attached(), ..status }
+    }
+
     fn report_unready(&self) {
         let Status { map, groups, .. } = self.core.status();
         for shard in map.shards.iter().filter(|shard| shard.members.contains(&self.node)) {
@@ -178,7 +184,7 @@ impl EventLoop {
     /// The next phase, or none when it is time to stop.
     fn advance(&self, phase: Phase, now: Micros) -> Option<Phase> {
         match phase {
-            Phase::Starting { .. } if self.core.status().ready => {
+            Phase::Starting { .. } if self.status().ready => {
                 crate::announce_ready();
                 Some(Phase::Serving)
             }

@@ -65,6 +65,10 @@ impl Port {
         self.is_readable |= is_expected && self.stream.is_some();
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.stream.is_some()
+    }
+
     pub fn has_input(&self) -> bool {
         self.is_readable
     }
