@@ -242,6 +242,49 @@ paths:
                         version: { type: integer }
                         unix_ms: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/stores/{store}:
+    get:
+      operationId: listStore
+      summary: A page of a store in order of key, or its highest numbers. A store that was never used is empty.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/store"
+        - { name: after, in: query, description: The last page's `next`., schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - { name: top, in: query, description: In place of `after` and `limit`., schema: { type: integer, minimum: 1, maximum: 1000 } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The entries, the store's number of keys, and the object's version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, next, count, version]
+                properties:
+                  entries:
+                    type: array
+                    items: { type: object, required: [key, value], properties: { key: { type: string }, value: {} } }
+                  next: { type: [string, "null"] }
+                  count: { type: integer }
+                  version: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/stores/{store}/{key}:
+    get:
+      operationId: getStoreKey
+      summary: One key of a store.
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/store"
+        - { name: key, in: path, required: true, schema: { type: string, maxLength: 256 } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Its value, which is null if there is no such key, and the object's version.
+          content:
+            application/json:
+              schema: { type: object, required: [value, version], properties: { value: {}, version: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/watch:
     get:
       operationId: watchObject
@@ -539,6 +582,7 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    store: { name: store, in: path, required: true, description: A name that begins with `_` is private to the object's creator., schema: { type: string } }
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     region: { name: region, in: path, required: true, schema: { type: string } }

@@ -19,6 +19,7 @@ mod register;
 mod routes;
 mod scripts;
 mod sessions;
+mod stores;
 mod switch;
 mod tokens;
 mod uploads;

@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Failure;
 use crate::objects::Id;
-use crate::{Gateway, bulk, cluster, keys, logs, metrics, objects, register, scripts, watch};
+use crate::{Gateway, bulk, cluster, keys, logs, metrics, objects, register, scripts, stores, watch};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
@@ -27,6 +27,8 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}", get(objects::get).put(objects::create).patch(objects::write).delete(objects::delete))
         .route("/v1/objects/{id}/events/{name}", post(objects::event))
         .route("/v1/objects/{id}/script", put(objects::set_script))
+        .route("/v1/objects/{id}/stores/{store}", get(stores::list))
+        .route("/v1/objects/{id}/stores/{store}/{key}", get(stores::get))
         .route("/v1/objects/{id}/key", get(objects::key))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))

@@ -13,6 +13,7 @@ pub mod packed;
 pub mod protocol;
 mod routes;
 pub mod source;
+pub mod stores;
 pub mod tokens;
 pub mod whole;
 pub mod wire;

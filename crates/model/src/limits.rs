@@ -31,6 +31,12 @@ pub const LOG_LINE_BYTES: usize = 2_000;
 pub const SUSPENDED_HANDLERS: usize = 100_000;
 /// One creator's objects, timers, watches and scripts in one shard.
 pub const CREATOR_BYTES: usize = 64 << 20;
+/// And the keys and values of their stores.
+pub const CREATOR_STORE_BYTES: usize = 256 << 20;
+pub const STORES_PER_OBJECT: usize = 64;
+/// How many entries a page of a store has unless asked, and the most that they may take.
+pub const STORE_PAGE: usize = 100;
+pub const STORE_PAGE_BYTES: usize = 1 << 20;
 pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
 pub const WATCHED_PER_CREATOR: usize = 10_000;
 /// The outcomes that one token holder's keys of one kind keep, for one creator's objects in one shard.

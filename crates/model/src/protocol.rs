@@ -12,6 +12,7 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
+use crate::stores::{Found, StoreQuery};
 use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap, Slot, backup};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -206,12 +207,17 @@ pub enum Op {
     /// Gives the object another script, whose `_init` then runs. Answered with `Reply::Version`. Later requests may pass
     /// it while the shard fetches the script.
     SetScript(Name),
+    /// A fresh read of the object's store of this name. Answered with `Reply::Stored`.
+    Store(Box<(Name, StoreQuery)>),
 }
 
 impl Op {
     /// Whether it can never change anything.
     pub fn is_read(&self) -> bool {
-        matches!(self, Op::Get { .. } | Op::Source | Op::Scripts(_) | Op::List { .. } | Op::Transfers { .. })
+        matches!(
+            self,
+            Op::Get { .. } | Op::Source | Op::Scripts(_) | Op::List { .. } | Op::Transfers { .. } | Op::Store(_)
+        )
     }
 }
 
@@ -300,6 +306,12 @@ pub enum Reply {
     /// As `Result`, but the key was not kept.
     Unchanged {
         result: Packed,
+        version: u64,
+    },
+    /// With the store's number of keys, and the object's version.
+    Stored {
+        found: Found,
+        count: u64,
         version: u64,
     },
 }

@@ -6,6 +6,7 @@
 use crate::Needs;
 use bytes::Bytes;
 use lanternfall_model::protocol::Write;
+use lanternfall_model::stores::{Found, Store, StoreQuery};
 use lanternfall_model::{Error, Items, Name, Offer, Packed};
 use serde::{Deserialize, Serialize};
 
@@ -184,6 +185,12 @@ pub enum Call {
         state: Packed,
     },
     Destroy,
+    /// Changes a key of one of the object's stores. Nil removes it.
+    Set {
+        store: Name,
+        key: Name,
+        value: Packed,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,6 +217,10 @@ pub type Answer = Result<Answered, Error>;
 pub trait Host {
     /// The object's state and version at the start of the turn, or at the end of its last pause.
     fn object(&self) -> (&Packed, u64);
+    /// Answers for one of the object's stores, as of the same moment. The turn's own `Set`s are not in it.
+    fn read_store(&self, _name: &Name, query: &StoreQuery) -> Found {
+        Store::default().answer(query)
+    }
     /// Returns `None` to suspend the calling branch until `Engine::resume` answers `ticket`.
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer>;
     /// Asked when a branch has begun to wait and others could run. If true, they wait too, and the turn must pause.

@@ -31,7 +31,7 @@ impl<'a> Arguments<'a> {
     }
 
     #[cold]
-    fn own(self, error: Error) -> Error {
+    pub fn own(self, error: Error) -> Error {
         self.refuse(error.code, error.message)
     }
 
@@ -43,7 +43,7 @@ impl<'a> Arguments<'a> {
     }
 
     #[inline(always)]
-    fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
+    pub fn text(self, slot: Slot, what: &str) -> Result<&'a str, Error> {
         self.stack.at(slot).utf8().ok_or_else(|| self.not_text(slot, what))
     }
 

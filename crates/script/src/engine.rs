@@ -7,7 +7,7 @@ use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
-use crate::{Answer, Host, Invocation, Script, Ticket, Turn, TurnEnd};
+use crate::{Answer, Host, Invocation, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -76,6 +76,11 @@ impl Handler {
     /// Whether a paused turn has read something that is different in this state and version of its object.
     pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
         self.0.run.state.is_outdated(state, version)
+    }
+
+    /// What a paused turn has read of its object's stores. It is outdated too if any of that is different now.
+    pub fn store_reads(&self) -> &[StoreRead] {
+        self.0.run.stores.as_ref().map_or(&[], |stores| stores.reads_in(self.0.run.turn))
     }
 }
 

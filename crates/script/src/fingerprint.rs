@@ -79,6 +79,7 @@ pub fn of_call(call: &Call) -> [u8; 4] {
             kind(16).name(object).option(script.as_ref(), name).bytes(state.bytes())
         }
         Call::Destroy => kind(17).word(false),
+        Call::Set { store, key, value } => kind(30).name(store).name(key).bytes(value.bytes()),
     };
     fingerprint.finish().to_le_bytes()
 }

@@ -52,8 +52,8 @@ pub fn warnings(source: &str) -> Vec<Finding> {
     let mut findings = Vec::new();
     for unit in &compile::to_units(source).unwrap_or_default() {
         let Some(chunk) = Chunk::read(&unit.bytecode) else { continue };
-        for function in &chunk.functions {
-            let found = hazards(&chunk, function).into_iter();
+        for (function, found) in chunk.functions.iter().zip(hazards(&chunk)) {
+            let found = found.into_iter();
             findings.extend(found.map(|(position, hazard)| unit.finding(function.lines[position], explain(hazard))));
         }
     }
@@ -74,6 +74,11 @@ fn explain(hazard: Hazard) -> String {
                  since; work it out after the wait, or use world.lock",
                 steps.collect::<Vec<_>>().join("[")
             )
+        }
+        Hazard::KeyWriteBack => {
+            "this writes back a store's value from before a wait, and another handler may have changed it since; get it \
+             after the wait, or use world.lock"
+                .to_owned()
         }
         Hazard::ReadBeforeRecord => {
             "this read ends the turn between a trade and its record, so other handlers can run or the read can fail \

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! notes = FORMAT turn (Resume turn)*
-//! turn  = (Field | Whole | Version | Clash | Lost | Time | Seed | Call | Block? Pause Resume)* End Traced
+//! turn  = (Field | Whole | Version | Clash | Lost | Time | Seed | Store | Call | Block? Pause Resume)* End Traced
 //! ```
 //!
 //! Each note is a tag and one postcard value. `Call` and `End` hold fingerprints of what the handler asked and wrote,
@@ -37,6 +37,7 @@ pub enum Tag {
     Lost,
     Traced,
     Block,
+    Store,
 }
 
 pub enum Held {

@@ -5,6 +5,7 @@
 
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
+use crate::keyed::Stores;
 use crate::luau::{Flow, Ref, Resumed, Stack, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
@@ -49,6 +50,7 @@ pub struct Run {
     pub usage: Usage,
     pub random: Option<u64>,
     pub state: State,
+    pub stores: Option<Box<Stores>>,
     pub trace: Option<Box<Trace>>,
     pub notes: Notes,
     pub prefetch: Prefetch,
@@ -148,6 +150,7 @@ impl Run {
         }
         self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
         self.state.clear(heap.vm.main());
+        self.stores = None;
         self.trace.take().into_iter().for_each(|trace| trace.release(heap.vm.main()));
         self.notes.drop_held();
         self.ready.clear();

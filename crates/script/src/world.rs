@@ -6,7 +6,7 @@ use crate::library::{define, names_in};
 use crate::luau::{Flow, Kind, Known, Slot, Stack, Table, Val};
 use crate::meter::Stop;
 use crate::notes::Tag;
-use crate::{Answered, Call, Query, View, budget, lint, prefetch, records, value};
+use crate::{Answered, Call, Query, View, budget, keyed, lint, prefetch, records, value};
 use lanternfall_model::limits::{COUNT_END, READ_ALL_IDS, TIMER_PERIOD_MS_MIN};
 use lanternfall_model::protocol::Write;
 use lanternfall_model::{Code, Error, Items, Name, Packed, Value};
@@ -299,6 +299,7 @@ pub fn push_library(stack: Stack) {
     define(stack, c"now", now);
     define(stack, c"emit", emit);
     define(stack, c"spawn", spawn);
+    define(stack, c"store", |stack: Stack, _: &mut Context| keyed::open(arguments(stack, "store", 1)?));
     define(stack, c"destroy", |stack: Stack, context: &mut Context| context.call(stack, Call::Destroy));
 
     stack.push_table(0, 1);

@@ -4,7 +4,7 @@ use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
-use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, LANE_SUPPLY, Part, Plan, SECRET, Tag};
+use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, LANE_SUPPLY, Part, Plan, SECRET, Tag, registry};
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
@@ -156,7 +156,7 @@ pub fn diary_of(object: &ObjectView) -> Vec<Entry> {
 impl Plan {
     /// The rows of the objects on which steps leave traces.
     pub fn traced_rows<'a>(&'a self, backup: &'a Taken) -> impl Iterator<Item = &'a Row> {
-        backup.rows().filter(|row| !self.market.has(&row.id))
+        backup.rows().filter(|row| !self.market.has(&row.id) && !row.id.ends_with(registry::ID_END))
     }
 }
 

@@ -1,19 +1,20 @@
 //! One seed from start to end: found a cluster, fill it, work it under faults, heal it, and judge what happened.
 
 use crate::backups::Taken;
-use crate::check::{CHECKERS, Verdict, phase, progress, saved};
+use crate::check::{CHECKERS, Verdict, phase, progress, saved, stores};
 use crate::cluster::{Cluster, Crash, RequestId, Setup, event_op};
 use crate::faults::Faults;
 use crate::history::{Ending, History};
 use crate::report::{Report, Tally, Violation};
 use crate::scenario::{Scenario, Trouble};
+use crate::workload::registry::Registries;
 use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag, market};
 use crate::{errands, load};
 use fastrand::Rng;
 use lanternfall_client::Peek;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
-use lanternfall_model::{Code, MS, Micros, Name, Packed, Principal, SECOND, region_of, repeat_hashes_from};
+use lanternfall_model::{Code, Error, MS, Micros, Name, Packed, Principal, SECOND, region_of, repeat_hashes_from};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -35,6 +36,7 @@ struct Run<'a> {
     cluster: &'a mut Cluster,
     rng: Rng,
     sent: BTreeMap<RequestId, Tag>,
+    registries: Registries,
 }
 
 pub fn run_seed(seed: u64, options: Options) -> Report {
@@ -46,7 +48,8 @@ pub fn run_seed(seed: u64, options: Options) -> Report {
         plan.tags().for_each(|tag| println!("step {tag} on {}: {}", plan.steps[tag].host, plan.action(tag).summary()));
     }
     let mut cluster = scenario.build(options.trace);
-    let run = Run { scenario: &scenario, plan: &plan, cluster: &mut cluster, rng, sent: BTreeMap::new() };
+    let (sent, registries) = Default::default();
+    let run = Run { scenario: &scenario, plan: &plan, cluster: &mut cluster, rng, sent, registries };
     let (tally, mut violations) = match catch_unwind(AssertUnwindSafe(|| run.play())) {
         Ok(Ok(judged)) => judged,
         Ok(Err(violation)) => (Tally::default(), vec![violation]),
@@ -78,7 +81,7 @@ fn judge(history: &History) -> Vec<Violation> {
 }
 
 /// On a healthy cluster, nothing may fail.
-fn served(what: &str, outcome: Outcome) -> Result<Reply, Violation> {
+fn served<T>(what: &str, outcome: Result<T, Error>) -> Result<T, Violation> {
     outcome.map_err(|error| Violation { checker: "progress", message: format!("{what} failed with {error}") })
 }
 
@@ -86,10 +89,12 @@ impl Run<'_> {
     fn play(mut self) -> Result<(Tally, Vec<Violation>), Violation> {
         self.found()?;
         let mut faults = Faults::draw(self.scenario, self.plan, self.cluster, self.rng.fork());
+        self.registries.plan(self.scenario, &mut faults, self.cluster);
         self.storm(&mut faults)?;
         self.cluster.audit_owners();
         let ending = self.settle(&mut faults)?;
         by("contract", self.cluster.await_deliveries())?;
+        by("stores", stores::check(&self.registries, self.cluster, &ending.backups))?;
         let history = History::gather(self.scenario, self.plan, self.cluster, &self.sent, faults.victim, ending);
         let (tally, mut violations) = (Tally::of(&history), judge(&history));
         if let Some(backup) = history.ending.backups.iter().max_by_key(|backup| backup.unfinished()).cloned() {
@@ -127,7 +132,9 @@ impl Run<'_> {
         Faults::heal(&mut cluster);
         let (scenario, plan, sent) = (self.scenario, self.plan, BTreeMap::new());
         let ending = Ending { backups: vec![backup], is_restored: true, ..Ending::default() };
-        let ending = Run { scenario, plan, cluster: &mut cluster, rng, sent }.read_back(ending)?;
+        let ending = Run { scenario, plan, cluster: &mut cluster, rng, sent, registries: Registries::default() }
+            .read_back(ending)?;
+        by("stores", stores::check_restored(&self.registries, &mut cluster, &ending.backups[0]))?;
         Ok(judge(&History::gather(scenario, plan, &cluster, &BTreeMap::new(), None, ending)))
     }
 
@@ -154,6 +161,7 @@ impl Run<'_> {
         for outcome in self.ask_all(creations.chain(self.plan.market.creations()).collect()) {
             served("a creation", outcome)?;
         }
+        self.registries = served("a registry", Registries::found(self.scenario, self.cluster))?;
         for holder in &self.plan.holders[1..] {
             self.cluster.add_client(holder.clone(), self.rng.bool());
         }
@@ -321,9 +329,7 @@ impl Run<'_> {
         for actor in &self.plan.actors {
             served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
         }
-        by(
-            "progress",
-            progress::await_idle(self.cluster, self.plan.creators.len() + usize::from(self.scenario.has_market)),
-        )
+        let others = usize::from(self.scenario.has_market) + usize::from(!self.registries.ids.is_empty());
+        by("progress", progress::await_idle(self.cluster, self.plan.creators.len() + others))
     }
 }

@@ -40,6 +40,17 @@ export type ReadOptions = { timeout_ms: number?, max_age_ms: number?, fresh: boo
 export type TimerOptions = { id: (string | number)? }
 export type Change = { set: State?, add: { [string]: number }?, if_version: number? }
 
+export type StoreEntry = { key: string, value: any }
+
+--- One of this object's keyed collections. `get` returns a copy, so only `set` changes it.
+export type Store = {
+    get: (self: Store, key: string) -> any,
+    set: (self: Store, key: string, value: any) -> (),
+    count: (self: Store) -> number,
+    page: (self: Store, opts: { after: string?, limit: number? }?) -> { StoreEntry },
+    top: (self: Store, n: number) -> { StoreEntry },
+}
+
 declare world: {
     read: (id: string, opts: ReadOptions?) -> View,
     read_all: (ids: { string }, opts: ReadOptions?) -> { View },
@@ -61,6 +72,7 @@ declare world: {
     emit: (name: string, data: any?) -> (),
     spawn: (object: { name: string, script: string?, state: State? }) -> string,
     destroy: () -> (),
+    store: (name: string) -> Store,
 }
 
 -- The rest exists only in files that `lanternfall test` runs.
@@ -80,6 +92,7 @@ declare sim: {
     start: (id: string, name: string, event: SimEvent?) -> SimPending,
     wait: (pending: SimPending) -> any,
     get: (id: string) -> SimObject,
+    store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
     emits: (id: string) -> { { name: string, data: any } },

@@ -8,6 +8,7 @@ use super::source::Source;
 use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
+use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::*;
 use lanternfall_sim::cluster::{Crash, node_on};
 use lanternfall_sim::{Cluster, Setup};
@@ -35,6 +36,7 @@ pub enum Step {
     Start { id: Name, name: Name, event: Option<EventFields> },
     Wait { pending: Pending },
     Get { id: Name },
+    Store { id: Name, name: Name },
     Write { id: Name, change: Change },
     Transfer { transfer: TransferFields },
     Emits { id: Name },
@@ -168,6 +170,7 @@ impl SimWorld {
             }
             Step::Wait { .. } => return Err(Code::Invalid.because("sim.wait takes what sim.start returned")),
             Step::Get { id } => return Ok(json!(self.cluster.get(&id)?)),
+            Step::Store { id, name } => return self.whole_store(&id, &name),
             Step::Write { id, change: Change { set, add, if_version, mint, burn } } => {
                 let op = write_op(Supply { write: Write { set, add, if_version }, mint, burn });
                 if let Reply::Version(version) = self.cluster.call(&id, op)? {
@@ -201,6 +204,19 @@ impl SimWorld {
             Step::Heal {} => self.cluster.network.heal(),
         }
         Ok(Json::Null)
+    }
+
+    fn whole_store(&mut self, id: &Name, name: &Name) -> Result<Json, Error> {
+        let (mut all, mut after) = (serde_json::Map::new(), Name::default());
+        loop {
+            // Even the largest values fit in a page of this many.
+            let page = StoreQuery::Page { after, limit: 15 };
+            let reply = self.cluster.call(id, Op::Store(Box::new((name.clone(), page))))?;
+            let Reply::Stored { found: Found::Entries(entries), .. } = reply else { unreachable!("a page is a list") };
+            let Some((last, _)) = entries.last() else { return Ok(all.into()) };
+            after = last.clone();
+            all.extend(entries.into_iter().map(|(key, value)| (key.into(), value.to_json())));
+        }
     }
 
     fn deploy(&mut self, name: Name, source: Option<String>) -> Result<(), Error> {

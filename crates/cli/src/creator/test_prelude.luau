@@ -114,6 +114,7 @@ local CALLS: { [string]: { string } } = {
     get = { "id" },
     write = { "id", "change" },
     transfer = { "transfer" },
+    store = { "id", "name" },
     emits = { "id" },
     logs = {},
     advance = { "ms" },

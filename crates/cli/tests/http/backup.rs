@@ -28,13 +28,13 @@ return clock
 const BUYERS: usize = 5_000;
 const STALLS: usize = 20;
 
-fn command(name: &str, cluster: &Cluster, file: &Path) -> Command {
+pub fn command(name: &str, cluster: &Cluster, file: &Path) -> Command {
     let mut command = lanternfall();
     command.arg(name).arg(file).args(["--timeout-ms", "60000", "--cluster"]).arg(cluster.path());
     command
 }
 
-fn succeed(mut command: Command) -> Value {
+pub fn succeed(mut command: Command) -> Value {
     let output = command.arg("--json").output().unwrap();
     assert!(output.status.success(), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()

@@ -14,6 +14,7 @@ mod objects;
 mod openapi;
 mod roles;
 mod scripts;
+mod stores;
 mod tokens;
 mod turns;
 mod uploads;

@@ -6,6 +6,7 @@ use crate::world::{self, DOOR, Visitor, token};
 use lanternfall_client::{Call, Client, Peek, Update};
 use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::*;
+use lanternfall_model::stores::StoreQuery;
 use lanternfall_model::{Code, Items, MAP_OBJECT, Offer, Packed, Principal, script_object_id};
 use serde_json::{Value, json};
 
@@ -50,6 +51,10 @@ fn operations(fresh: &str) -> Vec<Operation> {
     row("ogcd", "GET /v1/objects/r:door/watch", json!({}), None);
     row("ogcd", "GET /v1/objects/r:door/owner", json!({}), None);
     row("ogcd", "GET /v1/regions/r/objects", json!({}), on("r", Op::List { after: "".into(), limit: 9 }));
+    let count = |store: &str| on("r:door", Op::Store(Box::new((store.into(), StoreQuery::Count))));
+    row("ogcd", "GET /v1/objects/r:door/stores/visits", json!({}), count("visits"));
+    row("oc", "GET /v1/objects/r:door/stores/_codes", json!({}), count("_codes"));
+    row("oc", "GET /v1/objects/r:door/stores/_codes/ann", json!({}), None);
     row("oc", "GET /v1/objects/r:door/transfers", json!({}), on("r:door", Op::Transfers { limit: 9 }));
 
     let say = "POST /v1/objects/r:door/events/say";

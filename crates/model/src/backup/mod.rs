@@ -13,7 +13,7 @@
 //! key. Its receiver gets that key beforehand, with the outcome or with the handler that is still working on it.
 //!
 //! A restore makes the objects first. One with anything to run is *dormant*, and takes no event until its handlers,
-//! letters, timers and watches are all back. So nothing runs in a world that lacks a part.
+//! letters, timers, watches and stores are all back. So nothing runs in a world that lacks a part.
 
 mod restoring;
 
@@ -56,6 +56,8 @@ pub enum Backup {
     Start { awaits_init: bool, watches: Vec<Watch> },
     /// Part of a request whose encoding has this hash. If an earlier part is missing it is `refused`: send all again.
     Piece { hash: u128, at: usize, is_last: bool, bytes: Vec<u8> },
+    /// Gives a dormant object some keys of one of its stores.
+    RestoreStore(StorePart),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +85,8 @@ pub struct Page {
     pub handlers: Vec<Handler>,
     /// The code of `handlers`.
     pub sources: Vec<Source>,
+    /// Each with its object.
+    pub stores: Vec<(Name, StorePart)>,
     /// The time of the shard's latest change.
     pub unix_ms: u64,
     pub next: Option<u64>,
@@ -148,6 +152,12 @@ pub struct Watch {
     pub handler: Name,
     pub max_age_ms: u32,
     pub gap_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StorePart {
+    pub store: Name,
+    pub entries: Vec<crate::stores::Entry>,
 }
 
 /// An idempotency key's outcome. Only hashes are kept of the key, its holder and its request.

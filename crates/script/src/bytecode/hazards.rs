@@ -19,6 +19,8 @@ pub enum Hazard {
         /// Whether anything but a `print` may have used the path's value in this turn.
         was_consulted: bool,
     },
+    /// The same for a key of a store.
+    KeyWriteBack,
     /// A read after a trade, before any change of state.
     ReadBeforeRecord,
 }
@@ -111,6 +113,7 @@ struct Search<'a> {
     chunk: &'a Chunk<'a>,
     function: &'a Function<'a>,
     found: BTreeMap<usize, Hazard>,
+    has_stores: bool,
 }
 
 impl Search<'_> {
@@ -142,10 +145,28 @@ impl Search<'_> {
         self.change(flow);
     }
 
+    /// Follows a call of `get` or `set`, whose key has a path like a field's.
+    fn use_store(&mut self, flow: &mut Flow, position: usize, callee: usize, result: &mut Fact) {
+        let [method, store, key, value, ..] = &flow.registers[callee..] else { return };
+        let path = || format!(":{}[{}]", store.name, key.name);
+        match &*method.name {
+            ":get" => result.sources.extend((!flow.has_lock).then(|| (path().into(), false))),
+            ":set" => {
+                let path = path();
+                if value.only_kept().any(|kept| **kept == path) {
+                    self.found.insert(position, Hazard::KeyWriteBack);
+                }
+                self.change(flow);
+            }
+            _ => {}
+        }
+    }
+
     fn call(&mut self, flow: &mut Flow, position: usize, instruction: Instruction) {
         let a = usize::from(instruction.a());
         let end = if instruction.b() == 0 { flow.registers.len() } else { a + usize::from(instruction.b()) };
-        let result = flow.derived(position, a + 1..end);
+        let mut result = flow.derived(position, a + 1..end);
+        self.use_store(flow, position, a, &mut result);
         let is_protected = matches!(&*flow.registers[a].name, "pcall" | "xpcall");
         let [callee, first] = [0, 1].map(|at| flow.registers[a + usize::from(is_protected) + at].name.clone());
         if instruction.c() == 1 && &*callee != "print" {
@@ -205,7 +226,8 @@ impl Search<'_> {
             op::CALL => return self.call(flow, position, instruction),
             op::NAMECALL => {
                 flow.registers[a + 1] = flow.registers[b].clone();
-                Fact::default()
+                let method = self.chunk.text_constant(self.function, self.function.code[position + 1].0);
+                if self.has_stores { Fact::named(format!(":{method}")) } else { Fact::default() }
             }
             op::JUMPIF..=op::JUMPIFNOTLT | op::JUMPXEQKNIL..=op::JUMPXEQKS => {
                 let is_comparison = matches!(instruction.op(), op::JUMPIFEQ..=op::JUMPIFNOTLT);
@@ -220,16 +242,22 @@ impl Search<'_> {
             op::FORGPREP | op::FORGPREP_INEXT | op::FORGPREP_NEXT => {
                 return (a + 3..a + 5).for_each(|it| flow.registers[it] = Fact::named(format!("v{position} {it}")));
             }
-            op::LOADNIL..=op::LOADK | op::LOADKX | op::GETVARARGS => flow.derived(position, []),
+            op::LOADK => Fact::named(format!("k{}", instruction.0 >> 16)),
+            op::LOADNIL..op::LOADK | op::LOADKX | op::GETVARARGS => flow.derived(position, []),
             op::NEWTABLE | op::DUPTABLE | op::NEWCLOSURE | op::DUPCLOSURE => flow.derived(position, []),
             _ => return,
         };
     }
 }
 
-/// By position in the function's code.
-pub fn hazards(chunk: &Chunk, function: &Function) -> BTreeMap<usize, Hazard> {
-    let mut search = Search { chunk, function, found: BTreeMap::new() };
+/// For each function, by position in its code.
+pub fn hazards(chunk: &Chunk) -> Vec<BTreeMap<usize, Hazard>> {
+    let has_stores = scan::global_uses(chunk).iter().any(|global| global.path == ["world", "store"]);
+    chunk.functions.iter().map(|function| hazards_in(chunk, function, has_stores)).collect()
+}
+
+fn hazards_in(chunk: &Chunk, function: &Function, has_stores: bool) -> BTreeMap<usize, Hazard> {
+    let mut search = Search { chunk, function, found: BTreeMap::new(), has_stores };
     let mut globals = function.instructions().filter_map(|(at, _)| scan::global_path(chunk, function, at));
     if !globals.any(|path| matches!(path[..], ["world", "trade" | "write" | "call" | "sleep" | "lock"])) {
         return search.found;

@@ -19,7 +19,7 @@ const STRAIGHT_RUN: u8 = 8;
 pub fn rewrite(chunk: &mut Chunk) -> Result<(), u32> {
     chunk.strings.push(ITERATE.as_bytes());
     let iterate = chunk.strings.len();
-    let hazards: Vec<_> = chunk.functions.iter().map(|function| hazards(chunk, function)).collect();
+    let hazards = hazards(chunk);
     chunk
         .functions
         .iter_mut()

@@ -7,7 +7,7 @@ pub use guards::refuse_weak;
 
 use crate::luau::{Known, Native, Stack};
 use crate::value::marks;
-use crate::{compile, failure, order, proxies, world};
+use crate::{compile, failure, keyed, order, proxies, world};
 use std::ffi::CStr;
 use std::sync::LazyLock;
 
@@ -106,6 +106,7 @@ pub fn install(stack: Stack) {
     }
     marks::install(stack);
     proxies::install(stack);
+    keyed::install(stack);
     failure::install(stack);
 
     stack.push_globals();

@@ -55,6 +55,7 @@ pub enum Known {
     /// The metatable of the marks that record nulls.
     MarkOfMarks,
     ErrorMeta,
+    StoreMeta,
     World,
     Next,
 }

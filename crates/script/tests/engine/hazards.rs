@@ -49,6 +49,21 @@ fn a_read_between_a_trade_and_its_record_is_pointed_out() {
 }
 
 #[test]
+fn a_store_is_held_to_the_same_rules() {
+    for (body, warning) in [
+        ("local n = s:get('n'); world.sleep(1); s:set('n', n + 1)", Some("a store's value")),
+        ("s:set(event.avatar, s:get(event.avatar) + world.call('a', 'f'))", Some("a store's value")),
+        ("TRADE; world.read('a'); s:set('sold', true)", Some("its record")),
+        ("local n = s:get('n'); world.sleep(1); s:set('m', n); s:set('n', s:get('n') - n)", None),
+        ("TRADE; s:set('sold', true); self.state.last = world.read('a').version", None),
+    ] {
+        let found = warned(&format!("local s = world.store('s'); {body}"));
+        assert_eq!(found.len(), warning.iter().len(), "{body}: {found:?}");
+        assert!(warning.is_none_or(|warning| found[0].1.contains(warning)), "{body}: {found:?}");
+    }
+}
+
+#[test]
 fn safe_code_gets_no_warning() {
     for body in [
         "local left = self.state.left; world.read('a'); TRADE; self.state.left = left - 1",

@@ -35,6 +35,7 @@ pub mod saved;
 mod sends;
 mod serial;
 mod service;
+pub mod stores;
 mod survival;
 mod timers;
 mod transfers;
@@ -46,7 +47,7 @@ use crate::history::History;
 pub type Verdict = Result<(), String>;
 type Checker = fn(&History) -> Verdict;
 
-/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on.
+/// Those that read a finished history. `saved`, `phase` and `progress` judge while the run goes on, and `stores` reads its own objects.
 pub const CHECKERS: [(&str, Checker); 24] = [
     ("survival", survival::check),
     ("once", once::check),

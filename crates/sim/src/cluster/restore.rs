@@ -46,6 +46,7 @@ impl Cluster {
             mail.add(letter.clone());
         }
         dormant.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
+        dormant.extend(pages.iter().flat_map(|page| &page.stores).map(|(object, _)| object.clone()));
         let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for page in pages.iter().cloned() {
             for row in page.rows {
@@ -55,6 +56,7 @@ impl Cluster {
                 handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
                 starts.extend(is_dormant.then_some((row.id, Backup::Start { awaits_init, watches })));
             }
+            handlers.extend(page.stores.into_iter().map(|(object, part)| (object, Backup::RestoreStore(part))));
             for key in page.keys {
                 objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));
             }

@@ -8,6 +8,7 @@ mod duel;
 mod flood;
 mod generate;
 pub mod market;
+pub mod registry;
 mod render;
 mod roles;
 

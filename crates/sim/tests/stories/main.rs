@@ -16,6 +16,7 @@ mod replicas;
 mod resends;
 mod restore;
 mod shares;
+mod stores;
 mod strangers;
 mod takeover;
 mod timers;

@@ -165,6 +165,13 @@ pub enum Effect {
         id: Name,
         version: u32,
     },
+    /// Nil removes the key.
+    Stored {
+        id: Name,
+        store: Name,
+        key: Name,
+        value: Packed,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -220,6 +227,7 @@ impl Effect {
             | Effect::Items { id, .. }
             | Effect::Delete { id }
             | Effect::Rescript { id, .. }
+            | Effect::Stored { id, .. }
             | Effect::Hold { id, .. }
             | Effect::Release { id, .. }
             | Effect::Commit { id, .. } => Some(id),
@@ -302,12 +310,17 @@ impl Ledger {
             Effect::Rescript { id, kind } => self.change(&id)?.kind = kind,
             Effect::StateVersion { id, version: 1 } => drop(self.state_versions.remove(&id)),
             Effect::StateVersion { id, version } => self.state_versions.insert(id, version),
+            Effect::Stored { id, store, key, value } => {
+                let kind = self.change(&id)?.kind;
+                self.set_in_store(&id, kind, store, key, value)?;
+            }
             Effect::Items { id, items } => self.change(&id)?.items = items,
             Effect::Delete { id } => {
                 let object = self.objects.remove(&id)?;
                 if !self.state_versions.is_empty() {
                     self.state_versions.remove(&id);
                 }
+                self.remove_stores(&id, object.kind)?;
                 let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
                 self.resize(object.kind, object_bytes(&object.state) + plans, 0)?;
             }
@@ -460,6 +473,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         Ok(Reply::Transfers(rows)) => {
             rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum()
         }
+        Ok(Reply::Stored { found, .. }) => found.bytes(),
         Ok(Reply::Page(page)) => page.bytes,
         Ok(_) => 0,
         Err(error) => error.message.len(),

@@ -10,6 +10,7 @@ mod records;
 mod sizes;
 mod splices;
 mod split;
+mod stores;
 #[cfg(test)]
 mod tests;
 mod timer_set;
@@ -62,8 +63,11 @@ pub struct Ledger {
     pub(crate) history: History,
     /// The `state_version` that each object has reached, unless that is 1.
     state_versions: Table<Name, u32>,
+    pub(crate) stores: Table<Name, stores::Stores>,
     #[serde(skip)]
     sizes: Map<Name, usize>,
+    #[serde(skip)]
+    store_sizes: Map<Name, usize>,
 }
 
 /// An object and its holds, as they were at revision `as_of` or are now.
@@ -148,7 +152,9 @@ fn check_format(bytes: &[u8], known: RangeInclusive<u8>) -> io::Result<&[u8]> {
 impl lanternfall_log::Machine for Box<Ledger> {
     fn encode(&self) -> Vec<u8> {
         // Room that is never written takes no memory, whereas a buffer that doubles takes three times its size.
-        let mut bytes = Vec::with_capacity(self.sizes.values().sum::<usize>() + self.history.bytes());
+        let mut bytes = Vec::with_capacity(
+            self.sizes.values().chain(self.store_sizes.values()).sum::<usize>() + self.history.bytes(),
+        );
         wire::put(&mut bytes, &(WITH_STATE_VERSIONS, self));
         bytes
     }
@@ -157,7 +163,7 @@ impl lanternfall_log::Machine for Box<Ledger> {
         let decoded = match bytes {
             [WITH_STATE_VERSIONS, ledger @ ..] => wire::decode(ledger),
             // An empty table is one zero.
-            _ => wire::decode(&[check_format(bytes, FORMAT..=FORMAT)?, &[0]].concat()),
+            _ => wire::decode(&[check_format(bytes, FORMAT..=FORMAT)?, &[0, 0]].concat()),
         };
         let mut ledger: Self = decoded.map_err(io::Error::other)?;
         ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))

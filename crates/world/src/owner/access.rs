@@ -72,6 +72,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             offer.want.check("offer.want")
         }
         Op::Write(write) => check_write(write),
+        Op::Store(read) => check_name("store", &read.0).and(read.1.check()),
         Op::SetScript(script) => check_name("script", script),
         Op::Scripts(query) => allow(
             query.creator.as_ref().map_or(is_operator, |creator| holder.controls(creator)),
@@ -130,6 +131,7 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         (Caller::Script { sender, .. }, Op::Event { name, .. }) if name.starts_with('_') => {
             allow(sender.creator == creator, "only the object itself can raise a `_` handler")
         }
+        (_, Op::Store(read)) if !read.0.starts_with('_') => Ok(()),
         (Caller::Script { .. }, _) | (_, Op::Get { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {

@@ -4,6 +4,7 @@
 
 use super::Owner;
 use super::export;
+use super::keyed_backup::{Bookmarks, FIRST_STORE_PAGE};
 use super::queue::Job;
 use crate::context::Context;
 use crate::directory::{self, MAP_ID, TOKENS_ID};
@@ -24,7 +25,7 @@ pub struct Backups {
     freeze: Option<(u64, Micros)>,
     deferred: Vec<Deferred>,
     /// Each with when it was last read.
-    captures: Map<u64, (Ledger, Micros)>,
+    captures: Map<u64, (Ledger, Bookmarks, Micros)>,
     /// The handlers of the objects that a restore has not started yet.
     pub dormant: Map<Name, Vec<u64>>,
     /// The pieces so far of a restore's large requests, each with when the latest came.
@@ -55,7 +56,7 @@ impl Owner {
     pub(super) fn check_backups(&mut self, cx: &mut Context) {
         let now = cx.link.now;
         self.backups.freeze.take_if(|(_, until)| now >= *until);
-        self.backups.captures.retain(|_, (_, read_at)| now < *read_at + CAPTURE_IDLE);
+        self.backups.captures.retain(|_, (.., read_at)| now < *read_at + CAPTURE_IDLE);
         self.backups.pieces.retain(|_, (_, came_at)| now < *came_at + CAPTURE_IDLE);
         if self.backups.freeze.is_none() {
             for step in std::mem::take(&mut self.backups.deferred) {
@@ -109,15 +110,18 @@ impl Owner {
             objects: count(&ledger),
             map: ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)),
         };
-        self.backups.captures.insert(take, (ledger, now));
+        self.backups.captures.insert(take, (ledger, Bookmarks::default(), now));
         Ok(Reply::Captured(Box::new(captured)))
     }
 
     fn page(&mut self, take: u64, at: u64, now: Micros) -> Outcome {
         let lost = || Code::Conflict.because("a shard changed owner while it was being read");
-        let (ledger, read_at) = self.backups.captures.get_mut(&take).ok_or_else(lost)?;
+        let (ledger, bookmarks, read_at) = self.backups.captures.get_mut(&take).ok_or_else(lost)?;
         *read_at = now;
-        let page = export::page(ledger, take, at)?;
+        let mut page = if at < FIRST_STORE_PAGE { export::page(ledger, take, at) } else { bookmarks.page(ledger, at) }?;
+        if at < FIRST_STORE_PAGE && !ledger.stores.is_empty() {
+            page.next.get_or_insert(FIRST_STORE_PAGE);
+        }
         if page.next.is_none() {
             self.backups.captures.remove(&take);
         }

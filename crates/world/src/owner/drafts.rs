@@ -109,6 +109,7 @@ impl Owner {
         let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items);
         self.queues.charge(bytes / 8);
         has_read_change
+            || (is_changed && self.has_other_answers(&handler.start.event.object, frame.store_reads()))
             || has_other_items
             || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))
             || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())

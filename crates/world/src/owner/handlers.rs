@@ -469,7 +469,13 @@ impl Owner {
         }
         if !actions.calls.is_empty() {
             self.drop_spare_trades(&mut handler.recall, cx);
+            let has_set_keys = actions.set_keys().next().is_some();
             self.do_actions(handler, actions, cx);
+            if let Some(object) = self.object_of(handler).filter(|object| has_set_keys && object.version > before) {
+                let (id, bytes) = (handler.start.event.object.clone(), object.state.bytes().len());
+                version = object.version;
+                self.charge_for_sending(&id, bytes);
+            }
         }
         handler.progress.had_effect |= self.store.revision != before;
         Ok(version)

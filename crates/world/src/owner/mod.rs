@@ -22,6 +22,8 @@ mod guests;
 mod handlers;
 mod holds;
 mod init;
+mod keyed;
+mod keyed_backup;
 mod keys;
 mod listing;
 mod order;

@@ -233,12 +233,13 @@ impl Owner {
             Op::Backup(_) => return self.perform_backup(job, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
+            Op::Store(read) => self.show_store(id, &read.0, &read.1),
             Op::Admin(admin) => self.administer(admin, cx),
             Op::Event { .. } | Op::List { .. } | Op::Transfers { .. } => unreachable!("`execute` does these"),
         };
         let unlogged = match &outcome {
             _ if self.store.revision != before => None,
-            Ok(Reply::Object(_)) => Some(self.store.revision_of(id)),
+            Ok(Reply::Object(_) | Reply::Stored { .. }) => Some(self.store.revision_of(id)),
             _ => Some(before),
         };
         self.answer(job.origin, outcome, unlogged, cx);

@@ -76,6 +76,7 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
             require(object.version < limits::COUNT_END / 2, "the version is too large")
         }
         Backup::RestoreKey(key) => require(key.life_ms <= limits::COUNT_END, "a key lives too long"),
+        Backup::RestoreStore(part) => super::keyed_backup::check_part(part),
         Backup::RestoreLetters(letters) => letters.iter().try_for_each(check_letter),
         Backup::RestoreAnswer { letter, outcome } => {
             let is_receipt = matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_)) | Err(_));
@@ -118,6 +119,7 @@ impl Owner {
                 None => return self.begin_compile(job, cx),
             },
             Backup::RestoreLetters(letters) => self.restore_letters(id, letters, cx),
+            Backup::RestoreStore(part) => self.restore_store(id, part, cx),
             Backup::RestoreTimer(timer) => self.restore_timer(id, timer.clone(), cx),
             Backup::Start { awaits_init, watches } => match self.dormant_kind(id) {
                 // A watcher must have its code, and a handler may become one.
@@ -201,7 +203,7 @@ impl Owner {
         self.timer(id, &INIT_TIMER).is_some_and(|timer| timer.due_ms == DORMANT_UNTIL_MS)
     }
 
-    fn dormant_kind(&self, id: &Name) -> Result<u32, Error> {
+    pub(super) fn dormant_kind(&self, id: &Name) -> Result<u32, Error> {
         let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
         require(self.is_dormant(id), "the object is not being restored").map(|()| object.kind)
     }

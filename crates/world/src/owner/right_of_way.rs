@@ -70,7 +70,8 @@ impl Owner {
     /// Whether a turn that has ended with this patch must be undone for the holder's sake.
     #[inline]
     pub(super) fn must_yield(&self, handler: &Handler, actions: &Actions, patch: &Packed) -> bool {
-        if self.handlers.ways.0.is_empty() || !patch.has_fields() || handler.progress.had_effect {
+        let has_changes = || patch.has_fields() || actions.set_keys().next().is_some();
+        if self.handlers.ways.0.is_empty() || !has_changes() || handler.progress.had_effect {
             return false;
         }
         let way = self.handlers.ways.0.get(&handler.start.event.object);
@@ -78,7 +79,7 @@ impl Owner {
         let Some(Frame::Suspended(frame)) = holder.map(|holder| &holder.frame) else { return false };
         (handler.notes.is_empty() || handler.recall.opening.is_some())
             && self.may_suspend(handler).is_ok()
-            && frame.is_outdated(&actions.state.patched(patch), u64::MAX)
+            && (frame.is_outdated(&actions.state.patched(patch), u64::MAX) || actions.may_outdate(frame.store_reads()))
     }
 
     /// The turn has been set aside.

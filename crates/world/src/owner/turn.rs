@@ -6,11 +6,13 @@
 use super::Owner;
 use super::gate::Gated;
 use super::handlers::Handler;
+use super::keyed::StoreGrowth;
 use super::recall::{Asked, Recall};
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Start, Timer, TimerSet, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::protocol::{Create, Op};
+use lanternfall_model::stores::{Found, Store, StoreQuery};
 use lanternfall_model::{Code, Error, Items, Map, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call, Host, Invocation, Query, Script, Ticket};
 
@@ -51,6 +53,7 @@ pub struct Actions {
     /// What its spawns, timers and watches will add to the creator's quota.
     growth: usize,
     spawns: usize,
+    store_growth: StoreGrowth,
     /// The memory that the engine has been told of at its pauses.
     kept_bytes: usize,
 }
@@ -74,6 +77,7 @@ impl Actions {
             bytes: 0,
             growth: 0,
             spawns: 0,
+            store_growth: StoreGrowth::default(),
             kept_bytes: 0,
         }
     }
@@ -327,6 +331,10 @@ impl TurnHost<'_> {
                 limit(self.has_room_to_plan(false, id, most), || format!("an object may have {most} watches"))?;
                 self.grow(WATCH_BYTES).map(|()| 0)?
             }
+            Call::Set { store, key, value } => {
+                self.owner.check_set((own, creator), (store, key, value), &mut self.actions.store_growth)?;
+                key.len() + value.bytes().len()
+            }
             Call::Emit { data, .. } => data.bytes().len(),
             Call::Spawn { name, script, state } => {
                 let (id, most) = (spawn_id(own, name), limits::SPAWNS_PER_TURN);
@@ -362,7 +370,9 @@ impl TurnHost<'_> {
     fn act(&mut self, ticket: Ticket, call: Call) -> Result<Option<Answered>, Error> {
         let (most, most_bytes) = (limits::ACTIONS_PER_TURN, limits::ACTION_BYTES_PER_TURN);
         limit(self.actions.calls.len() < most, || format!("a turn may make {most} sends, emits and other changes"))?;
-        limit(self.actions.bytes < most_bytes, || format!("a turn may send, emit and spawn {most_bytes} bytes"))?;
+        limit(self.actions.bytes < most_bytes, || {
+            format!("a turn may send, emit, store and spawn {most_bytes} bytes")
+        })?;
         self.actions.bytes += self.check(&call)?;
         self.actions.cost += 500;
         // A trade after `world.destroy` must find its object gone.
@@ -384,6 +394,7 @@ impl TurnHost<'_> {
     /// Whether a paused turn's actions are all still allowed.
     pub fn may_still_act(&mut self) -> bool {
         (self.actions.growth, self.actions.spawns) = (0, 0);
+        self.actions.store_growth = StoreGrowth::default();
         std::mem::take(&mut self.actions.calls).into_iter().all(|(ticket, call)| {
             self.actions.cost += 200;
             let is_allowed = self.check(&call).is_ok();
@@ -396,6 +407,13 @@ impl TurnHost<'_> {
 impl Host for TurnHost<'_> {
     fn object(&self) -> (&Packed, u64) {
         (&self.actions.state, self.actions.version)
+    }
+
+    fn read_store(&self, name: &Name, query: &StoreQuery) -> Found {
+        // A preempted turn's object may have been replaced, by another creator's too.
+        let id = &self.start.event.object;
+        let is_own = self.owner.life_of(id) == Some(self.start.life);
+        if is_own { self.owner.store.read_store(id, name, query) } else { Store::default().answer(query) }
     }
 
     fn creator(&self) -> &str {
@@ -585,6 +603,7 @@ impl Owner {
                 self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);
             }
             Call::Unwatch { id } => self.unwatch(own, &id, cx),
+            Call::Set { store, key, value } => self.set_key(own, store, key, value, cx),
             _ => {}
         }
     }

@@ -32,6 +32,10 @@ pub enum Line {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         plans: Option<backup::Plans>,
     },
+    Store {
+        object: Name,
+        part: backup::StorePart,
+    },
     Key(backup::Key),
     Letter(backup::Letter),
     /// Only in format 2, and read as a `Letter`.
@@ -74,6 +78,7 @@ pub struct Summary {
     pub objects: u64,
     pub scripts: u64,
     pub keys: u64,
+    pub store_entries: u64,
     pub undelivered_sends: u64,
     pub unanswered_writes_and_calls: u64,
     pub suspended_handlers: u64,
@@ -92,6 +97,7 @@ impl Summary {
         match line {
             Line::Script(_) => self.scripts += 1,
             Line::Key(_) => self.keys += 1,
+            Line::Store { part, .. } => self.store_entries += part.entries.len() as u64,
             Line::Letter(backup::Letter { body: Body::Send { .. }, .. }) | Line::Send { .. } => {
                 self.undelivered_sends += 1
             }
@@ -114,6 +120,9 @@ impl fmt::Display for Summary {
         let Summary { objects, scripts, keys, transfers, suspended_handlers: handlers, .. } = self;
         let messages = self.undelivered_sends + self.unanswered_writes_and_calls;
         write!(f, "{objects} objects, {scripts} scripts, {keys} keys, {transfers} rows of history, ")?;
+        if let entries @ 1.. = self.store_entries {
+            write!(f, "{entries} entries of stores, ")?;
+        }
         write!(f, "{messages} messages and {handlers} suspended handlers")
     }
 }

@@ -45,8 +45,8 @@ struct Outline {
     sources: Map<u128, Source>,
     mail: Mail,
     transfers: Vec<Transfer>,
-    timers: usize,
-    /// The objects that have anything to run.
+    timers_and_store_parts: usize,
+    /// The objects that have anything to run, or a store.
     dormant: Set<Name>,
     summary: Summary,
 }
@@ -61,10 +61,14 @@ impl Outline {
                 }
                 Line::Script(script) => outline.scripts.push(script),
                 Line::Object { id, plans: Some(plans), .. } => {
-                    outline.timers += plans.timers.len();
+                    outline.timers_and_store_parts += plans.timers.len();
                     outline.dormant.insert(id);
                 }
                 Line::Object { .. } | Line::Key(_) | Line::Answer(_) | Line::Send { .. } => {}
+                Line::Store { object, .. } => {
+                    outline.timers_and_store_parts += 1;
+                    outline.dormant.insert(object);
+                }
                 Line::Letter(letter) => {
                     outline.dormant.insert(letter.from.clone());
                     outline.mail.add(letter);
@@ -94,7 +98,8 @@ fn calls_of(
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let Outline { tokens, scripts, sources, mail, transfers, timers, dormant, summary } = Outline::read(&args.file)?;
+    let Outline { tokens, scripts, sources, mail, transfers, timers_and_store_parts, dormant, summary } =
+        Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
@@ -104,7 +109,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let (first, map): (Vec<Call>, _) = (tokens.into_iter().chain(previous).collect(), client.map());
     let rounds: Vec<_> = history_rounds(transfers, &map).into_iter().chain(mail.rounds()).collect();
-    let others = first.len() + dormant.len() + timers + rounds.iter().map(Vec::len).sum::<usize>();
+    let others = first.len() + dormant.len() + timers_and_store_parts + rounds.iter().map(Vec::len).sum::<usize>();
     let progress =
         progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
     let shards = shard_addresses(&map);
@@ -116,11 +121,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         Line::Answer(answer) => mail.restore_answer(answer).into_iter().collect(),
         _ => Vec::new(),
     };
-    let handlers_and_timers = |line| match line {
+    let belongings = |line| match line {
         Line::Handler { object, code, frame, caller } if let Some(code) = sources.get(&code) => {
             let caller = caller.and_then(|letter| mail.newly_keyed(letter));
             vec![(object, Backup::RestoreHandler { frame, code: code.clone(), caller })]
         }
+        Line::Store { object, part } => vec![(object, Backup::RestoreStore(part))],
         Line::Object { id, plans: Some(plans), .. } => {
             plans.timers.into_iter().map(|timer| (id.clone(), Backup::RestoreTimer(timer))).collect()
         }
@@ -137,7 +143,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         send_all(&client, first.into_iter().map(Ok), &progress).await?;
         send_all(&client, scripts.iter().map(|script| Ok(deploy(script, &script.source))), &progress).await?;
         send_all(&client, calls_of(&args.file, objects_and_keys)?, &progress).await?;
-        send_all(&client, calls_of(&args.file, handlers_and_timers)?, &progress).await?;
+        send_all(&client, calls_of(&args.file, belongings)?, &progress).await?;
         for round in rounds {
             send_all(&client, round.into_iter().map(|(id, batch)| Ok(call(&id, batch, TIMEOUT_MS))), &progress).await?;
         }

@@ -20,8 +20,10 @@ const FREEZE_STEP_MS: u32 = 250;
 const PAGES_IN_FLIGHT: usize = 16;
 
 #[derive(clap::Args)]
-#[command(after_help = "It holds objects, items, scripts, timers, watches, suspended handlers, scripts' messages that
-are on their way, transfer history, idempotency keys, the list of tokens and revocations.")]
+#[command(
+    after_help = "It holds objects, items, stores, scripts, timers, watches, suspended handlers, scripts' messages that
+are on their way, transfer history, idempotency keys, the list of tokens and revocations."
+)]
 pub struct Args {
     /// Where to write it. An existing file is replaced only by a complete backup
     file: PathBuf,
@@ -65,11 +67,24 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 }
 
 fn lines_of(page: Page) -> impl Iterator<Item = Line> {
-    let Page { scripts, rows, keys, letters, answers, transfers, handlers, sources, unix_ms: _, next: _, bytes: _ } =
-        page;
+    let Page {
+        scripts,
+        rows,
+        keys,
+        letters,
+        answers,
+        transfers,
+        handlers,
+        sources,
+        stores,
+        unix_ms: _,
+        next: _,
+        bytes: _,
+    } = page;
     let handler = |Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
     (scripts.into_iter().map(Line::Script))
         .chain(rows.into_iter().map(|Row { id, object, plans, .. }| Line::Object { id, contents: object, plans }))
+        .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
         .chain(keys.into_iter().map(Line::Key))
         .chain(letters.into_iter().map(Line::Letter))
         .chain(answers.into_iter().map(Line::Answer))

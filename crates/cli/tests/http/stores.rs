@@ -1,0 +1,38 @@
+use crate::backup::{command, succeed};
+use crate::cluster::{Cluster, wait_for};
+use crate::world::{self, Visitor};
+use serde_json::{Value, json};
+
+const BOARD: &str = "/v1/objects/arena:board";
+
+#[test]
+fn a_leaderboard_is_read_over_http_after_a_crash_and_after_a_restore() {
+    let mut cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/leaderboard", include_str!("../../../../examples/leaderboard.luau"));
+    cluster.ok(1, "PUT", BOARD, json!({ "script": "leaderboard", "creator": "cleo" }));
+    for batch in 0..10 {
+        let scores: Value = (batch * 1_000..batch * 1_000 + 1_000).map(|n| (format!("p{n:04}"), json!(n))).collect();
+        cluster.ok(1, "POST", &format!("{BOARD}/events/import"), json!({ "args": scores }));
+    }
+    cluster.ok(1, "POST", &format!("{BOARD}/events/import"), json!({ "args": { "é/?": "no number" } }));
+    let file = cluster.dir().join("world.jsonl");
+    assert_eq!(succeed(command("backup", &cluster, &file))["store_entries"], 10_001);
+    let restored = Cluster::start(4);
+    succeed(command("restore", &restored, &file));
+    let owner = cluster.owner(1, "arena:board");
+    cluster.kill(owner);
+
+    for visitor in [Visitor::operator(&cluster, if owner == 1 { 2 } else { 1 }), Visitor::operator(&restored, 1)] {
+        let read = |rest: &str| visitor.send(&format!("GET {BOARD}/stores/best{rest}"), "");
+        let top = wait_for("an owner", || Some(read("?top=2")).filter(|answer| answer.status == 200)).ok();
+        let best = json!([{ "key": "p9999", "value": 9_999 }, { "key": "p9998", "value": 9_998 }]);
+        assert_eq!((&top["entries"], &top["count"], &top["next"]), (&best, &json!(10_001), &Value::Null));
+        let page = read("?after=p0041&limit=2").ok();
+        assert_eq!((&page["entries"][0]["value"], &page["next"]), (&json!(42), &json!("p0043")));
+        assert_eq!(read("/%C3%A9%2F%3F").ok()["value"], "no number");
+        assert_eq!(read("/nobody").ok()["value"], Value::Null);
+        assert_eq!(read("?top=2&after=a").failure(), (400, "invalid"));
+        assert_eq!(read("?top=1001").failure().1, "limit");
+        assert_eq!(visitor.send("GET /v1/objects/nothing/stores/best", "").failure(), (404, "not_found"));
+    }
+}

@@ -1,0 +1,127 @@
+//! A store as scripts see it: a frozen table that holds only its name, so a script's top-level code may keep one.
+
+use crate::arguments::Arguments;
+use crate::context::Context;
+use crate::library::{define, names_in};
+use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::{lint, records, value};
+use lanternfall_model::limits::{LIST_PAGE, STORE_PAGE};
+use lanternfall_model::stores::{Entry, check_key};
+use lanternfall_model::{Code, Error, Name};
+
+type Called = Result<Flow, Error>;
+
+pub fn open(arguments: Arguments) -> Called {
+    arguments.name(1, "store")?;
+    let stack = arguments.stack;
+    let store = stack.new_table(0, 1);
+    store.insert(stack, stack.known(Known::Name), stack.at(1));
+    store.set_metatable(stack, stack.known_table(Known::StoreMeta));
+    stack.push(store.value());
+    stack.freeze(-1);
+    Ok(Flow::Return(1))
+}
+
+/// The method's `count` arguments, of which the first is the store, and the store's name.
+fn method<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<(Arguments<'a>, Name), Error> {
+    let arguments = Arguments { stack, call };
+    stack.set_top(count);
+    let store = stack.at(1).table().filter(|it| it.metatable().is_some_and(|it| stack.is_known(it, Known::StoreMeta)));
+    let store =
+        store.ok_or_else(|| arguments.refuse(Code::Invalid, format_args!("write {call}(...), with a colon")))?;
+    stack.push(store.field(stack.known(Known::Name)));
+    Ok((arguments, arguments.name(count + 1, "store")?))
+}
+
+fn key(arguments: Arguments, slot: Slot, what: &str) -> Result<Name, Error> {
+    let key = arguments.text(slot, what)?;
+    check_key(key).map_err(|error| arguments.own(error))?;
+    Ok(Name::new(key))
+}
+
+fn length(arguments: Arguments, slot: Slot, what: &str) -> Result<usize, Error> {
+    let length = arguments.stack.number(slot).filter(|length| *length >= 1.0 && length.fract() == 0.0);
+    match length.ok_or_else(|| arguments.expected(slot, what, "a whole number above 0"))? as usize {
+        length @ ..=LIST_PAGE => Ok(length),
+        _ => Err(arguments.refuse(Code::Limit, format_args!("{what} may be at most {LIST_PAGE}"))),
+    }
+}
+
+fn push_entries(stack: Stack, entries: &[Entry]) -> Called {
+    let list = records::list(stack, entries.len());
+    for (at, (key, value)) in entries.iter().enumerate() {
+        let entry = records::map(stack, 2);
+        entry.insert(stack, stack.key(b"key"), stack.new_text(key.as_bytes()));
+        entry.insert(stack, stack.key(b"value"), value::decode(stack, value.bytes())?);
+        list.set_element(stack, at, entry.value());
+        stack.meter().work(100)?;
+    }
+    stack.push(list.value());
+    Ok(Flow::Return(1))
+}
+
+fn get(stack: Stack, context: &mut Context) -> Called {
+    let (arguments, store) = method(stack, "store:get", 2)?;
+    value::push(stack, context.get_key(stack, &store, &key(arguments, 2, "key")?)?.bytes())?;
+    Ok(Flow::Return(1))
+}
+
+fn set(stack: Stack, context: &mut Context) -> Called {
+    let has_value = stack.top() >= 3;
+    let (arguments, store) = method(stack, "store:set", 3)?;
+    if !has_value {
+        return Err(arguments.refuse(Code::Invalid, "it takes a key and a value, which is nil to remove the key"));
+    }
+    let (key, value) = (key(arguments, 2, "key")?, arguments.value(context, 3, "value")?);
+    context.set_key(stack, &store, key, value).map(|()| Flow::Return(0))
+}
+
+fn count(stack: Stack, context: &mut Context) -> Called {
+    stack.push_number(context.count_keys(stack, &method(stack, "store:count", 1)?.1)?);
+    Ok(Flow::Return(1))
+}
+
+fn page(stack: Stack, context: &mut Context) -> Called {
+    let (arguments, store) = method(stack, "store:page", 2)?;
+    let [after, limit] =
+        if stack.kind(2) == Kind::Nil { [None; 2] } else { arguments.fields(2, "opts", ["after", "limit"])? };
+    let after = after.filter(|slot| stack.text(*slot) != Some(b""));
+    let after = after.map_or(Ok(Name::default()), |slot| key(arguments, slot, "opts.after"))?;
+    let limit = limit.map_or(Ok(STORE_PAGE), |slot| length(arguments, slot, "opts.limit"))?;
+    push_entries(stack, &context.list_keys(stack, &store, Some(after), limit)?)
+}
+
+fn top(stack: Stack, context: &mut Context) -> Called {
+    let (arguments, store) = method(stack, "store:top", 2)?;
+    push_entries(stack, &context.list_keys(stack, &store, None, length(arguments, 2, "n")?)?)
+}
+
+/// `store[key]` would otherwise be nil for every key.
+fn missing(stack: Stack, _: &mut Context) -> Called {
+    let name = value::excerpt(stack.text(2).unwrap_or_default()).to_string();
+    stack.meter().work(20_000)?;
+    stack.push_known(Known::StoreMeta);
+    stack.get_field("__index");
+    let unknown = lint::unknown("store:", &name, &names_in(stack));
+    Err(Code::ScriptError.because(format!("{unknown} (a key is read with store:get)")))
+}
+
+pub fn install(stack: Stack) {
+    stack.push_table(0, 2);
+    stack.push_table(0, 8);
+    define(stack, c"get", get);
+    define(stack, c"set", set);
+    define(stack, c"count", count);
+    define(stack, c"page", page);
+    define(stack, c"top", top);
+    stack.push_table(0, 1);
+    define(stack, c"__index", missing);
+    stack.freeze(-1);
+    stack.set_metatable(-2);
+    stack.freeze(-1);
+    stack.set_field("__index");
+    stack.push_bool(false);
+    stack.set_field("__metatable");
+    stack.freeze(-1);
+    stack.make_known(Known::StoreMeta);
+}

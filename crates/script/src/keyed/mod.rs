@@ -1,0 +1,223 @@
+//! `world.store`, which follows the rules of `self.state` key by key.
+//!
+//! The host answers for a store as the turn found it, and each answer is noted. A `set` is one of the turn's actions,
+//! which the host does if the turn ends well. Until then it is a draft here, and is laid over the host's answers.
+
+mod methods;
+
+pub use methods::{install, open};
+
+use crate::Call;
+use crate::context::Context;
+use crate::luau::Stack;
+use crate::meter::Stop;
+use crate::notes::Tag;
+use crate::trace::lost_update;
+use crate::value::{self, look_alike};
+use lanternfall_model::stores::{Entry, Found, StoreQuery, rank_of};
+use lanternfall_model::{Error, Name, Packed, Value};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// Finding a key in a large store, and each further entry of a list.
+const SEARCH_COST: usize = 1_000;
+const ENTRY_COST: usize = 300;
+
+/// A key's value as a branch last read or wrote it.
+#[derive(Clone)]
+struct Sighting {
+    branch: u32,
+    turn: u32,
+    value: Packed,
+    /// The key only came in a list, so the script may not have looked at it.
+    is_listed: bool,
+}
+
+/// A page has also read the keys that it lacks. `last` is `None` if it reached the end.
+struct Span {
+    after: Name,
+    last: Option<Name>,
+    turn: u32,
+}
+
+/// What a handler knows of one store.
+#[derive(Default)]
+struct Notebook {
+    /// The turn for which the next two hold.
+    turn: u32,
+    drafts: BTreeMap<Name, Packed>,
+    stored: BTreeMap<Name, Packed>,
+    /// The latest of each branch, and the latest of all last.
+    sightings: BTreeMap<Name, SmallVec<[Sighting; 1]>>,
+    spans: Vec<Span>,
+}
+
+impl Notebook {
+    /// The first branch waits while the others run, so their reads are its own.
+    fn sighting(&self, key: &Name, branch: u32) -> Option<&Sighting> {
+        let all = self.sightings.get(key)?;
+        all.iter().find(|seen| seen.branch == branch && branch != 0).or(all.last())
+    }
+
+    fn sight(&mut self, stack: Stack, key: &Name, sighting: Sighting) {
+        let all = self.sightings.entry(key.clone()).or_default();
+        let before = all.len();
+        all.retain(|seen| seen.branch != sighting.branch);
+        all.push(sighting);
+        stack.meter().charge(before);
+        stack.meter().allocated_outside((all.len() - before) * (2 * size_of::<Sighting>() + key.len()));
+    }
+
+    /// The value that a `set` by this branch would be taken to replace, if the handler has read the key at all.
+    fn belief(&self, stack: Stack, key: &Name, branch: u32) -> Option<Sighting> {
+        self.sighting(key, branch).cloned().or_else(|| {
+            stack.meter().charge(8 * self.spans.len());
+            let has_key = |span: &&Span| *key > span.after && span.last.as_ref().is_none_or(|last| key <= last);
+            let turn = self.spans.iter().rfind(has_key)?.turn;
+            Some(Sighting { branch, turn, value: Packed::NIL, is_listed: true })
+        })
+    }
+}
+
+/// The stores that one handler has touched.
+#[derive(Default)]
+pub struct Stores {
+    notebooks: BTreeMap<Name, Notebook>,
+    /// What the host has told the latest turn that asked.
+    reads: Vec<StoreRead>,
+    reads_turn: u32,
+}
+
+pub struct StoreRead {
+    pub store: Name,
+    pub query: StoreQuery,
+    pub found: Found,
+}
+
+impl Stores {
+    pub fn reads_in(&self, turn: u32) -> &[StoreRead] {
+        if self.reads_turn == turn { &self.reads } else { &[] }
+    }
+}
+
+impl Context<'_> {
+    fn notebook(&mut self, stack: Stack, store: &Name) -> &mut Notebook {
+        let notebook = self.run.stores.get_or_insert_default().notebooks.entry(store.clone()).or_insert_with(|| {
+            stack.meter().allocated_outside(4 * size_of::<Notebook>());
+            Notebook::default()
+        });
+        if std::mem::replace(&mut notebook.turn, self.run.turn) != self.run.turn {
+            (notebook.drafts, notebook.stored) = Default::default();
+        }
+        notebook
+    }
+
+    fn ask_store(&mut self, stack: Stack, store: &Name, query: StoreQuery) -> Result<Found, Error> {
+        let found = self.input(stack, Tag::Store, |host| {
+            let found = host.read_store(store, &query);
+            Ok(found.check_size().map(|()| found))
+        })?;
+        let entries = if let StoreQuery::Page { limit, .. } | StoreQuery::Top(limit) = query { limit } else { 0 };
+        let stores = self.run.stores.get_or_insert_default();
+        if std::mem::replace(&mut stores.reads_turn, self.run.turn) != self.run.turn {
+            stores.reads.clear();
+        }
+        let entries = if let Ok(Found::Entries(found)) = &found { found.len() } else { entries };
+        stack.meter().work(SEARCH_COST + entries * ENTRY_COST)?;
+        let found = found?;
+        stack.meter().allocated_outside(size_of::<StoreRead>() + found.bytes());
+        stores.reads.push(StoreRead { store: store.clone(), query, found: found.clone() });
+        Ok(found)
+    }
+
+    fn ask_value(&mut self, stack: Stack, store: &Name, query: StoreQuery) -> Result<Packed, Error> {
+        let Found::Value(value) = self.ask_store(stack, store, query)? else { return Err(Stop::Diverged.into()) };
+        Ok(value)
+    }
+
+    /// A key's value without this turn's changes.
+    fn stored(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<Packed, Error> {
+        stack.meter().work(ENTRY_COST / 2)?;
+        if let Some(value) = self.notebook(stack, store).stored.get(key) {
+            return Ok(value.clone());
+        }
+        let value = self.ask_value(stack, store, StoreQuery::Get(key.clone()))?;
+        self.notebook(stack, store).stored.insert(key.clone(), value.clone());
+        Ok(value)
+    }
+
+    fn get_key(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<Packed, Error> {
+        let (turn, branch) = (self.run.turn, self.run.branch_id());
+        let draft = self.notebook(stack, store).drafts.get(key).cloned();
+        let value = draft.map_or_else(|| self.stored(stack, store, key), Ok)?;
+        let sighting = Sighting { branch, turn, value: value.clone(), is_listed: false };
+        self.notebook(stack, store).sight(stack, key, sighting);
+        Ok(value)
+    }
+
+    fn set_key(&mut self, stack: Stack, store: &Name, key: Name, value: Packed) -> Result<(), Error> {
+        let (turn, branch) = (self.run.turn, self.run.branch_id());
+        let belief = self.notebook(stack, store).belief(stack, &key, branch);
+        if let Some(seen) = belief.as_ref().filter(|seen| seen.turn < turn)
+            && !look_alike(self.stored(stack, store, &key)?.bytes(), seen.value.bytes())
+        {
+            self.input(stack, Tag::Clash, |host| if host.has_had_effect() { Ok(true) } else { Err(Stop::Restart) })?;
+            return Err(lost_update(&format!("key \"{}\" of store {store}", value::excerpt(key.as_bytes()))));
+        }
+        self.call(stack, Call::Set { store: store.clone(), key: key.clone(), value: value.clone() })?;
+        stack.meter().allocated_outside(2 * size_of::<Entry>() + key.len() + value.bytes().len());
+        let notebook = self.notebook(stack, store);
+        if let Some(seen) = belief {
+            notebook.sight(stack, &key, Sighting { branch, turn, value: value.clone(), ..seen });
+        }
+        notebook.drafts.insert(key, value);
+        Ok(())
+    }
+
+    fn count_keys(&mut self, stack: Stack, store: &Name) -> Result<f64, Error> {
+        let count = self.ask_value(stack, store, StoreQuery::Count)?;
+        let Value::Number(mut count) = count.value() else { return Err(Stop::Diverged.into()) };
+        for (key, value) in self.notebook(stack, store).drafts.clone() {
+            count += f64::from(self.stored(stack, store, &key)?.is_nil()) - f64::from(value.is_nil());
+        }
+        Ok(count)
+    }
+
+    /// A page, or with no `after` the top.
+    fn list_keys(&mut self, stack: Stack, store: &Name, after: Option<Name>, most: usize) -> Result<Vec<Entry>, Error> {
+        let (turn, branch) = (self.run.turn, self.run.branch_id());
+        // Each draft may take one of the host's entries out of the list.
+        let drafts = &self.notebook(stack, store).drafts;
+        let limit = most + drafts.values().filter(|value| after.is_none() || value.is_nil()).count();
+        stack.meter().work(drafts.len() * ENTRY_COST)?;
+        let query = after.clone().map_or(StoreQuery::Top(limit), |after| StoreQuery::Page { after, limit });
+        let Found::Entries(mut entries) = self.ask_store(stack, store, query)? else {
+            return Err(Stop::Diverged.into());
+        };
+        let notebook = self.notebook(stack, store);
+        entries.retain(|(key, _)| !notebook.drafts.contains_key(key));
+        entries.extend(notebook.drafts.clone());
+        match &after {
+            Some(after) => {
+                entries.retain(|(key, value)| key > after && !value.is_nil());
+                entries.sort_by(|(one, _), (other, _)| one.cmp(other));
+            }
+            None => {
+                entries.retain(|(_, value)| rank_of(value).is_some());
+                entries.sort_by_cached_key(|(key, value)| (rank_of(value), key.clone()));
+            }
+        }
+        entries.truncate(most);
+        for (key, value) in &entries {
+            // Showing the top ten must not let a score from before a wait be written back.
+            if notebook.sighting(key, branch).is_none_or(|seen| seen.is_listed) {
+                notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), is_listed: true });
+            }
+        }
+        if let Some(after) = after {
+            let last = entries.last().filter(|_| entries.len() == most).map(|(key, _)| key.clone());
+            notebook.spans.push(Span { after, last, turn });
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,90 @@
+//! An owner's part in `world.store`: quotas, changes, clients' reads, and whether a paused turn's reads still hold.
+//!
+//! A change raises its object's version. So whatever has read a store waits for that object to be saved, as it would
+//! for a field.
+
+use super::Owner;
+use super::requests::no_such_object;
+use super::turn::Actions;
+use crate::context::Context;
+use crate::ledger::Effect;
+use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
+use lanternfall_model::protocol::{Outcome, Reply};
+use lanternfall_model::stores::{EMPTY_STORE_BYTES, Store, StoreQuery, entry_bytes};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed};
+use lanternfall_script::{Call, StoreRead};
+
+/// In a large store, in the engine's units.
+const SEARCH_COST: usize = 1_000;
+const CHANGE_COST: usize = 3_000;
+
+/// What a turn's `set`s will add, at most.
+#[derive(Default)]
+pub struct StoreGrowth {
+    bytes: usize,
+    new_stores: Vec<Name>,
+}
+
+impl Actions {
+    /// The stores and keys that the turn sets.
+    pub fn set_keys(&self) -> impl Iterator<Item = (&Name, &Name)> {
+        self.calls.iter().filter_map(|(_, call)| match call {
+            Call::Set { store, key, .. } => Some((store, key)),
+            _ => None,
+        })
+    }
+
+    pub fn may_outdate(&self, reads: &[StoreRead]) -> bool {
+        self.set_keys().any(|(store, key)| reads.iter().any(|read| read.store == *store && read.query.covers(key)))
+    }
+}
+
+impl Owner {
+    /// Checks that there is room for a key's next value, and counts it in `growth`.
+    pub(super) fn check_set(
+        &self,
+        (id, creator): (&Name, &Name),
+        (name, key, value): (&Name, &Name, &Packed),
+        growth: &mut StoreGrowth,
+    ) -> Result<(), Error> {
+        let store = self.store.store_of(id, name);
+        let is_new = store.is_none() && !value.is_nil() && !growth.new_stores.contains(name);
+        let stores = || self.store.stores.get(id).map_or(0, |stores| stores.len()) + growth.new_stores.len();
+        if is_new && stores() >= STORES_PER_OBJECT {
+            return Err(Code::Limit.because(format!("an object may have {STORES_PER_OBJECT} stores")));
+        }
+        let old = store.map_or(0, |store| entry_bytes(key, &store.get(key)));
+        let more = entry_bytes(key, value).saturating_sub(old) + if is_new { EMPTY_STORE_BYTES } else { 0 };
+        let total = self.store.store_bytes_of(creator) + growth.bytes + more;
+        if more > 0 && creator != OPERATOR && total > CREATOR_STORE_BYTES {
+            let most = CREATOR_STORE_BYTES >> 20;
+            return Err(Code::Limit.because(format!("a creator's stores may take {most} MiB in a shard")));
+        }
+        growth.bytes += more;
+        growth.new_stores.extend(is_new.then(|| name.clone()));
+        Ok(())
+    }
+
+    /// Setting a key to the value that it has is no effect.
+    pub(super) fn set_key(&mut self, id: &Name, store: Name, key: Name, value: Packed, cx: &Context) {
+        self.queues.charge(CHANGE_COST);
+        if self.store.store_of(id, &store).map_or(Packed::NIL, |store| store.get(&key)) != value {
+            self.record(Effect::Stored { id: id.clone(), store, key, value }, cx);
+        }
+    }
+
+    pub(super) fn has_other_answers(&mut self, id: &Name, reads: &[StoreRead]) -> bool {
+        reads.iter().any(|StoreRead { store, query, found }| {
+            self.queues.charge(SEARCH_COST + found.bytes());
+            self.store.read_store(id, store, query) != *found
+        })
+    }
+
+    pub(super) fn show_store(&mut self, id: &Name, name: &Name, query: &StoreQuery) -> Outcome {
+        let version = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.version;
+        let (found, count) =
+            (self.store.read_store(id, name, query), self.store.store_of(id, name).map_or(0, Store::len));
+        self.queues.charge(SEARCH_COST + 2 * found.bytes());
+        found.check_size().map(|()| Reply::Stored { found, count: count as u64, version })
+    }
+}
