@@ -21,6 +21,8 @@ pub struct Context {
     pub usage: Usage,
     /// Suspended handlers that have ended without the engine, which must still free them.
     pub abandoned: Vec<lanternfall_script::Handler>,
+    /// What is too large to free on the core.
+    pub discarded: Vec<crate::ledger::Ledger>,
     pub watchdog: Option<fn() -> Micros>,
 }
 

@@ -242,6 +242,7 @@ fn an_end_is_foregone_only_if_no_replay_could_do_more() {
         ("return CALL + self.state.n", false),
         ("return CALL + self.version", false),
         ("return CALL + world.now()", false),
+        ("return CALL + world.store('s'):count()", false),
         ("return CALL + math.random()", false),
         ("return CALL + world.count('a', 'coins')", false),
         ("world.emit('done', CALL)", false),

@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 /// One object's, by name.
 pub type Stores = BTreeMap<Name, Store>;
 
+/// Freeing this much takes about 0.2 ms.
+const LARGE_BYTES: usize = 1 << 20;
+
 fn bytes(stores: &Stores) -> usize {
     stores.values().map(Store::bytes).sum()
 }
@@ -23,6 +26,15 @@ impl Ledger {
 
     pub(crate) fn store_bytes_of(&self, creator: &Name) -> usize {
         self.store_sizes.get(creator).copied().unwrap_or(0)
+    }
+
+    /// A ledger that shares this object's stores if they are large, and has nothing else. It can outlive the object, and
+    /// be dropped on another thread.
+    pub(crate) fn share_large_stores(&self, id: &Name) -> Option<Ledger> {
+        let stores = self.stores.get(id).filter(|stores| bytes(stores) > LARGE_BYTES)?;
+        let mut ledger = Ledger::default();
+        ledger.stores.insert(id.clone(), stores.clone());
+        Some(ledger)
     }
 
     pub(super) fn set_in_store(&mut self, id: &Name, kind: u32, name: Name, key: Name, value: Packed) -> Option<()> {

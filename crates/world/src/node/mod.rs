@@ -70,6 +70,7 @@ impl Node {
                 intake: Default::default(),
                 usage: Usage::default(),
                 abandoned: Vec::new(),
+                discarded: Vec::new(),
                 watchdog: config.watchdog,
             },
             engine: Engine::new(config.watchdog),
@@ -254,6 +255,7 @@ impl Node {
         // A lost shard may leave many behind, so they are freed a few at a time.
         let kept = self.cx.abandoned.len().saturating_sub(2_000);
         self.cx.abandoned.drain(kept..).for_each(|handler| self.engine.discard(handler));
+        self.cx.discarded.drain(..).for_each(|ledger| self.log.discard(Box::new(ledger)));
         if allowance.is_untouched() {
             self.engine.collect();
         }

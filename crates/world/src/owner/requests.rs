@@ -340,6 +340,7 @@ impl Owner {
         let creator = self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator.clone();
         self.drop_timers(id);
         self.drop_watches(id, cx);
+        cx.discarded.extend(self.store.share_large_stores(id));
         self.record(Effect::Delete { id: id.clone() }, cx);
         self.unpark(id, &creator, cx.link.now);
     }
