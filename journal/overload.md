@@ -96,8 +96,49 @@ shed by shard, and one greedy creator would get everyone refused.
 Just past the peak, refusals have a p99 of about 220 ms. Those are handlers whose own call to another shard was refused, and which
 had to wait through a queue and a commit to hear it.
 
+## When the machine runs out first
+
+On 128 nodes, the mix at three times its peak lost most of its answers, and the replica hit rate fell from 97% to 6%. No
+queue was long. Every *message* was late, so watermarks missed their bounds, reads became fetches, and leases lapsed.
+
+The grid did not cure that. It came back with 16 nodes and 4 switches on one core, whose peak is about 60,000 to 67,000
+answers a second. All runs here are of the mix on 50,000 objects, on tmpfs, on a busy virtual machine and without link-time
+optimisation. None had a wrong answer.
+
+| Signal | Verdict |
+|---|---|
+| A limit on requests in flight | Not built. Requests that wait for a paused node would use it up, against promise 5. |
+| The length of the node's own steps | Not built. It cannot see a full switch or link. |
+| **How late peers' frames are, against each peer's quickest, by the median** | Built, as `intake.rs`. It sets a rate, and a refusal takes the cheap way above. |
+
+| Rule | Offered | Answered | Hit rate | Owners deposed |
+|---|---|---|---|---|
+| None (`36e81ad`) | 150,000 | 8,600 | 23% | 45 |
+| Late is 30 ms | 150,000 | 35,600 | 89% | 0 |
+| Late is 60 ms | 180,000 | 48,300; 51,300 with faster regrowth | 92%; 88% | 5; 12 |
+| Cuts in proportion to the lateness, three settings | 180,000 | 29,400 to 43,900 | 82 to 89% | 3 to 24 |
+| Late is 55 ms, a deep first cut, then cuts by a root | 180,000 | 41,300; 39,700 | 87%; 88% | 4; 7 |
+| The same at 45 ms | 180,000 | 44,900; 52,900 | 93%; 94% | 0; 0 |
+| **The final rule (`1968f8a`), six runs of 15 or 20 s** | 210,000 | 37,700 to 56,400 | 88 to 95% | 0, 0, 0, 37, 38, 64 |
+| The same on 8 nodes, whose peak is 76,000 | 240,000 | 73,400; 70,700; 76,900 | 97%; 96%; 95% | 0 |
+
+The rule costs something near the peak: at 60,000 it refused 3 to 9% of requests, where the queues alone refused 1%. It also
+refused 0.5% in one run at 20,000, and 0.03% in one at 40,000, since twenty processes on a core are sometimes that late.
+
+**What is still bad.** With 16 nodes on the core, only one of the six final runs reached 85% of the peak. A sudden start at
+three times the peak can cost owners their leases before the limit bites, which takes about 300 ms. Such a run answered under
+half the peak for five seconds, and then recovered under the load. A start at 70,000 once did the same. One run lost every lease in its last
+second. And when a cluster that had run at 100,000 first met 180,000, it answered only 4,000 to 9,000 over the next five
+seconds, in five tries of five. In the one trace of that, a node got no frame for 2 s, and the cause was not found. Snapshots were a wrong guess: it
+happened without them. Acting on a single late window would be quicker, but every stall of a machine would then refuse requests.
+
+**Two mistakes.** Windows in which few peers were heard counted as calm, but a starved switch makes just such windows. And
+lateness that outlasted one second at the least rate was taken for the network's own, though a backlog can last longer. It is now three.
+
 ## Not done
 
 - Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.
 - A guest's line is bounded by its length, not by time.
 - Overload through HTTP was not measured.
+- If every link becomes 45 ms slower at once, nodes refuse most requests for about five seconds before they put up with it.
+- The rate limit is first come, first served, and not fair among creators. It has not been tried on separate machines.

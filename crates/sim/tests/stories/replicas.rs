@@ -152,9 +152,10 @@ fn watermarks_that_follow_a_lost_update_do_not_vouch_for_its_object() {
         let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
         let neighbour = cluster.object_on(1, "neighbour", &[]);
         [&target, &neighbour].into_iter().for_each(|id| cluster.warm(&reader, id));
+        // The owner hears of no reset, so the shard's watermarks go on.
+        cluster.network.reset_delay = 60 * SECOND;
         cluster.intercept(lose_updates);
         cluster.set_n(&target, 1);
-        // The shard's watermarks soon flow again, for the neighbour.
         cluster.warm(&reader, &neighbour);
         assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(1)));
     }
@@ -165,17 +166,17 @@ fn a_first_view_from_before_a_reset_does_not_hide_the_gap_behind_it() {
     let mut cluster = world_of(Setup::new(9, 1));
     let (target, reader) = (cluster.object_on(1, "target", &[]), cluster.object_on(9, "reader", &[]));
     let neighbour = cluster.object_on(1, "neighbour", &[]);
-    cluster.steer(|message| match message {
-        PeerMessage::Feed(Feed::First { .. }) => Fate::PassAndHold,
-        _ => Fate::Pass,
-    });
-    cluster.warm(&reader, &target);
-    let copy = cluster.take_held().into_iter().find(|packet| packet.to == 9.into()).unwrap();
-    cluster.intercept(lose_updates);
+    cluster
+        .hold(|message| matches!(message, PeerMessage::Feed(Feed::First { view, .. }) if view.id.contains("target")));
+    (0..2).for_each(|_| _ = cluster.read_n(&reader, &target, json!({})).unwrap());
+    cluster.await_held();
+    let late = cluster.take_held().remove(0);
+    cluster.run_for(300 * MS);
+    cluster.warm(&reader, &neighbour);
     cluster.set_n(&target, 1);
     cluster.run_for(300 * MS);
-    cluster.deliver(copy);
-    cluster.warm(&reader, &neighbour);
+    cluster.deliver(late);
+    cluster.run_for(100 * MS);
     assert_eq!(cluster.read_n(&reader, &target, json!({})), Ok(json!(1)));
 }
 
