@@ -71,13 +71,17 @@ pub fn follow(lines: &[Line], visit: &Visit, seen: &[i64], traded: &[bool]) -> C
         first_trade: None,
         course,
     };
-    it.course.end = match it.lines(lines) {
+    let exit = it.lines(lines);
+    let has_last_note = exit.is_err() || !Line::end_with_telling(lines);
+    it.course.end = match exit {
         Ok(()) => End::Returned,
         Err(Exit::Error { .. }) => End::Raised,
         Err(Exit::Stop(end)) => end,
     };
     if it.course.end == End::Returned {
-        it.note();
+        if has_last_note {
+            it.note();
+        }
         it.end_turn();
     }
     it.course.is_misled |= it.first_trade == Some(true);

@@ -82,6 +82,9 @@ impl Author<'_> {
             let (place, line) = (self.0.usize(..=lines.len()), self.any_line());
             lines.insert(place, line);
         }
+        if self.0.u8(..5) == 0 {
+            lines.push(Line::Tell(self.pick(&TELLS)));
+        }
         // An offer covers one trade.
         let mut trades = 0;
         lines.retain_mut(|line| {

@@ -143,6 +143,11 @@ impl Line {
             .collect()
     }
 
+    /// Such a handler sends no last note, so its answer follows from the receipt alone and may be given early.
+    pub fn end_with_telling(lines: &[Line]) -> bool {
+        matches!(lines.last(), Some(Line::Tell(_)))
+    }
+
     pub fn is_change(&self) -> bool {
         matches!(self, Line::Store { .. } | Line::Push(_) | Line::Pop(_))
     }

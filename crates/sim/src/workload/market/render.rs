@@ -24,7 +24,11 @@ impl Market {
         let mut writer = Writer::default();
         writer.put("local run, who, buyer, a, b, c = begin(event), event.args.who, event.args.buyer, 0, 0, 0");
         self.handlers[handler].iter().for_each(|line| writer.line(line));
-        writer.put("return finish(run)");
+        writer.put(if Line::end_with_telling(&self.handlers[handler]) {
+            "return report(run)"
+        } else {
+            "return finish(run)"
+        });
         format!("\nfunction shop.h{handler}(self: Self, event: Event)\n{}end\n", writer.text)
     }
 }
