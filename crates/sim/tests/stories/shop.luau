@@ -50,8 +50,11 @@ function shop.read_twice(self: any, event: any)
             return (pcall(world.read, event.args, { timeout_ms = timeout_ms }))
         end
     end
-    self.state.n += 1
-    return world.all({ read(1), read(2000), read(1) })
+    -- The calls come in another order when the first branch need not wait.
+    local function twice()
+        return not read(1)() and read(2000)()
+    end
+    return world.all({ twice, read(1), read(2000) })
 end
 
 function shop.buy_last(_: any, event: any)

@@ -102,7 +102,7 @@ fn a_check_of_the_objects_own_items_is_as_safe_as_one_of_its_state() {
 fn a_second_run_gives_each_read_its_own_timeout() {
     let mut shop = Shop::new(0);
     let other = shop.buyers(1).remove(0);
-    assert_eq!(shop.cluster.event(&shop.id, "read_twice", json!(other)), Ok(json!([false, true, false])));
+    assert_eq!(shop.cluster.event(&shop.id, "read_twice", json!(other)), Ok(json!([true, false, true])));
 }
 
 #[test]

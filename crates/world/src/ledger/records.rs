@@ -216,6 +216,9 @@ pub struct Wait {
     /// What the letter's receipt said of its object.
     #[serde(skip)]
     pub version: Option<u64>,
+    /// What the script allowed, which a later run of its turn must allow too to keep the deadline.
+    #[serde(skip)]
+    pub timeout_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

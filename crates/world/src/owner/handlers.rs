@@ -243,7 +243,14 @@ impl Owner {
             let mut progress = handler.progress.clone();
             progress.locks.truncate(locks);
             progress.waits.truncate(waits);
-            progress.waits.push(Wait { ticket, due_ms: 0, on: Awaited::Turn(answer), letter: None, version: None });
+            progress.waits.push(Wait {
+                ticket,
+                due_ms: 0,
+                on: Awaited::Turn(answer),
+                letter: None,
+                version: None,
+                timeout_ms: 0,
+            });
             self.log_turns(handler, progress, cx);
         }
         self.close_turn(handler, turn, actions, engine, cx)

@@ -16,7 +16,7 @@ const REHEARSALS: u8 = 2;
 
 /// A read or a trade, and how far it had come.
 pub struct Asked {
-    ticket: Ticket,
+    timeout_ms: u64,
     pub on: Awaited,
     /// Its deadline, if it was still waiting.
     pub due_ms: Option<u64>,
@@ -41,28 +41,27 @@ pub struct Recall {
 impl Recall {
     /// Notes a call that has its answer, unless asking anew would do as well.
     #[inline]
-    pub fn note(&mut self, ticket: Ticket, on: Awaited, failure: Option<&Error>) {
+    pub fn note(&mut self, timeout_ms: u64, on: Awaited, failure: Option<&Error>) {
         let is_read = matches!(on, Awaited::Read { .. });
         let failure = failure.filter(|error| !is_read || error.code != Code::NotFound).cloned();
         let is_plain =
             matches!(on, Awaited::Read { query: Query::State(_) | Query::States(_), max_age_ms: Some(_), .. });
         if failure.is_some() || !is_plain {
-            self.asked.push(Asked { ticket, on, due_ms: None, failure });
+            self.asked.push(Asked { timeout_ms, on, due_ms: None, failure });
         }
     }
 
-    /// Takes an earlier run's call, and adds the search to `cost`. One from another place in the handler may have had
-    /// another timeout, so its deadline does not count.
+    /// Takes an earlier run's call, and adds the search to `cost`. If it had another timeout, its deadline does not count.
     #[inline]
-    pub fn take(&mut self, ticket: Ticket, cost: &mut u64, is_same: impl Fn(&Awaited) -> bool) -> Option<Asked> {
-        let mut fits = |asked: &Asked, is_in_place: bool| {
+    pub fn take(&mut self, timeout_ms: u64, cost: &mut u64, is_same: impl Fn(&Awaited) -> bool) -> Option<Asked> {
+        let mut fits = |asked: &Asked, is_exact: bool| {
             *cost += 20;
             let timed_out = asked.failure.as_ref().is_some_and(|error| error.code == Code::Timeout);
-            (if is_in_place { asked.ticket == ticket } else { !timed_out }) && is_same(&asked.on)
+            (if is_exact { asked.timeout_ms == timeout_ms } else { !timed_out }) && is_same(&asked.on)
         };
-        let found = [true, false].into_iter().find_map(|place| self.spare.iter().rposition(|asked| fits(asked, place)));
+        let found = [true, false].into_iter().find_map(|exact| self.spare.iter().rposition(|asked| fits(asked, exact)));
         let asked = self.spare.remove(found?);
-        Some(Asked { due_ms: asked.due_ms.filter(|_| asked.ticket == ticket), ..asked })
+        Some(Asked { due_ms: asked.due_ms.filter(|_| asked.timeout_ms == timeout_ms), ..asked })
     }
 
     /// Whether a branch that waits for a read holds up the others. That is slow, but needs no further run.
@@ -85,12 +84,7 @@ impl Owner {
     pub(super) fn set_aside(&mut self, handler: &mut Handler, actions: &Actions) {
         let recall = &mut handler.recall;
         if let Some(number) = recall.trade.take() {
-            recall.asked.push(Asked {
-                ticket: NO_TICKET,
-                on: self.trades.awaited(number),
-                due_ms: None,
-                failure: None,
-            });
+            recall.asked.push(Asked { timeout_ms: 0, on: self.trades.awaited(number), due_ms: None, failure: None });
         }
         for wait in std::mem::take(&mut handler.progress.waits) {
             self.handlers.deadlines.remove(&(wait.due_ms, handler.id, wait.ticket));
@@ -98,7 +92,12 @@ impl Owner {
                 self.trades.hand_to(number, handler.id, NO_TICKET);
             }
             if let Awaited::Read { .. } | Awaited::Trade { .. } = wait.on {
-                recall.asked.push(Asked { ticket: wait.ticket, on: wait.on, due_ms: Some(wait.due_ms), failure: None });
+                recall.asked.push(Asked {
+                    timeout_ms: wait.timeout_ms,
+                    on: wait.on,
+                    due_ms: Some(wait.due_ms),
+                    failure: None,
+                });
             }
         }
         recall.spare.extend(recall.asked.drain(..).rev());

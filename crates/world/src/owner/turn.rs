@@ -115,6 +115,12 @@ impl TurnHost<'_> {
         None
     }
 
+    /// The same for a call that an earlier run may have begun.
+    fn wait_on(&mut self, ticket: Ticket, (left_ms, timeout_ms): (u32, u32), on: Awaited) -> Option<Answer> {
+        self.owner.add_wait(self.handler, self.progress, ticket, left_ms.into(), on).timeout_ms = timeout_ms.into();
+        None
+    }
+
     /// Ends the turn, and has the next one look at this wait at once.
     fn wait_briefly(&mut self, ticket: Ticket, ms: u64, on: Awaited) -> Option<Answer> {
         let queue = self.owner.scripts.kinds[self.start.kind as usize].queue;
@@ -137,17 +143,17 @@ impl TurnHost<'_> {
 
     #[inline]
     fn read(&mut self, ticket: Ticket, query: Query, max_age_ms: Option<u32>, timeout_ms: u32) -> Option<Answer> {
-        let earlier = self.recall.take(ticket, &mut self.actions.cost, |on| {
+        let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
         });
-        let timeout_ms = self.time_left(earlier.as_ref(), timeout_ms);
+        let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         let mut attempt = match earlier {
-            Some(Asked { on, failure: Some(error), .. }) => return self.answer(ticket, on, Err(error)),
+            Some(Asked { on, failure: Some(error), .. }) => return self.answer(timeout_ms, on, Err(error)),
             Some(Asked { on: Awaited::Read { attempt, .. }, .. }) => attempt.again(),
             _ => self.owner.new_read(self.cx),
         };
         if self.actions.waiting == Waiting::AlwaysEnds {
-            return self.wait_briefly(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt });
+            return self.wait_briefly(ticket, left_ms.into(), Awaited::Read { query, max_age_ms, attempt });
         }
         if let (1.., Query::State(id)) = (self.actions.spawns, &query)
             && let Some(state) = self.actions.spawned(&self.start.event.object, id)
@@ -180,27 +186,29 @@ impl TurnHost<'_> {
         let answer = self.owner.read(&query, max_age_ms, &mut attempt, reader, self.needs, self.cx);
         let on = Awaited::Read { query, max_age_ms, attempt };
         match answer {
-            Some(answer) => self.answer(ticket, on, answer),
-            None => self.wait(ticket, timeout_ms.into(), on),
+            Some(answer) => self.answer(timeout_ms, on, answer),
+            None => self.wait_on(ticket, (left_ms, timeout_ms), on),
         }
     }
 
     #[inline]
-    fn answer(&mut self, ticket: Ticket, on: Awaited, answer: Answer) -> Option<Answer> {
-        self.recall.note(ticket, on, answer.as_ref().err());
+    fn answer(&mut self, timeout_ms: u32, on: Awaited, answer: Answer) -> Option<Answer> {
+        self.recall.note(timeout_ms.into(), on, answer.as_ref().err());
         Some(answer)
     }
 
     /// Takes up the trade of an earlier run, if this is the same one.
     fn trade(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
-        let Call::Trade { with, give, take, timeout_ms } = &call else { unreachable!("the caller matched it") };
-        let earlier = self.recall.take(ticket, &mut self.actions.cost, |on| {
+        let Call::Trade { ref with, ref give, ref take, timeout_ms } = call else {
+            unreachable!("the caller matched it")
+        };
+        let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Trade { with: other, give: given, take: taken, .. }
                 if (other, given, taken) == (with, give, take))
         });
-        let timeout_ms = self.time_left(earlier.as_ref(), *timeout_ms);
+        let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         match earlier {
-            Some(Asked { on, failure: Some(error), .. }) => self.answer(ticket, on, Err(error)),
+            Some(Asked { on, failure: Some(error), .. }) => self.answer(timeout_ms, on, Err(error)),
             Some(Asked { on: on @ Awaited::Trade { number, .. }, .. })
                 if self.owner.trades.hand_to(number, self.handler, ticket) =>
             {
@@ -208,7 +216,7 @@ impl TurnHost<'_> {
                     self.owner.abort_trade(number, self.cx);
                     return Some(Err(error));
                 }
-                self.wait(ticket, timeout_ms.into(), on)
+                self.wait_on(ticket, (left_ms, timeout_ms), on)
             }
             _ => self.act(ticket, call).transpose(),
         }

@@ -51,7 +51,7 @@ impl Owner {
         if progress.waits.capacity() == 0 {
             progress.waits.reserve_exact(1);
         }
-        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None, version: None })
+        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None, version: None, timeout_ms: ms })
     }
 
     /// Has the handler look at one of its waits in its next turn.
@@ -65,10 +65,10 @@ impl Owner {
     pub(super) fn end_wait(&mut self, id: u64, ticket: Ticket, answer: Answer) {
         let Some(handler) = self.handlers.by_id.get_mut(&id) else { return };
         let Some(wait) = handler.wait(ticket).filter(|wait| !matches!(wait.on, Awaited::Turn(_))) else { return };
-        let failure = answer.as_ref().err().cloned();
+        let (failure, timeout_ms) = (answer.as_ref().err().cloned(), wait.timeout_ms);
         let on = std::mem::replace(&mut wait.on, Awaited::Turn(answer));
         if handler.draft.is_some() && matches!(on, Awaited::Read { .. } | Awaited::Trade { .. }) {
-            handler.recall.note(ticket, on, failure.as_ref());
+            handler.recall.note(timeout_ms, on, failure.as_ref());
         }
         self.wake(id, ticket);
     }
@@ -109,7 +109,7 @@ impl Owner {
         progress.had_effect |= self.store.revision != before;
         self.handlers.deadlines.remove(&(wait.due_ms, *id, ticket));
         if is_private && matches!(wait.on, Awaited::Read { .. }) {
-            recall.note(ticket, wait.on, answer.as_ref().err());
+            recall.note(wait.timeout_ms, wait.on, answer.as_ref().err());
         }
         Some(answer)
     }
