@@ -43,9 +43,10 @@ switch wait for the core's turns, but its neighbours have a second path. It was 
 | Logs | 5364db3 | One node on each machine | Two nodes and a switch process on each |
 |---|---|---|---|
 | In memory | 0.95, 1.00, 0.96 | 1.21, 1.23, 1.26 | 1.62, 1.60, 1.66 |
+| In memory, at f9f745a, on a busier host | 1.39, 1.18, 1.16 | 1.97, 1.83, 1.68 | 1.91, 2.02, 2.28 |
 | On a shared disk | 1.52, 1.53, 1.57 | 1.88, 2.09, 2.43 | 2.25, 2.51, 2.62 |
 
-**So the goal that a lone purchase take no longer is missed,** by 0.25 ms for lone nodes and 0.65 ms behind a switch process.
+**So the goal that a lone purchase take no longer is missed,** by 0.25 to 0.9 ms for lone nodes and 0.5 to 1.1 ms behind a switch process.
 A client's request now also passes through one of its two machines, unless that holds the stall. Using one path in place of two changed
 nothing (1.27, 1.48). A switch that spins was not tried. Fewer legs in the purchase itself could close the gap.
 
