@@ -16,3 +16,8 @@ allocated and moved the request. The short cut calls the same handler as the rou
 **What is left.** A change still costs 25 to 28 µs. Much of the difference is its key, which is logged, put in a table and written to snapshots for
 three minutes, although a caller who has its answer never needs it. Forgetting it then would break the documented resend, so it stays.
 Replacing hyper with a parser of our own was not tried.
+
+**Watchers.** One creator's 200 watchers of a 60 KiB object at 30 Hz took the node's whole HTTP thread, because each turned the view into JSON
+for itself. Other callers' p99 was 240 ms, and 3.3 s with 2,000 watchers. The text is now made once and shared. That alone would leave the
+copies into sockets unbounded, so a creator's streams also share a budget of bytes, and skip versions past it. In one run of a debug
+build the same loads took a fifth of a core, and others' p99 was 3 and 6 ms. Game servers are trusted, and have no budget.

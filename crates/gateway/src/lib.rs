@@ -20,6 +20,7 @@ mod routes;
 mod scripts;
 mod sessions;
 mod stores;
+mod streams;
 mod switch;
 mod tokens;
 mod uploads;
@@ -72,7 +73,7 @@ struct Gateway {
     overview: cluster::Overview,
     latency: latency::Latency,
     errors: metrics::HttpErrors,
-    streams: watch::Streams,
+    streams: streams::Streams,
     uploads: uploads::Uploads,
 }
 

@@ -6,7 +6,7 @@ use crate::failure::Answer;
 use crate::gather::{Gathered, Question};
 use crate::log_ring::{Cursor, Filter};
 use crate::objects::page_size;
-use crate::watch::{event, respond};
+use crate::streams::{event, respond};
 use axum::Json;
 use axum::extract::Query;
 use futures_util::{StreamExt, stream};
