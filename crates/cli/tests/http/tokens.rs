@@ -91,6 +91,20 @@ fn rotating_the_root_token_spares_its_children_and_the_nodes() {
 }
 
 #[test]
+fn a_rotated_token_falls_with_whoever_rotated_it_unless_that_descends_from_it() {
+    let cluster = Cluster::start(4);
+    let root = cluster.file.token.clone();
+    let (ops, game) = (make(&cluster, &root, "operator", "ops"), make(&cluster, &root, "game", "north"));
+    let [new_game, new_root] = [&game, &root].map(|old| {
+        let rotated = Visitor::holding(&cluster, 1, &ops).send(&format!("POST /v1/tokens/{}/rotate", id_of(old)), "");
+        rotated.ok()["token"].as_str().unwrap().to_owned()
+    });
+    assert_eq!(makers(&cluster, &ops), json!({ "operator": null, "ops": id_of(&new_root), "north": id_of(&ops) }));
+    Visitor::holding(&cluster, 2, &new_root).send(&format!("DELETE /v1/tokens/{}", id_of(&ops)), "").ok();
+    expect(&cluster, &[&new_root], &[&root, &ops, &game, &new_game]);
+}
+
+#[test]
 fn a_token_is_made_or_rotated_once_under_its_key() {
     let cluster = Cluster::start(4);
     let at = |node, key| Visitor::operator(&cluster, node).keyed(key);
