@@ -199,9 +199,15 @@ fn a_restore_brings_back_large_handlers_history_and_every_digit() {
     old.ok(1, "PUT", "/v1/objects/eve", json!({ "items": { "coins": 10 } }));
     old.ok(1, "PUT", "/v1/objects/fair:shop", json!({ "script": "escrow", "items": { "sword": 1 } }));
     let purchase = json!({ "avatar": "eve", "offer": { "give": { "coins": 10 } } });
-    Visitor::operator(&old, 1).send("POST /v1/objects/fair:shop/events/buy?timeout_ms=100", purchase);
+    // A request that has timed out may never apply, so it is sent until it has.
+    let buy = || {
+        Visitor::operator(&old, 1).keyed("buy").send("POST /v1/objects/fair:shop/events/buy?timeout_ms=100", &purchase)
+    };
     let history = |cluster: &Cluster| cluster.ok(1, "GET", "/v1/objects/eve/transfers", "");
-    let paid = wait_for("the payment", || Some(history(&old)).filter(|rows| rows.to_string().contains("coins")));
+    let paid = wait_for("the payment", || {
+        buy().failure();
+        Some(history(&old)).filter(|rows| rows.to_string().contains("coins"))
+    });
     let file = old.dir().join("world.jsonl");
     assert_eq!(succeed(command("backup", &old, &file))["suspended_handlers"], 1);
 
