@@ -52,7 +52,7 @@ would sleep twice, and give up the lock and the vote.
 **The right of way lapses, and rivals do not inherit it.** If those who yielded joined its line, one unlucky handler would
 turn a busy stall into one sale for each round trip, for good. They keep their votes and all run before the next holder.
 
-## What the serial checker found afterwards
+## What the simulator and trials found afterwards
 
 | Case | Fix |
 |---|---|
@@ -60,6 +60,8 @@ turn a busy stall into one sale for each round trip, for good. They keep their v
 | `world.read(self.id)` counted as a new read of every field | It counts as none |
 | `world.all({ trade, read })` and then the record sold 40 of 3 | The vote is held back until the sibling reads are done |
 | A check of the object's own coins took 39 where 3 were allowed | Own items are checked like state |
+| A fresh read after the first trade took over one that an earlier run had left, and missed a change (2 seeds of 3,000) | A read that ends a turn recalls nothing |
+| A read in a second run got its sibling's timeout | Calls are matched by their timeouts too |
 | A `world.all` with a bound below its round trip rehearsed for 90 s | See below |
 
 Branches that wait for reads overtake each other, which warm ones never do, and two `self.state.n += world.read(...)` then

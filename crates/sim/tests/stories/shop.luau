@@ -129,6 +129,14 @@ function shop.age(self: any, event: any)
     return { price = price, n = view.state.n, as_of = world.now() - view.age_ms, age_ms = view.age_ms }
 end
 
+function shop.look_after(self: any, event: any)
+    if self.state.price == 10 then
+        world.read(event.args, { fresh = true })
+    end
+    sell(event, 10)
+    return world.read(event.args, { fresh = true }).state.n
+end
+
 function shop.arm(_: any, event: any)
     if event.args.ms then
         world.after(event.args.ms, "_ring", event.args.read)

@@ -297,6 +297,19 @@ fn a_second_run_gets_views_with_true_ages() {
 }
 
 #[test]
+fn a_fresh_read_after_the_first_trade_is_never_an_earlier_runs() {
+    let mut shop = Shop::new(1);
+    let [buyer, other] = <[Name; 2]>::try_from(shop.buyers(2)).unwrap();
+    shop.cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    let request = shop.offer(&buyer, "look_after", json!(other));
+    shop.cluster.await_held();
+    shop.set(json!({ "price": 7 }));
+    shop.cluster.set_n(&other, 1);
+    shop.cluster.let_go();
+    assert_eq!(shop.cluster.wait_for_result(request), Ok(json!(1)));
+}
+
+#[test]
 fn a_watchs_handler_that_runs_again_gets_the_newest_view() {
     for handler in ["_fade", "_copy"] {
         let mut shop = Shop::new(1);

@@ -143,6 +143,11 @@ impl TurnHost<'_> {
 
     #[inline]
     fn read(&mut self, ticket: Ticket, query: Query, max_age_ms: Option<u32>, timeout_ms: u32) -> Option<Answer> {
+        // It belongs to the next turn, so nothing that a run of this one has read will do.
+        if self.actions.waiting == Waiting::AlwaysEnds {
+            let attempt = self.owner.new_read(self.cx);
+            return self.wait_briefly(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt });
+        }
         let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
         });
@@ -152,9 +157,6 @@ impl TurnHost<'_> {
             Some(Asked { on: Awaited::Read { attempt, .. }, .. }) => attempt.again(),
             _ => self.owner.new_read(self.cx),
         };
-        if self.actions.waiting == Waiting::AlwaysEnds {
-            return self.wait_briefly(ticket, left_ms.into(), Awaited::Read { query, max_age_ms, attempt });
-        }
         if let (1.., Query::State(id)) = (self.actions.spawns, &query)
             && let Some(state) = self.actions.spawned(&self.start.event.object, id)
         {
