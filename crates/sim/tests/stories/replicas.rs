@@ -280,3 +280,24 @@ fn a_new_neighbours_state_is_read_without_waiting_for_its_trades() {
     assert_eq!(cluster.read_n(&reader, &newcomer, json!({})), Ok(json!(7)));
     cluster.await_held();
 }
+
+#[test]
+fn a_read_that_is_never_warm_ends_though_another_branch_has_slept() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let source = "return { go = function(_, event)
+        return world.all({
+            function()
+                world.read(event.args, { fresh = true })
+                return (pcall(world.read, event.args, { max_age_ms = 8 }))
+            end,
+            function() world.sleep(2) return true end,
+        })
+    end }";
+    cluster.deploy("forked", source).unwrap();
+    let (reader, target) = (cluster.id_on(1, "reader"), cluster.object_on(2, "target", &[]));
+    cluster.create(&reader, Some("forked"), json!({}), &[]).unwrap();
+    cluster.network.delay = 10 * MS;
+    let began = cluster.now();
+    assert_eq!(cluster.event(&reader, "go", json!(target)), Ok(json!([false, true])));
+    assert!(cluster.now() - began < SECOND);
+}

@@ -30,7 +30,8 @@ pub struct Recall {
     pub opening: Option<Ticket>,
     /// A first trade that the script has been told of. It commits with this turn, or not at all.
     pub trade: Option<u64>,
-    /// How many runs of this turn have been undone because their branches overtook each other.
+    /// How many runs have been undone because their branches overtook each other. It outlasts a turn, since running
+    /// one again may mean starting the whole handler again.
     pub rehearsals: u8,
     /// This run's, in order.
     asked: Vec<Asked>,
@@ -75,7 +76,7 @@ impl Recall {
 
     #[inline]
     pub fn forget(&mut self) {
-        (self.asked, self.spare, self.opening, self.rehearsals) = (Vec::new(), Vec::new(), None, 0);
+        (self.asked, self.spare, self.opening) = (Vec::new(), Vec::new(), None);
     }
 }
 
