@@ -145,11 +145,11 @@ impl Scenario {
         }
     }
 
-    /// The longest that a step takes if it waits for no one: two commits and a few round trips, at their slowest.
+    /// The longest that a step takes if it waits for no one: three commits and two round trips, at their slowest.
     pub fn unhindered(&self) -> Micros {
-        // A client's own round trip crosses the grid too.
+        // A commit's two legs are on direct links. Two round trips between ends may each go by way of a hop.
         let way = self.delay * if self.cell_size < self.machines && self.machines >= 8 { 2 } else { 1 };
-        30 * MS + 12 * way + 8 * self.disk_delay + 12 * self.step_delay
+        30 * MS + 6 * self.delay + 4 * way + 8 * self.disk_delay + 12 * self.step_delay
     }
 
     pub fn has_small_outboxes(&self) -> bool {

@@ -86,7 +86,10 @@ fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
         let action = history.plan.action(earlier.tag);
         let victim =
             history.victim.as_ref().filter(|it| earlier.is_in_doubt() && needs_victim(history, it, action, host));
-        victim.map_or(earlier.ended, |victim| earlier.ended.max(victim.since + SECOND))
+        // A handler may wait for longer, and its marks say until when.
+        let diary = history.diaries.get(host).into_iter().flatten();
+        let marks = diary.filter(|it| earlier.is_in_doubt() && history.plan.handler_of(it.tag) == Some(earlier.tag));
+        marks.map(|mark| mark.at).chain(victim.map(|victim| victim.since + SECOND)).fold(earlier.ended, Micros::max)
     };
     history.all_attempts().filter(is_ahead).map(ends_at).max()
 }
