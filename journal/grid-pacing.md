@@ -49,3 +49,17 @@ once in a hundred. On these machines only fewer legs and fewer wake-ups help.
 | Links send just when the nodes' turns end, so that a message waits only for its receiver | By arithmetic it equals a gather of 1 ms in latency. A follower's acknowledgement is ready only after its sync, and would miss that round. |
 | A shorter gap for the log's six links, paid for by the others | A trade would gain 1.5 ms on its commits and lose 2.4 on its other legs. |
 | Keeping nodes to cores by default | It saved 4 to 5% of CPU in three pairs of runs, but the tail fell in two and rose in one. Two `host` commands on one machine would also share cores. |
+
+## With two commits, on busier hosts
+
+32534ee let a remote write answer after two commits, which made it as quick as a trade: on one fleet, back to back, its median fell
+from 102 ms to 82. But that fleet and the next had bare round trips of 3 to 9 ms under load, so every figure was twice those above,
+for the older build too. [Performance](../docs/performance.md#separate-machines) has the runs. Halving the packets (a gather of 3 ms
+and 5,000 a second) left the round trip at 4 ms and more, and the worst p99 at 274.
+
+Two faults showed only here, and are not yet explained:
+
+- **A machine's return is worse than its loss.** Nodes everywhere saw late frames and refused requests. One guess is that a channel
+  which has timed out sends all it has on a detour too for 2 s, so that a member's catching up crosses bystanders' links.
+- **At three times what four machines can answer, they answer half.** The nodes were at 0.8 of a core each, refusing 2 million requests a
+  second one by one. A refusal must cost less, or be made by the client.

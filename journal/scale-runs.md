@@ -82,3 +82,56 @@ limits at 100,000 events a second, answered 400,000 with a p99 of 61 ms, and fai
 
 Worth trying next: one link for each pair of machines instead of each pair of nodes, and appending to the fourth member
 only once a tick.
+
+## The last figures before the grid
+
+AMD EPYC virtual machines, joined by tunnels that use their own cores. Speeds differ by up to two times between machines.
+Each figure is one run of 5 to 10 s, with TLS for clients and 2,500 objects a node, from `lanternfall host`, `bench --part`
+and `bench merge`. The builds are of `b46f28a`'s changes, without link-time optimisation. No run had a wrong answer, and all
+conserved their items.
+
+Up to 512 nodes, each one-core machine ran two. **2,000 nodes with 5 million objects ran on 250 machines** of 4 to 6 cores, and
+were ready in under a minute. An attempt on 1,000 machines ran no load, because a quarter of the pairs could not exchange packets.
+
+### The standard mix
+
+| Nodes | Events a second | p99 of all, and of the worst stream, ms | Errors | Nodes' cores | Drivers' cores |
+|---|---|---|---|---|---|
+| 128 | 6,400 | 24, 49 | 0 | 9.9 | 1.9 |
+| 512 | 12,800 | 24, 47 | 0.005% | 33 | 4.6 |
+| 512 | 102,400 | **132, 222** | 0 | 56 | 9.5 |
+| 2,000 | 100,000 | 30, 49 | 0 | 126 | 9.3 |
+| 2,000 | 200,000 | 36, **55** | 0 | 186 | 12.9 |
+| 2,000 | 400,000 | **61, 97** | 0 | 237 | 17.8 |
+| 2,000 | 800,000 | | **6.3%** | 227 | 31.9 |
+
+The highest rate within the limits is 100,000 a second, against a goal of 20 million and a floor of 5 million. Packets are the
+bottleneck: a one-core machine is full at about 3,300 a second each way. At 2,000 nodes, streams cost each node about 800
+frames a second at any load, and each logged change costs six more.
+
+![CPU and packets for each node, from 16 to 2,000 nodes](scale.svg)
+
+At 50 events a second, a node used 8.8, 7.7, 8.2 and 6.3% of a core at 32, 128, 512 and 2,000 nodes. The last is from other
+machines. The [journal](simulated-scale.md) has the simulated counts.
+
+### The concert, purchases and faults, at 2,000 nodes
+
+| Run | Result | Goal |
+|---|---|---|
+| 50,000 watchers at 30 Hz | 1.48 million handlers a second, p99 age at most 30 ms; the owner sent about 2,640 updates a second | 1.5 million, 100 ms, 3,000 |
+| The same with a relay paused for 5 s | No error | No error |
+| The same at 40 ms | p99 age at most 150 ms; **3,100 to 3,360** updates a second | 200 ms, 3,000 |
+| `market` at 50,000 a second | p99 49 ms, no error | |
+| `market` at 200,000 a second | 182,000 answered and **9% errors**, about the hottest stall's share | 200,000 |
+| The mix at 100,000 a second, with three machines paused and then three cut off | No error; the slowest request took 464 ms | 1 s |
+
+### From these to 400 million objects
+
+This is arithmetic, not measurement. Each of 2,000 nodes would own 200,000 objects and take 10,000 events a second.
+
+- **Memory** is what one such node was measured to need under long load, about 325 MiB, or 635 GiB in all.
+- **CPU** depends on batching. At the 32,000 to 40,000 events a second that a core serves among 16 nodes, a node needs a third
+  of a core. But among 2,000 nodes little shares a packet: going from 200,000 to 400,000 events a second cost 255 µs for each
+  further event. At that price a node needs 2.5 cores, and its core is one thread.
+- The simulator suggests 7,000 frames a second from each node at the full rate. That is twice what these machines carry. Whether
+  real network cards, which cost far less for each packet, close the gap is untested.
