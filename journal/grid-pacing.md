@@ -59,7 +59,8 @@ and 5,000 a second) left the round trip at 4 ms and more, and the worst p99 at 2
 
 Two faults showed only here, and are not yet explained:
 
-- **A machine's return is worse than its loss.** Nodes everywhere saw late frames and refused requests. One guess is that a channel
-  which has timed out sends all it has on a detour too for 2 s, so that a member's catching up crosses bystanders' links.
+- **A machine's return is worse than its loss.** Up to 15% of requests were refused by nodes that saw late frames. That is near the
+  share of the three machines that had taken over, so the likeliest cause is that sending its members their snapshots and log, all at once,
+  starves them. A channel that has timed out also sends everything on a detour for 2 s, across bystanders' links.
 - **At three times what four machines can answer, they answer half.** The nodes were at 0.8 of a core each, refusing 2 million requests a
   second one by one. A refusal must cost less, or be made by the client.
