@@ -9,6 +9,8 @@ saved state, and a deposed owner must forget whatever was not saved.
 | The saved ledger and an overlay of unsaved objects | Little memory | Every table needs an overlay and pruning, or a second set of structures for the owner. |
 | **Two whole ledgers with one `apply`** | Stepping down is dropping a value. Backups and the owner run the same code. | Five applies for each effect, and a fifth copy of each object's entry. |
 
+The first has since replaced it, without the inverses: see [one-live-copy.md](one-live-copy.md).
+
 We chose the third without building the others, for its simplicity. Two things make it affordable:
 
 - Tables are in 64 parts that are copied on write. A takeover and a snapshot each clone a ledger in constant time, and the
