@@ -242,6 +242,24 @@ paths:
                         version: { type: integer }
                         unix_ms: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/stores:
+    get:
+      operationId: listStores
+      summary: The object's stores that have any keys, and that the token may read.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: Each store's name and number of keys.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stores]
+                properties:
+                  stores:
+                    type: array
+                    items: { type: object, required: [name, count], properties: { name: { type: string }, count: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/stores/{store}:
     get:
       operationId: listStore

@@ -1,9 +1,10 @@
-// The inspector: one object live, with its region, transfers, emits and log.
+// The inspector: one object live, with its region, stores, transfers, emits and log.
 
 import { change, get, hasCode, holder, isId, repeat, url } from "./api.js";
 import { card, dateAndTime, fill, form, h, input, itemChips, note, objectLink } from "./dom.js";
 import { problem, scriptLink, table, whileBusy } from "./dom.js";
 import { logCard } from "./logs.js";
+import { storesCard } from "./stores.js";
 import { watch } from "./watch.js";
 
 /** @import { WorldObject } from "./api.js" */
@@ -196,6 +197,7 @@ function inspect(signal, id) {
       page,
       card(id, owner, body, mayChange && scriptForm(id)),
       card("Send an event", null, eventForm(id), emits),
+      storesCard(life, id),
       transfersCard(life, id),
       log,
     );

@@ -9,6 +9,7 @@ use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::{Code, Name, Packed, limits::STORE_PAGE};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 #[derive(Deserialize)]
 pub struct Listing {
@@ -35,6 +36,13 @@ pub struct Entries {
 pub struct Stored {
     value: Packed,
     version: u64,
+}
+
+pub async fn names(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
+    let reply = caller.read(id.checked()?, Op::Stores).await?;
+    let Reply::Stored { found: Found::Entries(sizes), .. } = reply else { Err(unexpected())? };
+    let stores: Vec<_> = sizes.iter().map(|(name, count)| json!({ "name": name, "count": count })).collect();
+    Ok(Json(json!({ "stores": stores })))
 }
 
 pub async fn list(

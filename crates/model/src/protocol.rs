@@ -209,6 +209,8 @@ pub enum Op {
     SetScript(Name),
     /// A fresh read of the object's store of this name. Answered with `Reply::Stored`.
     Store(Box<(Name, StoreQuery)>),
+    /// The object's stores that the caller may read, each with its number of keys. Answered with `Reply::Stored`.
+    Stores,
 }
 
 impl Op {
@@ -216,7 +218,13 @@ impl Op {
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Op::Get { .. } | Op::Source | Op::Scripts(_) | Op::List { .. } | Op::Transfers { .. } | Op::Store(_)
+            Op::Get { .. }
+                | Op::Source
+                | Op::Scripts(_)
+                | Op::List { .. }
+                | Op::Transfers { .. }
+                | Op::Store(_)
+                | Op::Stores
         )
     }
 }

@@ -39,6 +39,7 @@ fn every_documented_operation_answers_as_documented() {
         ("post", "/v1/transfers", "", r#"{"from": "r:b", "to": "ann", "give": {"gem": 1}, "take": {"coins": 1}}"#),
         ("get", "/v1/objects/{id}/owner", "/v1/objects/ann/owner", ""),
         ("get", "/v1/objects/{id}/transfers", "/v1/objects/ann/transfers", ""),
+        ("get", "/v1/objects/{id}/stores", "/v1/objects/ann/stores", ""),
         ("get", "/v1/objects/{id}/stores/{store}", "/v1/objects/ann/stores/best?top=3", ""),
         ("get", "/v1/objects/{id}/stores/{store}/{key}", "/v1/objects/ann/stores/best/bo", ""),
         ("get", "/v1/objects/{id}/watch", "/v1/objects/ann/watch", ""),

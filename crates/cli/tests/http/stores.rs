@@ -36,3 +36,17 @@ fn a_leaderboard_is_read_over_http_after_a_crash_and_after_a_restore() {
         assert_eq!(visitor.send("GET /v1/objects/nothing/stores/best", "").failure(), (404, "not_found"));
     }
 }
+
+#[test]
+fn a_private_store_is_listed_only_for_its_creator() {
+    let cluster = world::start();
+    let source = "return { go = function() world.store('_codes'):set('a', 1); world.store('open'):set('a', 1) end }";
+    cluster.ok(1, "PUT", "/v1/scripts/safe", source);
+    cluster.ok(1, "PUT", BOARD, json!({ "script": "safe", "creator": "cleo" }));
+    cluster.ok(1, "POST", &format!("{BOARD}/events/go"), "{}");
+    let [codes, open] = ["_codes", "open"].map(|name| json!({ "name": name, "count": 1 }));
+    for (name, stores) in [("cleo", json!([codes, open])), ("dan", json!([open]))] {
+        let visitor = Visitor::holding(&cluster, 1, &world::token(&cluster, "creator", name));
+        assert_eq!(visitor.get(&format!("{BOARD}/stores"))["stores"], stores);
+    }
+}

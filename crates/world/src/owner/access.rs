@@ -116,6 +116,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         | Op::Source
         | Op::Delete
         | Op::Get { .. }
+        | Op::Stores
         | Op::List { .. }
         | Op::Transfers { .. } => Ok(()),
     }
@@ -132,7 +133,7 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
             allow(sender.creator == creator, "only the object itself can raise a `_` handler")
         }
         (_, Op::Store(read)) if !read.0.starts_with('_') => Ok(()),
-        (Caller::Script { .. }, _) | (_, Op::Get { .. }) => Ok(()),
+        (Caller::Script { .. }, _) | (_, Op::Get { .. } | Op::Stores) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {
             let is_private = write.set.fields().chain(write.add.fields()).any(|(field, _)| field.starts_with(b"_"));

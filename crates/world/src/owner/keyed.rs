@@ -4,13 +4,14 @@
 //! for a field.
 
 use super::Owner;
+use super::queue::Caller;
 use super::requests::no_such_object;
 use super::turn::Actions;
 use crate::context::Context;
 use crate::ledger::Effect;
 use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::stores::{EMPTY_STORE_BYTES, Store, StoreQuery, entry_bytes};
+use lanternfall_model::stores::{EMPTY_STORE_BYTES, Found, Store, StoreQuery, entry_bytes};
 use lanternfall_model::{Code, Error, Name, OPERATOR, Packed};
 use lanternfall_script::{Call, StoreRead};
 
@@ -78,6 +79,16 @@ impl Owner {
             self.queues.charge(SEARCH_COST + found.bytes());
             self.store.read_store(id, store, query) != *found
         })
+    }
+
+    pub(super) fn list_stores(&self, id: &Name, caller: &Caller) -> Outcome {
+        let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
+        let is_own =
+            matches!(caller, Caller::Client(holder, _) if holder.controls(&self.store.kind_of(object).creator));
+        let stores =
+            self.store.stores.get(id).into_iter().flatten().filter(|(name, _)| is_own || !name.starts_with('_'));
+        let sizes: Vec<_> = stores.map(|(name, store)| (name.clone(), Packed::number(store.len() as f64))).collect();
+        Ok(Reply::Stored { count: sizes.len() as u64, found: Found::Entries(sizes), version: object.version })
     }
 
     pub(super) fn show_store(&mut self, id: &Name, name: &Name, query: &StoreQuery) -> Outcome {

@@ -1,0 +1,48 @@
+// The inspector's card of an object's stores. It is hidden while there are none.
+
+import { get, repeat, url } from "./api.js";
+import { card, count, fill, form, h, input, problem, table } from "./dom.js";
+
+/** @typedef {{ key: string, value: unknown }} Entry */
+
+const ROWS = 10;
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} id
+ */
+export function storesCard(signal, id) {
+  const [names, rows] = [h("select", { "aria-label": "Store" }), h("div")];
+  const order = h("select", { "aria-label": "Order" }, h("option", {}, "by key"), h("option", {}, "highest first"));
+  const after = input("After key", "after this key");
+  const controls = form(() => show().then(() => null), names, order, after, h("button", { class: "quiet" }, "Show"));
+  const size = h("span", { class: "note" });
+  const whole = card("Stores", size, controls, rows);
+  whole.style.display = "none";
+  let latest = 0;
+
+  async function show() {
+    const [mine, isTop] = [++latest, order.selectedIndex === 1];
+    after.disabled = isTop;
+    const path = url`/v1/objects/${id}/stores/${names.value}`;
+    /** @type {{ entries: Entry[], count: number }} */
+    const page = await get(path + (isTop ? `?top=${ROWS}` : url`?limit=${String(ROWS)}&after=${after.value}`));
+    if (mine !== latest) return;
+    const cells = page.entries.map(({ key, value }) => [key, JSON.stringify(value)]);
+    fill(size, `${count(page.count)} ${page.count === 1 ? "key" : "keys"}`);
+    fill(rows, table(["Key", "Value"], cells, "No such entries."));
+  }
+
+  async function refresh() {
+    /** @type {{ stores: { name: string }[] }} */
+    const { stores } = await get(url`/v1/objects/${id}/stores`);
+    const chosen = names.value;
+    if (stores.map(({ name }) => name).join() !== [...names.options].map(({ value }) => value).join())
+      fill(names, ...stores.map(({ name }) => new Option(name, name, false, name === chosen)));
+    whole.style.display = stores.length > 0 ? "" : "none";
+    if (stores.length > 0) await show();
+    return 2000;
+  }
+  void repeat(signal, refresh, (error) => fill(rows, problem(error)));
+  return whole;
+}
