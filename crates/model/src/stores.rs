@@ -75,15 +75,6 @@ impl StoreQuery {
             _ => Ok(()),
         }
     }
-
-    /// Whether a change to this key could change the answer.
-    pub fn covers(&self, key: &Name) -> bool {
-        match self {
-            StoreQuery::Get(asked) => asked == key,
-            StoreQuery::Page { after, .. } => key > after,
-            StoreQuery::Count | StoreQuery::Top(_) => true,
-        }
-    }
 }
 
 impl Found {

@@ -49,6 +49,21 @@ function vault.fill(_self: Self, event: Event)
     end
 end
 
+function vault.survey(_self: Self, event: Event): number
+    local sum = 0
+    for number = 1, event.args.keys do
+        sum += store:get(`k{number}`) or 0
+    end
+    world.read(event.args.far, { fresh = true })
+    return sum + store:get("k1")
+end
+
+function vault.bump(self: Self)
+    self.state.n = (self.state.n or 0) + 1
+    store:set("k1", self.state.n)
+    world.after(5, "bump")
+end
+
 function vault.add_twice(): number
     local function add()
         local n = store:get("n") or 0

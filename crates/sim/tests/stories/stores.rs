@@ -85,6 +85,20 @@ fn a_paused_turn_is_private_and_runs_again_only_if_what_it_read_has_changed() {
 }
 
 #[test]
+fn a_turn_that_rivals_keep_outdating_gets_its_way_however_much_it_has_read() {
+    for keys in [1, 8_000] {
+        let (mut cluster, id) = vault();
+        let far = cluster.object_on(3, "far", &[]);
+        cluster.network.slow(&[1], &[3], 20 * MS);
+        cluster.event(&id, "bump", json!(null)).unwrap();
+        cluster.run_for(100 * MS);
+        let before = cluster.field(&id, "n").as_u64().unwrap();
+        let twice = cluster.event(&id, "survey", json!({ "keys": keys, "far": far })).unwrap().as_u64().unwrap();
+        assert!(twice.is_multiple_of(2) && twice / 2 > before, "{twice} after {before}");
+    }
+}
+
+#[test]
 fn an_update_is_never_lost_across_a_wait_or_a_failover() {
     let (effect, sleep, set) = (json!(["set", "begun", 1]), json!(["sleep", 2_000]), json!(["set", "a", 50]));
     for (steps, outcome) in [

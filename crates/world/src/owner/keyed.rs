@@ -12,8 +12,8 @@ use crate::ledger::Effect;
 use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::{EMPTY_STORE_BYTES, Found, Store, StoreQuery, entry_bytes};
-use lanternfall_model::{Code, Error, Name, OPERATOR, Packed};
-use lanternfall_script::{Call, StoreRead};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, Set};
+use lanternfall_script::{Call, StoreRead, budget::STRETCH_COST};
 
 /// In a large store, in the engine's units.
 const SEARCH_COST: usize = 1_000;
@@ -35,9 +35,23 @@ impl Actions {
         })
     }
 
+    /// Whether a turn with these actions, which changes something, could outdate a paused one.
     pub fn may_outdate(&self, reads: &[StoreRead]) -> bool {
-        self.set_keys().any(|(store, key)| reads.iter().any(|read| read.store == *store && read.query.covers(key)))
+        let (keys, stores): (Set<_>, Set<_>) = self.set_keys().map(|set| (set, set.0)).unzip();
+        let is_touched = |read: &StoreRead| match &read.query {
+            StoreQuery::Get(key) => keys.contains(&(&read.store, key)),
+            _ => stores.contains(&read.store),
+        };
+        cost_to_ask_again(reads).is_none() || reads.iter().any(is_touched)
     }
+}
+
+/// Asking again cannot be preempted. `None` if it would take too long, and any change to the object must count.
+fn cost_to_ask_again(reads: &[StoreRead]) -> Option<usize> {
+    reads.iter().try_fold(0, |cost, read| {
+        let entries = if let Found::Entries(entries) = &read.found { entries.len() } else { 0 };
+        Some(cost + SEARCH_COST * (1 + entries) + read.found.bytes() / 8).filter(|cost| *cost <= STRETCH_COST as usize)
+    })
 }
 
 impl Owner {
@@ -75,10 +89,9 @@ impl Owner {
     }
 
     pub(super) fn has_other_answers(&mut self, id: &Name, reads: &[StoreRead]) -> bool {
-        reads.iter().any(|StoreRead { store, query, found }| {
-            self.queues.charge(SEARCH_COST + found.bytes());
-            self.store.read_store(id, store, query) != *found
-        })
+        let Some(cost) = cost_to_ask_again(reads) else { return true };
+        self.queues.charge(cost);
+        reads.iter().any(|StoreRead { store, query, found }| self.store.read_store(id, store, query) != *found)
     }
 
     pub(super) fn list_stores(&self, id: &Name, caller: &Caller) -> Outcome {
