@@ -38,9 +38,14 @@ pub struct Stored {
     version: u64,
 }
 
+/// With the count and the version.
+async fn read(caller: &Caller, id: &Id, op: Op) -> Answer<(Found, u64, u64)> {
+    let Reply::Stored { found, count, version } = caller.read(id.checked()?, op).await? else { Err(unexpected())? };
+    Ok((*found, count, version))
+}
+
 pub async fn names(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
-    let reply = caller.read(id.checked()?, Op::Stores).await?;
-    let Reply::Stored { found: Found::Entries(sizes), .. } = reply else { Err(unexpected())? };
+    let (Found::Entries(sizes), ..) = read(&caller, &id, Op::Stores).await? else { Err(unexpected())? };
     let stores: Vec<_> = sizes.iter().map(|(name, count)| json!({ "name": name, "count": count })).collect();
     Ok(Json(json!({ "stores": stores })))
 }
@@ -55,16 +60,16 @@ pub async fn list(
     }
     let limit = page_size(top.or(limit), STORE_PAGE as u32)? as usize;
     let query = top.map_or(StoreQuery::Page { after: after.unwrap_or_default(), limit }, |_| StoreQuery::Top(limit));
-    let reply = caller.read(id.checked()?, Op::Store(Box::new((store, query)))).await?;
-    let Reply::Stored { found: Found::Entries(entries), count, version } = reply else { Err(unexpected())? };
+    let answer = read(&caller, &id, Op::Store(Box::new((store, query)))).await?;
+    let (Found::Entries(entries), count, version) = answer else { Err(unexpected())? };
     let next = entries.last().filter(|_| top.is_none() && entries.len() == limit).map(|(key, _)| key.clone());
     let entries = entries.into_iter().map(|(key, value)| Entry { key, value }).collect();
     Ok(Json(Entries { entries, next, count, version }))
 }
 
 pub async fn get(caller: Caller, Path((id, store, key)): Path<(Id, Name, Name)>) -> Answer<Json<Stored>> {
-    match caller.read(id.checked()?, Op::Store(Box::new((store, StoreQuery::Get(key))))).await? {
-        Reply::Stored { found: Found::Value(value), version, .. } => Ok(Json(Stored { value, version })),
+    match read(&caller, &id, Op::Store(Box::new((store, StoreQuery::Get(key))))).await? {
+        (Found::Value(value), _, version) => Ok(Json(Stored { value, version })),
         _ => Err(unexpected().into()),
     }
 }

@@ -316,9 +316,9 @@ pub enum Reply {
         result: Packed,
         version: u64,
     },
-    /// With the store's number of keys, and the object's version.
+    /// With the store's number of keys, and the object's version. The box keeps every outcome small.
     Stored {
-        found: Found,
+        found: Box<Found>,
         count: u64,
         version: u64,
     },

@@ -212,7 +212,8 @@ impl SimWorld {
             // Even the largest values fit in a page of this many.
             let page = StoreQuery::Page { after, limit: 15 };
             let reply = self.cluster.call(id, Op::Store(Box::new((name.clone(), page))))?;
-            let Reply::Stored { found: Found::Entries(entries), .. } = reply else { unreachable!("a page is a list") };
+            let Reply::Stored { found, .. } = reply else { unreachable!("a store was read") };
+            let Found::Entries(entries) = *found else { unreachable!("a page is a list") };
             let Some((last, _)) = entries.last() else { return Ok(all.into()) };
             after = last.clone();
             all.extend(entries.into_iter().map(|(key, value)| (key.into(), value.to_json())));

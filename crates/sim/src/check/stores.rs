@@ -22,7 +22,12 @@ fn contents(entries: &[Entry]) -> Contents {
 
 fn entries_in(outcome: Outcome) -> Result<Vec<Entry>, String> {
     match outcome {
-        Ok(Reply::Stored { found: Found::Entries(entries), count, .. }) if count == entries.len() as u64 => Ok(entries),
+        Ok(Reply::Stored { ref found, count, .. })
+            if let Found::Entries(entries) = &**found
+                && count == entries.len() as u64 =>
+        {
+            Ok(entries.clone())
+        }
         other => Err(format!("a read of a whole store got {other:?}")),
     }
 }

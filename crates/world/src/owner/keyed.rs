@@ -101,7 +101,7 @@ impl Owner {
         let stores =
             self.store.stores.get(id).into_iter().flatten().filter(|(name, _)| is_own || !name.starts_with('_'));
         let sizes: Vec<_> = stores.map(|(name, store)| (name.clone(), Packed::number(store.len() as f64))).collect();
-        Ok(Reply::Stored { count: sizes.len() as u64, found: Found::Entries(sizes), version: object.version })
+        Ok(Reply::Stored { count: sizes.len() as u64, found: Box::new(Found::Entries(sizes)), version: object.version })
     }
 
     pub(super) fn show_store(&mut self, id: &Name, name: &Name, query: &StoreQuery) -> Outcome {
@@ -109,6 +109,6 @@ impl Owner {
         let (found, count) =
             (self.store.read_store(id, name, query), self.store.store_of(id, name).map_or(0, Store::len));
         self.queues.charge(SEARCH_COST + 2 * found.bytes());
-        found.check_size().map(|()| Reply::Stored { found, count: count as u64, version })
+        found.check_size().map(|()| Reply::Stored { found: Box::new(found), count: count as u64, version })
     }
 }
