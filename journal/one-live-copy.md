@@ -119,3 +119,47 @@ A node's thread is still woken about 2,300 times a second, against 500, now most
 - An owner that is silent for 160 ms makes the next in line load its shards, even if it comes back. On an overloaded machine that adds to the load.
 - Loads were timed with the files in the page cache. From a cold disk a load makes one read for each record, and was not measured.
 - Snapshots now cross the network, about as many bytes as the log itself. That was not measured between machines.
+
+## Memory and disk when every member kept a ledger
+
+Commit `4810571`, on AMD EPYC virtual machines. Five nodes hold a million objects, so each owns 200,000 and backs 600,000.
+
+### Memory and restart
+
+Three runs with all five nodes on one 8-core machine, built without link-time optimisation.
+
+| What | Measured | Goal |
+|---|---|---|
+| A node after 30 s of `world` at 50,000 a second | 248 to 257 MiB | 300 MB (286 MiB): met |
+| A node after 30 minutes at 100,000 a second, from the runs below | 312 to 325 MiB on average, and 339 at most | Missed, by up to 18% |
+| A node with no objects | 27 MiB | |
+| So for each copy of an object after 30 s, with the log's cache and the replicas counted in | 290 to 301 bytes | |
+| From `kill -9` to ready, for one node or all five, with the files in the page cache | 0.85 to 1.1 s | 5 s |
+
+### Thirty minutes
+
+`lanternfall bench workloads/world --objects 1000000 --rate 100000 --seconds 1800` ran once on each of two clusters. In one, the
+nodes and the driver shared six cores and one disk. In the other, each node had a 2-core machine and a disk of its own, joined by
+tunnels. Each gave 180 million answers with no error, no wrong answer and no failover, and conserved its items.
+
+| | One machine | Five machines |
+|---|---|---|
+| p50, p99, p99.9 and the longest wait, ms | 9, 28, 35, 114 | 12, 38, 54, 165 |
+| The worst stream's p99 (a script's remote write or call), ms | 38 | **58**; the next is 47 |
+| Seconds with a snapshot on some node, and without | 1,654 and 146 | 1,661 and 139 |
+| Their mean p99, ms | 28.3 and 28.2 | 38.1 and 38.7 |
+| Their worst stream's mean p99, ms | 34.8 and 34.4 | 53.4 and 55.7 |
+
+| Minutes | One machine: a node's memory, mean and most, MiB | Its folder | Longest wait, ms | Five machines: memory | Folder | Longest wait |
+|---|---|---|---|---|---|---|
+| 0 to 3 | 273, 292 | 181, 208 | 108 | 284, 304 | 183, 207 | 157 |
+| 6 to 9 | 303, 312 | 232, 237 | 76 | 318, 330 | 233, 241 | 156 |
+| 15 to 18 | 307, 321 | 233, 238 | 80 | 322, 334 | 234, 241 | 142 |
+| 27 to 30 | 312, 326 | 233, 238 | 73 | 325, 339 | 238, 241 | 165 |
+
+Memory and disk rise for six minutes, while each shard's 2 MiB history of transfers fills. The folder's peak is then level.
+Memory still creeps by 2 to 3% over the last 21 minutes; the cause is not known, and no longer run has been made.
+
+Snapshots do not show in the p99 of these runs. They do on a machine that is short of CPU: with 16 nodes and the driver using 6.5 of
+8 cores, their seconds had a p99 8 to 17 ms higher (`cdded9e`; see [the journal](snapshot-pacing.md)).
+

@@ -62,5 +62,5 @@ The history of transfers, 2 MiB in each of a node's 16 shards, is most of what g
 32 KiB, for which the allocator gives 40. A snapshot's buffer also doubled its way up to its size. Mending both (`e7d20c3`), with the
 pause, took a node with 200,000 objects from a mean of 306 and 305 MiB to 292 and 292, in runs of 70 s at 150,000 events a second.
 
-In [two runs of 30 minutes](../docs/performance.md#thirty-minutes) on `4810571`, snapshots did not show and the longest wait did not
+In [two runs of 30 minutes](one-live-copy.md#thirty-minutes) on `4810571`, snapshots did not show and the longest wait did not
 grow. Memory crept by 7 and 9 MiB after the histories had filled. We suspect the allocator's fragments, and have not checked.
