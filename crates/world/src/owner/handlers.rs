@@ -1,4 +1,4 @@
-//! A handler's life: its turns, what each one records, and its end.
+//! Handlers, and the start of each of their turns. `endings` takes what a turn has done.
 //!
 //! Until its first effect a handler can be undone and run again (`drafts`). From then on it must finish, so it is in
 //! the log (`durable`), and each of its reads and waits ends a turn.
@@ -13,11 +13,9 @@ use super::right_of_way::Ways;
 use super::turn::{Actions, Waiting};
 use super::waits::{LockKey, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
-use crate::ledger::{Awaited, Delta, Effect, Progress, SavedHandler, Start, Wait};
-use crate::{LogLine, Output};
-use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
-use lanternfall_script::{self as script, Answer, Answered, Engine, Script, Ticket, Turn, TurnEnd};
+use crate::ledger::{Awaited, Progress, SavedHandler, Start, Wait};
+use lanternfall_model::{Map, Name};
+use lanternfall_script::{self as script, Answer, Answered, Engine, Script, Ticket, TurnEnd};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -58,8 +56,8 @@ pub enum Frame {
 
 /// A turn that has used its slice. Its handler waits in `Handlers::by_id`.
 pub struct Preempted {
-    handler: u64,
-    actions: Actions,
+    pub handler: u64,
+    pub actions: Actions,
 }
 
 #[derive(Default)]
@@ -304,243 +302,5 @@ impl Owner {
         handler.needs = handler.needs.max(object.revision);
         (actions.state, actions.version, actions.was_preempted) = (object.state.clone(), object.version, false);
         true
-    }
-
-    pub(super) fn may_suspend(&self, handler: &Handler) -> Result<(), Error> {
-        let most = limits::SUSPENDED_HANDLERS;
-        if self.queues.all[self.queue_of_handler(handler)].suspended >= most {
-            return Err(Code::Limit.because(format!("a creator may have {most} suspended handlers in a shard")));
-        }
-        Ok(())
-    }
-
-    /// Acts on the end of a turn, or of one of its slices.
-    #[inline]
-    fn close_turn(
-        &mut self,
-        handler: &mut Handler,
-        turn: Turn,
-        mut actions: Actions,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> Lived {
-        let usage = self.scripts.kinds[handler.start.kind as usize].usage;
-        let cost = turn.cost + std::mem::take(&mut actions.cost);
-        cx.usage.scripts[usage].cpu_ns += cost;
-        let patch = match &turn.end {
-            TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. } => Some(patch),
-            TurnEnd::Failed { .. } => Some(&Packed::EMPTY_MAP),
-            TurnEnd::Paused { .. } | TurnEnd::Preempted { .. } | TurnEnd::Restart => None,
-        };
-        let was_rehearsal = patch.is_some() && actions.is_interleaved;
-        handler.recall.rehearsals += u8::from(was_rehearsal);
-        let (is_alive, more) = if was_rehearsal || patch.is_some_and(|it| self.must_yield(handler, &actions, it)) {
-            if let TurnEnd::Suspended { handler: frame, .. } = turn.end {
-                engine.discard(frame);
-            }
-            self.set_aside(handler, &actions);
-            if was_rehearsal { self.run_again(handler, engine, cx) } else { self.yield_way(handler, cx) }
-        } else if let TurnEnd::Restart = turn.end {
-            self.restart(handler, engine, cx)
-        } else {
-            let waits = matches!(turn.end, TurnEnd::Suspended { .. } | TurnEnd::Paused { .. });
-            cx.usage.scripts[usage].suspensions += u64::from(waits);
-            (self.keep_turn(handler, turn.end, actions, engine, cx), 0)
-        };
-        (is_alive, cost + more)
-    }
-
-    /// Takes what a turn has done so far, and says whether the handler lives on.
-    #[inline]
-    fn keep_turn(
-        &mut self,
-        handler: &mut Handler,
-        end: TurnEnd,
-        mut actions: Actions,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> bool {
-        let end = match end {
-            TurnEnd::Suspended { handler: frame, .. } | TurnEnd::Paused { handler: frame, .. }
-                if let Err(error) = self.may_suspend(handler) =>
-            {
-                engine.discard(frame);
-                TurnEnd::Failed { error, place: None, is_from_world: false }
-            }
-            end => end,
-        };
-        if !matches!(end, TurnEnd::Paused { .. } | TurnEnd::Preempted { .. }) {
-            for line in std::mem::take(&mut actions.prints) {
-                self.log_line(handler.start.kind, &handler.start.event.object, false, line, cx);
-            }
-        }
-        match end {
-            TurnEnd::Finished { result, patch, is_foregone } => {
-                let is_foregone = is_foregone && actions.began_with_receipt;
-                match self.commit_turn(handler, patch, actions, cx) {
-                    Ok(version) => self.end_as(handler, Ok(Reply::Result { result, version }), is_foregone, cx),
-                    Err(error) => self.fail(handler, error, None, cx),
-                }
-            }
-            TurnEnd::Suspended { handler: frame, patch } => {
-                return self.suspend(handler, frame, patch, actions, engine, cx);
-            }
-            TurnEnd::Paused { handler: frame, has_changes } => {
-                self.pause(handler, frame, has_changes, actions, cx);
-                return true;
-            }
-            TurnEnd::Preempted { handler: frame } => {
-                self.log_start(handler, cx);
-                (handler.frame, actions.was_preempted) = (Frame::Suspended(frame), true);
-                let queue = self.queue_of_handler(handler);
-                self.queues.all[queue].preempted = Some(Box::new(Preempted { handler: handler.id, actions }));
-                return true;
-            }
-            TurnEnd::Failed { error, place, is_from_world } => {
-                let error = self.log_failure(handler, error, place, cx);
-                // The message of a failed `world` call repeats its arguments, which may be private fields.
-                let (event, creator) = (&handler.start.event, &self.store.kinds[handler.start.kind as usize].creator);
-                let is_foreign = event.from.as_ref().is_some_and(|from| from.1 != *creator);
-                let error = match is_from_world && is_foreign && error.code != Code::Insufficient {
-                    true => {
-                        error.code.because(format!("a call by {} failed; its creator's log says why", event.object))
-                    }
-                    false => error,
-                };
-                self.end(handler, Err(error), cx);
-            }
-            TurnEnd::Restart => unreachable!("the caller has seen to it"),
-        }
-        false
-    }
-
-    /// Records a turn that has ended in a wait, and says whether the handler lives on.
-    fn suspend(
-        &mut self,
-        handler: &mut Handler,
-        mut frame: script::Handler,
-        patch: Packed,
-        actions: Actions,
-        engine: &mut Engine,
-        cx: &mut Context,
-    ) -> bool {
-        let has_acted = actions.has_recorded || !actions.calls.is_empty() || handler.recall.trade.is_some();
-        let has_changed = has_acted || patch.has_fields();
-        if let Err(error) = self.commit_turn(handler, patch, actions, cx) {
-            engine.discard(frame);
-            self.fail(handler, error, None, cx);
-            return false;
-        }
-        if handler.draft.is_some() {
-            self.wake_for_votes(handler);
-        }
-        self.close_draft(handler, cx);
-        engine.take_notes(&mut frame, &mut handler.notes);
-        handler.frame = Frame::Suspended(frame);
-        // A new owner can as well go on from an earlier turn, if all that the handler has done since is read.
-        let Progress { waits, had_effect, .. } = &handler.progress;
-        let only_reads = !has_changed && waits.iter().all(|wait| matches!(wait.on, Awaited::Read { .. }));
-        if (handler.is_detached || *had_effect) && !(only_reads && handler.logged.is_there) {
-            self.log_turns(handler, handler.progress.clone(), cx);
-        }
-        true
-    }
-
-    /// Records a turn's trade and changes and does its actions, or does none of it. Returns the object's version.
-    #[inline]
-    fn commit_turn(
-        &mut self,
-        handler: &mut Handler,
-        patch: Packed,
-        actions: Actions,
-        cx: &mut Context,
-    ) -> Result<u64, Error> {
-        let id = &handler.start.event.object;
-        if actions.was_preempted && self.object_of(handler).is_none_or(|object| object.state != actions.state) {
-            return Err(Code::Conflict.because(format!("{id} was replaced while this turn ran")));
-        }
-        let (before, mut version) = (self.store.revision, actions.version);
-        if actions.was_preempted {
-            self.check_actions_again(id, &actions, handler.recall.trade)?;
-        }
-        let state = patch.has_fields().then(|| actions.state.patched(&patch));
-        if let Some(state) = &state {
-            self.check_state(id, handler.start.kind, actions.state.bytes().len(), state)?;
-        }
-        if handler.recall.trade.take().is_some_and(|number| self.commit_trade(number, cx)) {
-            version = self.store.revision;
-        }
-        if let Some(state) = state {
-            self.record(Effect::State { id: id.clone(), change: Delta::between(&actions.state, state, &patch) }, cx);
-            version = self.store.revision;
-        }
-        if !actions.calls.is_empty() {
-            self.drop_spare_trades(&mut handler.recall, cx);
-            let has_set_keys = actions.set_keys().next().is_some();
-            self.do_actions(handler, actions, cx);
-            if let Some(object) = self.object_of(handler).filter(|object| has_set_keys && object.version > before) {
-                let (id, bytes) = (handler.start.event.object.clone(), object.state.bytes().len());
-                version = object.version;
-                self.charge_for_sending(&id, bytes);
-            }
-        }
-        handler.progress.had_effect |= self.store.revision != before;
-        Ok(version)
-    }
-
-    pub(super) fn fail(&mut self, handler: &mut Handler, error: Error, place: Option<String>, cx: &mut Context) {
-        let error = self.log_failure(handler, error, place, cx);
-        self.end(handler, Err(error), cx);
-    }
-
-    fn log_failure(&self, handler: &Handler, error: Error, place: Option<String>, cx: &mut Context) -> Error {
-        cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].errors += 1;
-        let text = match place.filter(|place| !error.message.contains(place.as_str())) {
-            Some(place) => format!("{place}: {error}"),
-            None => error.to_string(),
-        };
-        self.log_line(handler.start.kind, &handler.start.event.object, true, text, cx);
-        error
-    }
-
-    pub(super) fn end(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, cx: &mut Context) {
-        self.end_as(handler, outcome, false, cx);
-    }
-
-    /// An outcome that `is_foregone` follows from a receipt alone, so it need not wait for this turn's record. If that is
-    /// lost, a new owner gets the same receipt, or a timeout that ends the handler with nothing more done. A client that
-    /// has had its answer never hears of that, but a key would keep it.
-    #[inline]
-    fn end_as(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, is_foregone: bool, cx: &mut Context) {
-        let (had_effect, was_logged) = (handler.progress.had_effect, handler.logged.is_there);
-        self.close_draft(handler, cx);
-        if !handler.progress.waits.is_empty() || !handler.progress.locks.is_empty() {
-            self.release_all(handler, cx);
-        }
-        self.forget_turns(handler, cx);
-        self.timer_ended(&handler.start, outcome.as_ref().err(), cx);
-        if let Some(origin) = handler.start.origin.take() {
-            let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });
-            if is_foregone && origin.key.is_none() && handler.session.is_some() {
-                return self.answer_early(origin, outcome, handler.needs, cx);
-            }
-            self.answer(origin, outcome, (!had_effect && !was_logged).then_some(handler.needs), cx);
-        }
-    }
-
-    pub(super) fn log_line(&self, kind: u32, object: &Name, is_error: bool, mut text: String, cx: &mut Context) {
-        let kind = &self.store.kinds[kind as usize];
-        if text.len() > limits::LOG_LINE_BYTES {
-            text.truncate(text.floor_char_boundary(limits::LOG_LINE_BYTES));
-            text.push_str(" [cut]");
-        }
-        cx.link.outputs.push_back(Output::Log(LogLine {
-            unix_ms: cx.link.unix_ms,
-            creator: kind.creator.clone(),
-            script: kind.script.clone().unwrap_or_default(),
-            object: object.clone(),
-            is_error,
-            text,
-        }));
     }
 }

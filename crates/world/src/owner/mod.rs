@@ -5,16 +5,19 @@
 //! ledger at a takeover, and dropped when the reign ends.
 //!
 //! A request passes `admission` (is it new?), `queue` (whose turn is it?), `requests` (do it) and `answers`. An event
-//! goes on to `handlers`, whose calls are served by `turn`, and wait in `waits` for `reads`, `outbox` or `trades`.
+//! goes on to `handlers`, whose calls are served by `turn` and `actions`, and wait in `waits` for `reads`, `outbox` or
+//! `trades`. A turn that pauses is in `drafts`, and each is recorded or undone in `endings`.
 
 mod access;
 mod accounts;
+mod actions;
 mod admission;
 mod answers;
 mod backup;
 mod directing;
 mod drafts;
 mod durable;
+mod endings;
 mod export;
 mod firings;
 mod gate;

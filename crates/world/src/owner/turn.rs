@@ -1,19 +1,13 @@
-//! The world as one turn of a handler sees it.
-//!
-//! A call that would change something is checked at once and kept as an action. The actions are done when the turn
-//! ends well, so an error undoes a turn by forgetting them.
+//! The world as one turn of a handler sees it: its reads and waits. Calls that change something are in `actions`.
 
 use super::Owner;
-use super::gate::Gated;
 use super::handlers::Handler;
 use super::keyed::StoreGrowth;
 use super::recall::{Asked, Recall};
 use crate::context::Context;
-use crate::ledger::{Awaited, Progress, Start, Timer, TimerSet, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
-use crate::{Letter, Sender};
-use lanternfall_model::protocol::{Create, Op};
+use crate::ledger::{Awaited, Progress, Start, Wait};
 use lanternfall_model::stores::{Found, Store, StoreQuery};
-use lanternfall_model::{Code, Error, Items, Map, Name, OPERATOR, Packed, check_id, format_name, limits, region_of};
+use lanternfall_model::{Code, Items, Name, Packed, check_id, format_name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call, Host, Invocation, Query, Script, Ticket};
 
 pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
@@ -49,11 +43,11 @@ pub struct Actions {
     pub is_interleaved: bool,
     /// What the host's part of the turn has cost, in the engine's units.
     pub cost: u64,
-    bytes: usize,
+    pub bytes: usize,
     /// What its spawns, timers and watches will add to the creator's quota.
-    growth: usize,
-    spawns: usize,
-    store_growth: StoreGrowth,
+    pub growth: usize,
+    pub spawns: usize,
+    pub store_growth: StoreGrowth,
     /// The memory that the engine has been told of at its pauses.
     kept_bytes: usize,
 }
@@ -82,7 +76,7 @@ impl Actions {
         }
     }
 
-    fn spawned(&self, own: &str, id: &str) -> Option<&Packed> {
+    pub fn spawned(&self, own: &str, id: &str) -> Option<&Packed> {
         self.calls.iter().find_map(|(_, call)| match call {
             Call::Spawn { name, state, .. } if spawn_id(own, name) == id => Some(state),
             _ => None,
@@ -90,23 +84,19 @@ impl Actions {
     }
 }
 
-fn spawn_id(own: &str, name: &str) -> Name {
+pub fn spawn_id(own: &str, name: &str) -> Name {
     format_name!("{}:{name}", region_of(own))
 }
 
-fn limit(is_within: bool, message: impl FnOnce() -> String) -> Result<(), Error> {
-    if is_within { Ok(()) } else { Err(Code::Limit.because(message())) }
-}
-
 pub struct TurnHost<'a> {
-    owner: &'a mut Owner,
-    cx: &'a mut Context,
+    pub owner: &'a mut Owner,
+    pub cx: &'a mut Context,
     handler: u64,
-    start: &'a Start,
-    progress: &'a mut Progress,
-    needs: &'a mut u64,
-    recall: &'a mut Recall,
-    actions: &'a mut Actions,
+    pub start: &'a Start,
+    pub progress: &'a mut Progress,
+    pub needs: &'a mut u64,
+    pub recall: &'a mut Recall,
+    pub actions: &'a mut Actions,
 }
 
 impl TurnHost<'_> {
@@ -129,7 +119,7 @@ impl TurnHost<'_> {
     }
 
     /// From here on, the turn cannot pause.
-    fn stop_pausing(&mut self) {
+    pub fn stop_pausing(&mut self) {
         if self.actions.waiting == Waiting::Pauses {
             self.actions.waiting = Waiting::AlwaysEnds;
         }
@@ -241,177 +231,6 @@ impl TurnHost<'_> {
         }
         self.wait_briefly(ticket, 0, Awaited::Turn(NOTHING))
     }
-
-    fn check_trade(&self, with: &Name, give: &Items, take: &Items) -> Result<(), Error> {
-        let event = &self.start.event;
-        if *with == event.object {
-            return Err(Code::Invalid.because("an object cannot trade with itself"));
-        }
-        if take.is_empty() {
-            return Ok(());
-        }
-        let Some(offer) = event.offer.as_ref().filter(|_| self.start.offerer() == Some(with)) else {
-            return Err(Code::Denied.because(format!("taking items needs an offer from {with} on this event")));
-        };
-        let waiting =
-            self.progress.waits.iter().any(|wait| matches!(&wait.on, Awaited::Trade { take, .. } if !take.is_empty()));
-        let asked =
-            self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Trade { take, .. } if !take.is_empty()));
-        if self.progress.offer_used || waiting || asked {
-            return Err(Code::Denied.because("the offer covers only one trade"));
-        }
-        if !offer.give.covers(take) || !give.covers(&offer.want) {
-            return Err(Code::Denied.because("the offer does not cover this trade"));
-        }
-        Ok(())
-    }
-
-    /// Whether the object stays within `most` timers or watches, if the turn sets `name` too.
-    fn has_room_to_plan(&mut self, is_timer: bool, name: &Name, most: usize) -> bool {
-        let plans = self.owner.store.plans.get(&self.start.event.object);
-        let kept = plans.map_or(0, |plans| if is_timer { plans.timers.len() } else { plans.watches.len() });
-        if kept + self.actions.calls.len() < most {
-            return true;
-        }
-        self.actions.cost += 100 * self.actions.calls.len() as u64;
-        let mut will_be_set = Map::default();
-        for (_, call) in &self.actions.calls {
-            match (call, is_timer) {
-                (Call::Timer { name, .. }, true) | (Call::Watch { id: name, .. }, false) => {
-                    will_be_set.insert(name, true)
-                }
-                (Call::Cancel { name }, true) | (Call::Unwatch { id: name }, false) => will_be_set.insert(name, false),
-                _ => None,
-            };
-        }
-        will_be_set.insert(name, true);
-        let is_kept = |name: &Name| match is_timer {
-            true => plans.is_some_and(|plans| plans.timers.get(name).is_some()),
-            false => plans.is_some_and(|plans| plans.watches.iter().any(|watch| watch.target == *name)),
-        };
-        let counted = |count, (name, is_set)| count + usize::from(is_set) - usize::from(is_kept(name));
-        will_be_set.into_iter().fold(kept, counted) <= most
-    }
-
-    fn check_timer(&mut self, name: &Name, args: &Packed) -> Result<(), Error> {
-        let (most, most_bytes) = (limits::TIMERS_PER_OBJECT, limits::TIMER_ARGS_BYTES_PER_OBJECT);
-        limit(self.has_room_to_plan(true, name, most), || format!("an object may have {most} timers"))?;
-        let timers = self.owner.store.plans.get(&self.start.event.object).map(|plans| &plans.timers);
-        let old = timers.and_then(|timers| timers.get(name)).map(|timer| &timer.args);
-        let others = timers.map_or(0, TimerSet::args_bytes) - old.map_or(0, |old| old.bytes().len());
-        let is_within = others + args.bytes().len() <= most_bytes;
-        limit(is_within, || format!("an object's timers may have {most_bytes} bytes of arguments"))?;
-        let growth = timer_bytes(args).saturating_sub(old.map_or(0, timer_bytes));
-        if self.creator() == OPERATOR { Ok(()) } else { self.grow(growth) }
-    }
-
-    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
-        self.owner.check_growth(creator, if bytes > 0 { self.actions.growth + bytes } else { 0 })?;
-        self.actions.growth += bytes;
-        Ok(())
-    }
-
-    /// Checks an action, and returns the size of its values.
-    fn check(&mut self, call: &Call) -> Result<usize, Error> {
-        let own = &self.start.event.object;
-        let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
-        Ok(match call {
-            Call::Write { id, write, .. } => {
-                self.owner.outbox.check_room(creator, id, &self.cx.link)?;
-                write.set.bytes().len() + write.add.bytes().len()
-            }
-            Call::Call { id, args, .. } => {
-                limit(self.start.depth < limits::CALL_DEPTH, || format!("calls may nest {} deep", limits::CALL_DEPTH))?;
-                self.owner.outbox.check_room(creator, id, &self.cx.link)?;
-                args.bytes().len()
-            }
-            Call::Send { id, args, .. } => {
-                self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?
-            }
-            Call::Trade { with, give, take, .. } => self.check_trade(with, give, take).map(|()| 0)?,
-            Call::Timer { name, ms, repeats, args } => {
-                let least = limits::TIMER_PERIOD_MS_MIN;
-                limit(!repeats || *ms >= least, || format!("world.every needs at least {least} ms"))?;
-                self.check_timer(name, args).map(|()| args.bytes().len())?
-            }
-            Call::Watch { id, max_age_ms, .. } => {
-                self.owner.check_watch(self.start.kind, id, *max_age_ms)?;
-                let most = limits::WATCHES_PER_OBJECT;
-                limit(self.has_room_to_plan(false, id, most), || format!("an object may have {most} watches"))?;
-                self.grow(WATCH_BYTES).map(|()| 0)?
-            }
-            Call::Set { store, key, value } => {
-                self.owner.check_set((own, creator), (store, key, value), &mut self.actions.store_growth)?;
-                key.len() + value.bytes().len()
-            }
-            Call::Emit { data, .. } => data.bytes().len(),
-            Call::Spawn { name, script, state } => {
-                let (id, most) = (spawn_id(own, name), limits::SPAWNS_PER_TURN);
-                check_id(&id)?;
-                limit(self.actions.spawns < most, || format!("a turn may spawn {most} objects"))?;
-                if !self.owner.queues.all[self.owner.scripts.kinds[self.start.kind as usize].queue].has_room_for_spawn()
-                {
-                    return Err(Code::Overloaded.because("too much of this creator's work is waiting to spawn more"));
-                }
-                *self.needs = self.owner.store.revision;
-                self.owner.check_free(&id)?;
-                if self.actions.spawned(own, &id).is_some() {
-                    return Err(Code::Exists.because(format!("{id} already exists")));
-                }
-                self.owner.check_creation(creator, script, state, (self.actions.spawns, self.actions.growth))?;
-                self.actions.growth += object_bytes(state);
-                self.actions.spawns += 1;
-                state.bytes().len()
-            }
-            Call::Destroy => {
-                self.owner.drop_spare_trades(self.recall, self.cx);
-                self.owner.check_destroy(own, self.recall.trade).map(|()| 0)?
-            }
-            Call::Unwatch { .. } | Call::Cancel { .. } => {
-                // If there turns out to be nothing to remove, that may rest on an unsaved removal.
-                *self.needs = self.owner.store.revision;
-                0
-            }
-            Call::Read { .. } | Call::Lock { .. } | Call::Sleep { .. } => unreachable!("these are not actions"),
-        })
-    }
-
-    fn act(&mut self, ticket: Ticket, call: Call) -> Result<Option<Answered>, Error> {
-        let (most, most_bytes) = (limits::ACTIONS_PER_TURN, limits::ACTION_BYTES_PER_TURN);
-        limit(self.actions.calls.len() < most, || format!("a turn may make {most} sends, emits and other changes"))?;
-        limit(self.actions.bytes < most_bytes, || {
-            format!("a turn may send, emit, store and spawn {most_bytes} bytes")
-        })?;
-        self.actions.bytes += self.check(&call)?;
-        self.actions.cost += 500;
-        // A trade after `world.destroy` must find its object gone.
-        let is_destroyed = || self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy));
-        if matches!(call, Call::Write { .. } | Call::Call { .. })
-            || matches!(call, Call::Trade { .. }) && is_destroyed()
-        {
-            self.stop_pausing();
-        }
-        let answer = match &call {
-            Call::Write { .. } | Call::Call { .. } | Call::Trade { .. } => None,
-            Call::Spawn { name, .. } => Some(Answered::Value(Packed::text(&spawn_id(&self.start.event.object, name)))),
-            _ => Some(Answered::Value(Packed::NIL)),
-        };
-        self.actions.calls.push((ticket, call));
-        Ok(answer)
-    }
-
-    /// Whether a paused turn's actions are all still allowed.
-    pub fn may_still_act(&mut self) -> bool {
-        (self.actions.growth, self.actions.spawns) = (0, 0);
-        self.actions.store_growth = StoreGrowth::default();
-        std::mem::take(&mut self.actions.calls).into_iter().all(|(ticket, call)| {
-            self.actions.cost += 200;
-            let is_allowed = self.check(&call).is_ok();
-            self.actions.calls.push((ticket, call));
-            is_allowed
-        })
-    }
 }
 
 impl Host for TurnHost<'_> {
@@ -508,113 +327,5 @@ impl Owner {
     ) -> (TurnHost<'a>, &'a Script, &'a Invocation) {
         let Handler { id, start, script, progress, needs, recall, .. } = handler;
         (TurnHost { owner: self, cx, handler: *id, start, progress, needs, recall, actions }, script, &start.event)
-    }
-
-    /// `trade` is one that will commit with the turn.
-    fn check_destroy(&self, id: &Name, trade: Option<u64>) -> Result<(), Error> {
-        let is_emptied_by = |number| {
-            let object = self.store.objects.get(id);
-            object.is_some_and(|object| self.trades.empties(number, &object.items))
-                && self.store.holds_on(id).is_empty()
-        };
-        if trade.is_some_and(is_emptied_by) { Ok(()) } else { self.check_removable(id) }
-    }
-
-    pub(super) fn await_trade(&mut self, handler: &mut Handler, ticket: Ticket, trade: Call, cx: &mut Context) {
-        let Call::Trade { with, give, take, timeout_ms } = trade else { unreachable!("the caller matched it") };
-        let number = self.begin_trade(handler, ticket, with.clone(), give.clone(), take.clone(), cx);
-        let on = Awaited::Trade { with, give, take, number };
-        self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), on);
-    }
-
-    fn check_free(&self, id: &Name) -> Result<(), Error> {
-        if self.store.objects.get(id).is_some() || self.queues.is_parked(id) {
-            return Err(Code::Exists.because(format!("{id} already exists")));
-        }
-        Ok(())
-    }
-
-    /// Other creators and trades have run since a preempted turn's actions were checked.
-    pub(super) fn check_actions_again(&self, own: &Name, actions: &Actions, trade: Option<u64>) -> Result<(), Error> {
-        actions.calls.iter().try_for_each(|(_, call)| match call {
-            Call::Spawn { name, .. } => self.check_free(&spawn_id(own, name)),
-            Call::Destroy => self.check_destroy(own, trade),
-            _ => Ok(()),
-        })
-    }
-
-    pub(super) fn do_actions(&mut self, handler: &mut Handler, actions: Actions, cx: &mut Context) {
-        let (own, kind) = (handler.start.event.object.clone(), handler.start.kind as usize);
-        if actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy)) {
-            self.delete(&own, cx);
-        }
-        let exists = self.store.objects.get(&own).is_some();
-        for (ticket, call) in actions.calls {
-            let (to, op, key, timeout_ms) = match call {
-                Call::Write { id, write, key, timeout_ms } => (id, Op::Write(write), key, Some(timeout_ms)),
-                Call::Call { id, name, args, offer, key, timeout_ms } => (
-                    id,
-                    Op::Event { name, args, avatar: None, offer: offer.map(|offer| *offer) },
-                    key,
-                    Some(timeout_ms),
-                ),
-                Call::Send { id, name, args } => (id, Op::Event { name, args, avatar: None, offer: None }, None, None),
-                Call::Trade { .. } => {
-                    self.await_trade(handler, ticket, call, cx);
-                    continue;
-                }
-                Call::Emit { name, data } => {
-                    // With no follower it reaches no one, so it is no effect and needs no record.
-                    if self.readers.followers(&own) > 0 {
-                        self.charge_for_sending(&own, 64 + data.bytes().len());
-                        handler.progress.had_effect = true;
-                        self.store.emit_with_turn(Gated::Emit { id: own.clone(), name, data });
-                    }
-                    continue;
-                }
-                Call::Spawn { name, script, state } => {
-                    let kind = self.kind(&self.store.kinds[kind].creator.clone(), &script, cx);
-                    self.create(&spawn_id(&own, &name), kind, &Create { script, state, ..Create::default() }, cx);
-                    continue;
-                }
-                plan if exists => {
-                    self.do_plan(&own, plan, cx);
-                    continue;
-                }
-                _ => continue,
-            };
-            let creator = self.store.kinds[kind].creator.clone();
-            let depth = timeout_ms.map_or(0, |_| handler.start.depth + 1);
-            let (session, sender) = (self.letter_session(&creator), Sender { object: own.clone(), creator, depth });
-            let waiter = timeout_ms.map(|_| (handler.id, ticket));
-            let letter = self.post(Letter { session, sender, to, op, key, waiter }, cx);
-            if let Some(timeout_ms) = timeout_ms {
-                let wait: &mut Wait =
-                    self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), Awaited::Receipt);
-                wait.letter = Some(letter);
-            }
-        }
-    }
-
-    fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
-        match call {
-            Call::Timer { name, ms, repeats, args } => {
-                self.drop_firings(own, &name, Some(ms), cx);
-                let timer =
-                    Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
-                self.set_timer(own, timer, cx);
-            }
-            Call::Cancel { name } => {
-                self.drop_firings(own, &name, None, cx);
-                self.cancel_timer(own, &name, cx);
-            }
-            Call::Watch { id, name, max_age_ms, max_hz } => {
-                let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
-                self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);
-            }
-            Call::Unwatch { id } => self.unwatch(own, &id, cx),
-            Call::Set { store, key, value } => self.set_key(own, store, key, value, cx),
-            _ => {}
-        }
     }
 }
