@@ -49,6 +49,8 @@ It then found these in the new rules, before or soon after they landed:
 | A tick that had given way was followed at once by a missed one (`dd1981f`) | `timers` | 4 in 3,000 |
 | A second run gave one read the timeout of another | `service` | 2 in 8,000 |
 | A `world.all` with a change and a read that is never warm ran again 1,000 times, with no rival | `errors` | 1 in 8,000 |
+| The same with a sleep in another branch, which reset the first fix's count (`fa88eb7`) | `progress` | 1 in 5,000 |
+| After three drops in a row, a timer that had been put off ran all the same | `timers` | 1 in 4,000 |
 
 The new rules made three checkers looser. `age` dates a fresh read from the earliest moment at which its turn can have
 begun, unless an effect came before it. `isolation` lets a request wait behind its sender's paused handler, as does
@@ -100,3 +102,30 @@ asks for it as soon as there is room. The stopwatch has found no real bug so far
 | A queue whose turn ends by the clock is not listed again | 116 | `progress` |
 | A full session lets later requests pass; or keeps out its oldest | 260 | `errors` |
 | While the log is full, a write or call passes a send that must wait | **none in 1,200** | nothing: no rule orders a call after a send |
+
+## Sweeps
+
+Each build took new seeds. Other work was landing meanwhile, so each row judges a different core.
+
+| Build | First seed | Seeds | Failed | Beyond the tables above |
+|---|---|---|---|---|
+| `dd1981f` | 200,000 | 8,000 | 8 | Two were the checkers', and one a delay like that of seed 900,233 below |
+| `e25363e` | 300,000 | 4,000 | 1 | |
+| `1533d2a` | 400,000 | 4,000 | 1 | |
+| `ba2268f` | 500,000 | 3,000 | 2 | A switch lost frames to a client with no reset; and a false alarm of `contract` |
+| About `ffbf439` | 600,000 | 4,000 | 1 | A splitting owner made no snapshot for the member that its split needed, so the shard stayed down (`9a41b1d`) |
+| `9a41b1d` | 700,000 | 5,000 | 1 | |
+| `1d8dd84` | 1,000,000 | 5,000 | 1 | The first of those below |
+
+None of these sweeps showed a wrong answer that another found at 2 seeds in 3,000: a fresh read after a trade that took
+over an earlier run's view (`f7e284f`). A few thousand clean seeds prove little.
+
+Two failures are open, and no checker was loosened for them:
+
+- **Seed 1,003,094 on `1d8dd84`, `age`.** A fresh view was fresh, but said that it was 15 ms old when the script saw the
+  time, and the next read of that version said 31. The guess is that the turn was preempted between the read and `world.now()`.
+- **Seed 900,233 on about `1d8dd84`, with only calm and one-victim runs drawn, `isolation`.** A client's read waited 420 ms,
+  probably behind its own handler, whose `world.all` of two trades had changed no state.
+
+The grid had raised what `isolation` and `service` allow an unhindered step from 10 link delays to 12, or 24 with hops.
+Counting the legs gives 10 and 14 (`1d8dd84`), and no seed has needed more.
