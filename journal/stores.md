@@ -82,7 +82,8 @@ trees, and the shard's other objects wait as long. All million scores were right
 Our first version cost the mix 2.6%: medians of 21,400 answers a core-second against 22,000, over eight runs each whose ranges
 overlap (18,900-23,000 and 20,200-22,800). The reply to a read of a store had made every outcome 56 bytes in place of 40, and is now
 boxed. With that, the simulator's `cost` example under callgrind runs 0.2% more instructions than before stores for a key check,
-0.3% for a move, 0.4% for a purchase and 0.7% for a door.
+0.3% for a move, 0.4% for a purchase and 0.7% for a door. Five more alternating runs of the mix each then showed no cost: a median
+of 22,600 (21,100-23,200) against 22,300 (21,100-23,500). All were at 30,000 requests a second on 200,000 objects.
 
 ## The checker
 
