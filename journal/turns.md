@@ -28,6 +28,10 @@ The figures are of five nodes and the driver on three cores, with 10,000 buyers 
 
 Both broke the limits at 48,315. A second run is small beside the rest of a purchase.
 
+On the grid (`8e8498c`, five machines on eleven shared cores, one run at each rate) both held the limits at 35,000 a second and neither
+at 45,000. Past that the plain stall answered up to 49,600 and the other 40,100, and its stock again sold out exactly. The plain stall's
+run at 25,000 had a p99 of 258 ms.
+
 The standard mix at 60,000 a second took 1.21, 1.24, 1.14, 1.17 and 1.12 cores, against 1.19, 1.19, 1.11, 1.08 and 1.12 for
 0.1 in the same pairs, on a shared machine. That build had the other fixes of its day too. A profile gives the new
 bookkeeping of turns about 0.4% of all samples, and does not explain the rest.
