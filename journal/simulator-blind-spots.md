@@ -120,10 +120,14 @@ Each build took new seeds. Other work was landing meanwhile, so each row judges 
 None of these sweeps showed a wrong answer that another found at 2 seeds in 3,000: a fresh read after a trade that took
 over an earlier run's view (`f7e284f`). A few thousand clean seeds prove little.
 
-Two failures are open, and no checker was loosened for them:
+Seed 1,003,094 on `1d8dd84` failed `age`: a view said 15 ms when the script saw the time, and 31 was true. A print in the
+meter showed a turn that resumed with the view, was charged a leap of the clock, and gave way at its first safepoint. The
+meter let one safepoint pass after an answer, but only if the read had not waited, only once in a slice, and as an amount
+of cost, which the next reading of the clock could use up. It now counts safepoints, from the one place that pushes views.
+A run of reads with no other safepoint between them must still give way, and does after 2 ms, just after one of them.
 
-- **Seed 1,003,094 on `1d8dd84`, `age`.** A fresh view was fresh, but said that it was 15 ms old when the script saw the
-  time, and the next read of that version said 31. The guess is that the turn was preempted between the read and `world.now()`.
+One failure is open, and no checker was loosened for it:
+
 - **Seed 900,233 on about `1d8dd84`, with only calm and one-victim runs drawn, `isolation`.** A client's read waited 420 ms,
   probably behind its own handler, whose `world.all` of two trades had changed no state.
 

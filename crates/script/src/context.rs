@@ -85,7 +85,6 @@ impl Context<'_> {
             Some(Err(error)) => return Err(error.clone()),
             None => return Ok(self.run.wait_for(ticket)),
         };
-        meter.allow_next_step();
         Ok(Flow::Return(results))
     }
 

@@ -11,6 +11,8 @@ use std::cell::Cell;
 const STEP_COST: u64 = 10;
 /// The most that one reading of the clock can add. A paused or descheduled process must not fail its scripts.
 const READING_COST_MAX: u64 = 1_500_000;
+/// Reads with no other safepoint between them would never give way, so they must once the slice has cost this much.
+const RUN_OF_READS_COST: u64 = 4 * SLICE_COST;
 /// Replay only has to end, so its budgets are this many times larger.
 const UNENFORCED_FACTOR: u64 = 8;
 /// Far past every budget, and too small for the count to overflow before the next check.
@@ -91,7 +93,10 @@ pub struct Meter {
     constant_bytes: Cell<usize>,
     /// Nothing needs checking until `spent` reaches this.
     checkpoint: Cell<u64>,
-    slice_end: Cell<u64>,
+    steps: Cell<u64>,
+    step_after_view: Cell<u64>,
+    /// `spent` at the last safepoint that was passed although the slice was over.
+    overrun: Cell<u64>,
     next_reading: Cell<u64>,
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
@@ -108,7 +113,8 @@ impl Meter {
         self.before.set(before);
         self.mode.set(mode);
         self.spent.set(0);
-        self.slice_end.set(SLICE_COST);
+        self.step_after_view.set(0);
+        self.overrun.set(0);
         self.bytes.set(before.bytes);
         self.strings.set(before.strings);
         self.longest_string.set(before.longest_string);
@@ -142,15 +148,19 @@ impl Meter {
     }
 
     pub fn slice_is_over(&self) -> bool {
-        self.spent.get() >= self.slice_end.get()
+        self.spent.get() >= SLICE_COST
     }
 
-    /// Lets the script pass one more safepoint, so that it can act on a view before that has aged. Once in a slice.
+    /// Lets the script pass one more safepoint, so that it can act on a view before that has aged.
     #[inline]
     pub fn allow_next_step(&self) {
-        if self.slice_end.get() == SLICE_COST {
-            self.slice_end.set(SLICE_COST.max(self.spent.get() + STEP_COST + 1));
-        }
+        self.step_after_view.set(self.steps.get() + 1);
+    }
+
+    /// Decides whether the slice ends at the safepoint that was just counted.
+    pub fn gives_way(&self) -> bool {
+        let follows_view = self.steps.get() == self.step_after_view.get();
+        self.slice_is_over() && !(follows_view && self.overrun.replace(self.spent.get()) < RUN_OF_READS_COST)
     }
 
     #[inline]
@@ -161,6 +171,7 @@ impl Meter {
     /// Counts a safepoint, and says whether `check` is due.
     #[inline]
     pub fn step(&self) -> bool {
+        self.steps.set(self.steps.get() + 1);
         self.spent.set(self.spent.get() + STEP_COST);
         self.spent.get() >= self.checkpoint.get()
     }
@@ -232,7 +243,7 @@ impl Meter {
             self.next_reading.set(self.spent.get() + self.reading_gap());
         }
         let (used, factor) = (self.usage(), self.factor());
-        if !can_yield && self.spent.get() > STRETCH_COST * factor {
+        if !can_yield && self.spent.get() - self.overrun.get() > STRETCH_COST * factor {
             return Err(self.stop(Stop::Stretch));
         }
         if used.bytes as u64 > HANDLER_BYTES as u64 * factor {

@@ -73,6 +73,9 @@ pub fn shows(answer: &Answered, id: &Name) -> bool {
 /// Returns the number of results.
 #[inline(always)]
 pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
+    if !matches!(answer, Answered::Value(_)) {
+        stack.meter().allow_next_step();
+    }
     let (version, age_ms) = match answer {
         Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
         Answered::View(view) => {

@@ -132,7 +132,7 @@ unsafe extern "C-unwind" fn on_safepoint(raw: *mut lua_State, collector_state: c
 unsafe fn at_checkpoint(stack: Stack) {
     let can_yield = stack.can_yield();
     let stopped = stack.meter().check(can_yield).is_err();
-    if can_yield && (stopped || stack.meter().slice_is_over()) {
+    if can_yield && (stopped || stack.meter().gives_way()) {
         unsafe { yield_as(stack, Resumed::Interrupted { line: stack.line() }, 0) };
     } else if stopped {
         // A `pcall` may catch this, but the next safepoint raises it again, until the thread can yield.

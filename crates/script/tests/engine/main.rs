@@ -10,6 +10,7 @@ mod fuzz;
 mod hazards;
 mod modules;
 mod paths;
+mod preemption;
 mod rig;
 mod shortcuts;
 mod state;
