@@ -61,6 +61,8 @@ turn a busy stall into one sale for each round trip, for good. They keep their v
 | Case | Fix |
 |---|---|
 | A door's `_close` paused on a read, a touch set the timer again, and the door closed all the same | A paused firing is dropped. That would starve `after(0)` on a busy object, so the fourth in a row ran; in 1 seed of 4,000 that closed a door early. Now only a timer that is due at once has that cap. |
+| Writes kept outdating a holder of the right of way, which took it again and ran before those who had yielded. One yielded to five runs in a row, and its sender's write waited 284 ms (seed 52,591 on `ac3fea4`). | They run before the holder's next run |
+| A handler that had waited with no changes, and so had no place, opened a line when it yielded. Its client's write waited 583 ms (seed 50,331 on `ac3fea4`). The first guess, a paused handler with changes, was wrong for both seeds. | Yielding keeps only the place of a handler that has never waited |
 | `world.read(self.id)` counted as a new read of every field | It counts as none |
 | `world.all({ trade, read })` and then the record sold 40 of 3 | The vote is held back until the sibling reads are done |
 | A check of the object's own coins took 39 where 3 were allowed | Own items are checked like state |

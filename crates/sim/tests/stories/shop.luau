@@ -66,6 +66,12 @@ function shop.flip_price(self: any)
     self.state.price = self.state.price % 10 + 1
 end
 
+function shop.read_and_flip(self: any, event: any)
+    world.read(event.args)
+    shop.flip_price(self)
+    self.state.trail ..= "flipped "
+end
+
 function shop.roll(self: any, event: any)
     local roll = math.random(1e9)
     world.read(`{event.args}:{roll}-{self.state.price}`)

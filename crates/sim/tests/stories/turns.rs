@@ -2,8 +2,9 @@
 
 use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
+use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, MS, Name, Packed, SECOND};
+use lanternfall_model::{Code, MS, Name, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate, Packet, RequestId};
 use lanternfall_world::PeerMessage;
@@ -160,9 +161,50 @@ fn a_handler_that_waits_for_a_silent_server_does_not_keep_the_right_of_way() {
         PeerMessage::Vote { .. } if prepares.get() >= 4 => Fate::Drop,
         _ => Fate::Pass,
     });
-    let purchase = shop.cluster.submit(0, lanternfall_client::Call::new(shop.id.clone(), buy(&buyer, json!(null))));
+    let purchase = shop.cluster.submit(0, Call::new(shop.id.clone(), buy(&buyer, json!(null))));
     let slowest = flip_prices_during(&mut shop, purchase);
     assert!((100 * MS..250 * MS).contains(&slowest), "{slowest}");
+}
+
+/// Writes, which yield to no one, change the price until the shop has asked for this many votes.
+fn outdate_until(shop: &mut Shop, prepares: usize) {
+    for price in (1..10).cycle().take(1_000) {
+        if shop.prepares.get() >= prepares {
+            return;
+        }
+        shop.set(json!({ "price": price }));
+        shop.cluster.run_for(10 * MS);
+    }
+    panic!("the purchase did not run again");
+}
+
+#[test]
+fn rivals_that_yielded_run_before_the_holder_runs_again() {
+    let mut shop = Shop::new(1);
+    let buyer = shop.buyers(1).remove(0);
+    shop.buy(&buyer, json!(null));
+    outdate_until(&mut shop, 5);
+    let rival = shop.cluster.add_client(Principal::operator(), false);
+    let flip = shop.cluster.submit(rival, Call::new(shop.id.clone(), event("flip_price", json!(null))));
+    outdate_until(&mut shop, 15);
+    assert!(shop.cluster.outcome(flip).is_some_and(|outcome| outcome.is_ok()));
+}
+
+#[test]
+fn a_rival_that_has_waited_with_no_changes_holds_up_no_one_when_it_yields() {
+    let mut shop = Shop::new(1);
+    let (buyers, prepares) = (shop.buyers(2), shop.prepares.clone());
+    shop.cluster.steer(move |message| match message {
+        PeerMessage::Vote { .. } if prepares.get() >= 4 => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    shop.buy(&buyers[0], json!(null));
+    outdate_until(&mut shop, 4);
+    let rival = shop.cluster.begin_event(&shop.id, "read_and_flip", json!(buyers[1]));
+    shop.cluster.run_for(55 * MS);
+    shop.cluster.begin_event(&shop.id, "note", json!("later"));
+    shop.cluster.wait(rival).unwrap();
+    assert_eq!(shop.state()["trail"], "later flipped ");
 }
 
 #[test]

@@ -13,6 +13,7 @@
 use super::Owner;
 use super::handlers::{Frame, Handler, Lived};
 use super::turn::{Actions, NOTHING};
+use super::waits::RUN_AGAIN;
 use crate::context::Context;
 use crate::ledger::Awaited;
 use lanternfall_model::{Code, Name, Packed};
@@ -123,6 +124,7 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) -> Lived {
+        let held_up_rivals = self.holds_up_rivals(handler);
         self.give_way(&handler.start.event.object, handler.id);
         let draft = handler.draft.get_or_insert_default();
         draft.setbacks = if ticket > draft.furthest { 1 } else { draft.setbacks + 1 };
@@ -130,6 +132,11 @@ impl Owner {
         draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
         if draft.setbacks >= FAIR_RUNS && !self.claim_way(handler) {
             self.drop_spare_trades(&mut handler.recall, cx);
+            return (true, 0);
+        }
+        // It has nothing left to lose to them, and if it ran first they would yield to every one of its runs.
+        if held_up_rivals {
+            self.queues.push_resume(self.queue_of_handler(handler), handler.id, RUN_AGAIN);
             return (true, 0);
         }
         self.run_again(handler, engine, cx)

@@ -67,6 +67,12 @@ impl Owner {
         }
     }
 
+    /// Whether rivals have yielded to this handler.
+    pub(super) fn holds_up_rivals(&self, handler: &Handler) -> bool {
+        let way = self.handlers.ways.0.get(&handler.start.event.object);
+        way.is_some_and(|way| way.holder == handler.id && !way.yielded.is_empty())
+    }
+
     /// Whether a turn that has ended with this patch must be undone for the holder's sake.
     #[inline]
     pub(super) fn must_yield(&self, handler: &Handler, actions: &Actions, patch: &Packed) -> bool {
@@ -86,7 +92,10 @@ impl Owner {
     pub(super) fn yield_way(&mut self, handler: &mut Handler, cx: &Context) -> Lived {
         let way = self.handlers.ways.0.get_mut(&handler.start.event.object).expect("it yields to a holder");
         way.yielded.push(handler.id);
-        self.keep_place(handler);
+        // One that has already waited with no changes in hand has no place to keep.
+        if handler.draft.is_none() && handler.notes.is_empty() {
+            self.keep_place(handler);
+        }
         self.log_start(handler, cx);
         self.handlers.firings.begin(handler);
         (true, 0)
