@@ -131,5 +131,9 @@ One failure is open, and no checker was loosened for it:
 - **Seed 900,233 on about `1d8dd84`, with only calm and one-victim runs drawn, `isolation`.** A client's read waited 420 ms,
   probably behind its own handler, whose `world.all` of two trades had changed no state.
 
+`isolation` once waived a script's write wholly if the plan held a send from its object to a handler that might pause with
+changes. Now the sender's diary must show that send before the write, and the bound counts from the handler's last mark.
+It has no exemption for a wait behind a handler that yields in its first run, which must keep its place. That may yet fail a seed.
+
 The grid had raised what `isolation` and `service` allow an unhindered step from 10 link delays to 12, or 24 with hops.
 Counting the legs gives 10 and 14 (`1d8dd84`), and no seed has needed more.

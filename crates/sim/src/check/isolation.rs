@@ -34,7 +34,7 @@ pub fn check(history: &History) -> Verdict {
         }
         require!(
             !never_queues(&step.action)
-                || follows_own_send(history.plan, step)
+                || own_sends_end_at(history, attempt).is_some_and(|at| attempt.ended <= at + unhindered)
                 || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
@@ -94,12 +94,20 @@ fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
     history.all_attempts().filter(is_ahead).map(ends_at).max()
 }
 
-/// A script's write keeps its place behind its object's sends, and no one reports when their handlers waited.
-fn follows_own_send(plan: &Plan, write: &Step) -> bool {
-    let (Action::Write { id, .. }, Some(_)) = (&write.action, write.parent) else { return false };
-    plan.steps.iter().filter(|step| step.host == write.host).any(|step| {
-        matches!(step.action, Action::Send { handler } if plan.steps[handler].host == *id && may_wait_with_changes(plan, handler))
-    })
+/// A script's write keeps its place behind its object's sends. The sender's diary says which of them were made by then,
+/// and the receiver's how long their handlers went on.
+fn own_sends_end_at(history: &History, write: &Attempt) -> Option<Micros> {
+    let plan = history.plan;
+    let (Action::Write { id, .. }, Party::Object(sender)) = (plan.action(write.tag), &write.by) else { return None };
+    let diary = |object: &Name| history.diaries.get(object).into_iter().flatten();
+    let ahead: Vec<Tag> = diary(sender)
+        .filter_map(|entry| match plan.action(entry.tag) {
+            Action::Send { handler } if entry.at <= write.began => Some(*handler),
+            _ => None,
+        })
+        .filter(|handler| may_wait_with_changes(plan, *handler))
+        .collect();
+    diary(id).filter(|mark| plan.handler_of(mark.tag).is_some_and(|it| ahead.contains(&it))).map(|mark| mark.at).max()
 }
 
 /// Whether the handler changes something, and then reads or trades.
