@@ -126,8 +126,14 @@ meter let one safepoint pass after an answer, but only if the read had not waite
 of cost, which the next reading of the clock could use up. It now counts safepoints, from the one place that pushes views.
 A run of reads with no other safepoint between them must still give way, and does after 2 ms, just after one of them.
 
-One failure is open, and no checker was loosened for it:
+These failures are open, and no checker was loosened for them. The four with eight million came from 22,000 seeds on `6ec6151`.
 
+- **Seed 8,214,527, `age`.** A watch's handler gave way at its very first safepoint, so its view aged 5 ms before any of it ran. That is
+  mended. The seed still fails: the handler now reads the clock at once, with a true age, and gives way before it reads it again, and
+  the checker dates a view from that second reading. For a watch, the first is the moment that the promise names.
+- **Seed 8,206,641, `watches`.** The last change reached the watcher's node 75 µs before the observing client's request to follow the
+  watcher did, so its emit would have had no one to go to. The runner should wait for its follows before it makes that change.
+- **Seeds 8,216,491 and 8,220,814, `isolation`.** A fresh read waited 701 ms and a write 430. Neither has been traced.
 - **Seed 900,233 on about `1d8dd84`, with only calm and one-victim runs drawn, `isolation`.** A client's read waited 420 ms,
   probably behind its own handler, whose `world.all` of two trades had changed no state.
 

@@ -71,6 +71,7 @@ pub fn event<'a>(stack: Stack<'a>, event: &Invocation, name: Val<'a>, needs: Nee
         }
     }
     if let Some(view) = event.view.as_ref().filter(|_| sees(VIEW)) {
+        stack.meter().allow_next_step();
         table.insert(stack, stack.key(b"view"), world::view_table(stack, view, Val::NIL)?.value());
     }
     Ok(table)

@@ -1,7 +1,7 @@
 //! Where a slice may end. A view would age unseen if that were just after a read.
 
 use crate::rig::*;
-use lanternfall_script::{Engine, TurnEnd, budget};
+use lanternfall_script::{Engine, TurnEnd, View, budget};
 use serde_json::json;
 use std::cell::Cell;
 
@@ -57,4 +57,17 @@ fn an_unbroken_run_of_reads_still_gives_way() {
     let mut rig = Rig::new(&format!("local r = world.read\n{}", "r('a')\n".repeat(9_000)), json!({}));
     rig.run().unwrap();
     assert!(rig.slice_costs.len() > 1 && rig.slice_costs.iter().all(|cost| *cost < 5 * budget::SLICE_COST));
+}
+
+#[test]
+fn a_watchs_handler_acts_on_its_view_before_it_gives_way() {
+    for readings in 0..10 {
+        let mut rig = Rig::new("world.now(); return event.view.version", json!({}));
+        let state = packed(json!({ "filler": "x".repeat(60_000) }));
+        rig.event.view = Some(Box::new(View { id: "v".into(), creator: "cy".into(), state, version: 4, age_ms: 1 }));
+        rig.engine = Engine::new(Some(leaping_clock));
+        READINGS_TO_LEAP.set(readings);
+        let end = rig.engine.start(&rig.script, &rig.event, &mut rig.host).end;
+        assert!(matches!(end, TurnEnd::Finished { .. }) || rig.host.clock_ms > 0, "leap at {readings}");
+    }
 }
