@@ -7,7 +7,7 @@ use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
-use crate::{Answer, Host, Invocation, Script, StoreRead, Ticket, Turn, TurnEnd};
+use crate::{Ahead, Answer, Host, Invocation, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -158,6 +158,11 @@ impl Engine {
             TurnEnd::Paused { .. } => unreachable!("a replay has no host to pause for"),
         };
         (handler, cost)
+    }
+
+    /// What a handler whose turn has ended in a wait may still do to its object, which has this state.
+    pub fn ahead(&self, _handler: &Handler, _state: &Packed) -> Ahead {
+        Ahead { changes_any_field: true, changes_store: true, trades: true, ..Ahead::default() }
     }
 
     pub fn discard(&mut self, handler: Handler) {

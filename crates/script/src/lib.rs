@@ -5,6 +5,7 @@
 //! (`notes`), so that another engine can rebuild a suspended handler by running it again. That needs scripts to be
 //! deterministic (`order`, `library`, `module`). Scripts are hostile too, so `meter` holds them to a [`budget`].
 
+mod ahead;
 mod api;
 mod arguments;
 pub mod budget;
@@ -38,6 +39,7 @@ mod trace;
 mod value;
 mod world;
 
+pub use ahead::Ahead;
 pub use api::*;
 pub use compile::compile;
 pub use engine::{Engine, Handler};
