@@ -7,7 +7,7 @@ use crate::{
     message::Health,
     timing::{DISK_SLOW, PAUSE, PROMISE},
 };
-use lanternfall_model::{Micros, NodeId, ShardId};
+use lanternfall_model::{Incidents, Micros, NodeId, ShardId};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +26,7 @@ pub struct Context {
     pub rest: Rest,
     pub deposed: VecDeque<ShardId>,
     pub notes: VecDeque<String>,
+    pub incidents: Incidents,
     random: u64,
 }
 
@@ -44,6 +45,7 @@ impl Context {
             rest: Rest::default(),
             deposed: VecDeque::new(),
             notes: VecDeque::new(),
+            incidents: Incidents::default(),
             random: boot,
         }
     }

@@ -8,7 +8,7 @@ use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
 use lanternfall_grid::Class;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::ToClient;
-use lanternfall_model::{MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
+use lanternfall_model::{Incidents, MS, Map, Micros, Name, NodeId, Routes, ShardId, wire};
 use std::collections::VecDeque;
 
 /// Up to this many nodes each get a copy of a message in their own frame, which costs less than another frame.
@@ -48,6 +48,7 @@ pub struct Link {
     pub routes: Routes,
     pub capacities: Capacities,
     pub counters: Counters,
+    pub incidents: Incidents,
     pub outputs: VecDeque<Output>,
     /// Each with the time of its step.
     pub to_self: Vec<(Micros, PeerMessage)>,
@@ -73,6 +74,7 @@ impl Link {
             routes,
             capacities,
             counters: Counters::default(),
+            incidents: Incidents::default(),
             outputs: VecDeque::new(),
             to_self: Vec::new(),
             resends: Resends::default(),

@@ -316,6 +316,11 @@ impl<M: Machine> Log<M> {
         self.cx.notes.pop_front()
     }
 
+    /// Why a shard changed hands.
+    pub fn poll_incident(&mut self) -> Option<String> {
+        self.cx.incidents.poll(self.cx.now)
+    }
+
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
         let has_work = !self.groups.dirty.is_empty() || self.cx.links.has_unsealed() || self.cx.wal.can_write();

@@ -161,7 +161,10 @@ impl Node {
         while let Some((to, message)) = self.log.poll_message() {
             self.cx.link.send(to, PeerMessage::Log(message));
         }
-        while let Some(note) = self.log.poll_note() {
+        let now = self.cx.link.now;
+        while let Some(note) =
+            self.log.poll_note().or_else(|| self.log.poll_incident()).or_else(|| self.cx.link.incidents.poll(now))
+        {
             self.cx.link.outputs.push_back(Output::Note(note));
         }
         while let Some(job) = self.log.poll_disk_job() {
