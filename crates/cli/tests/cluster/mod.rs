@@ -16,8 +16,9 @@ use ureq::tls::{Certificate, TlsConfig};
 /// Long enough for a busy machine. Nothing is measured against it.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// This build, unless `TESTED_PROGRAM` names another.
 pub fn lanternfall() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_lanternfall"))
+    Command::new(std::env::var_os("TESTED_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_lanternfall").into()))
 }
 
 /// Runs a command that must fail, and returns its standard error.

@@ -1,16 +1,22 @@
-//! Data folders that released versions wrote, which every later version must open.
+//! Data folders and backups that released versions wrote, which every later version must open.
 //!
 //! Each holds the same things twice: in region `early` they have reached a snapshot, and in region `late` they are only
-//! in the log. To add this version's: `cargo test -p lanternfall --test upgrade -- --ignored`.
+//! in the log. To add a release's:
+//!
+//! `RELEASE=name TESTED_PROGRAM=its/lanternfall cargo test -p lanternfall --test upgrade -- --ignored`
 
+#[path = "../cluster/mod.rs"]
 mod cluster;
+mod unfinished;
 
-use cluster::{Cluster, wait_for};
+use cluster::{Cluster, lanternfall, wait_for};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// In each archive but the first release's.
+const BACKUP: &str = "backup.jsonl";
 const REGIONS: [&str; 2] = ["early", "late"];
 const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
 
@@ -151,28 +157,47 @@ fn find_everything(cluster: &Cluster, region: &str) {
     wait_for_edition(cluster, region, "first");
 }
 
-#[test]
-fn every_released_versions_folder_opens_with_everything_in_it() {
+fn token_status(cluster: &Cluster, token: &str) -> u16 {
+    let bearer = format!("Bearer {}", get(cluster, "tokens")["state"][token]["token"].as_str().unwrap());
+    cluster.request(1, "GET", "/v1/whoami", &[("authorization", &bearer)], "").0
+}
+
+/// Runs `backup` or `restore`, and returns its report.
+fn run_on(cluster: &Cluster, command: &str, file: &Path) -> Value {
+    let options = ["--json", "--timeout-ms", "60000", "--cluster"];
+    let output = lanternfall().arg(command).arg(file).args(options).arg(cluster.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn releases() -> impl Iterator<Item = tempfile::TempDir> {
     let archives: Vec<_> = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(!archives.is_empty());
-    for archive in archives {
+    assert!(archives.len() >= 2);
+    archives.into_iter().map(|archive| {
         println!("opening {}", archive.display());
         let folder = folder_with_secret();
         tar("-xzf", &archive, folder.path(), &[]);
+        folder
+    })
+}
+
+#[test]
+fn every_released_versions_folder_opens_with_everything_in_it() {
+    for folder in releases() {
+        let is_first_release = !folder.path().join(BACKUP).exists();
         let holding = |extension, id| files_holding(folder.path(), extension, id);
         assert_eq!([holding("snapshot", "early:receipt"), holding("snapshot", "late:keeper")], [4, 0]);
         assert!(holding("log", "late:receipt") >= 3);
 
         let cluster = Cluster::start_in(folder, &[]);
+        if !is_first_release {
+            unfinished::finish(&cluster);
+        }
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
-        let status = |token: &str| {
-            let bearer = format!("Bearer {}", get(&cluster, "tokens")["state"][token]["token"].as_str().unwrap());
-            cluster.request(1, "GET", "/v1/whoami", &[("authorization", &bearer)], "").0
-        };
-        assert_eq!((status("kept"), status("revoked")), (200, 401));
-        if archive.ends_with("world-0.1.0.tar.gz") {
+        assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
+        if is_first_release {
             cluster.ok(1, "DELETE", "/v1/tokens/unlisted", "");
-            assert_eq!(status("kept"), 401);
+            assert_eq!(token_status(&cluster, "kept"), 401);
         }
         // The other members would make up for a file that one could not read.
         assert!(!format!("{:?}", node_files(cluster.dir())).contains("damaged-"));
@@ -180,21 +205,40 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 }
 
 #[test]
-#[ignore = "writes this version's fixture into the source tree"]
-fn write_this_versions_folder() {
+fn every_released_versions_backup_restores_with_everything_in_it() {
+    let folders: Vec<_> = releases().filter(|folder| folder.path().join(BACKUP).exists()).collect();
+    assert!(!folders.is_empty());
+    for folder in folders {
+        let cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
+        run_on(&cluster, "restore", &folder.path().join(BACKUP));
+        unfinished::finish(&cluster);
+        REGIONS.iter().for_each(|region| find_everything(&cluster, region));
+        assert_eq!(token_status(&cluster, "revoked"), 401);
+    }
+}
+
+#[test]
+#[ignore = "writes a release's fixture into the source tree"]
+fn write_a_releases_fixture() {
+    let release = std::env::var("RELEASE").expect("RELEASE names the fixture");
     let shape = ["--nodes", "4", "--shards-per-node", "1", "--snapshot-kib", "1"];
     let mut cluster = Cluster::start_in(folder_with_secret(), &shape);
     let [kept, revoked] =
         ["cy", "di"].map(|name| cluster.ok(1, "POST", "/v1/tokens", json!({"role": "creator", "name": name})));
     cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", revoked["id"].as_str().unwrap()), "");
     cluster.ok(1, "PUT", "/v1/objects/tokens", json!({"state": {"kept": kept, "revoked": revoked}}));
+    unfinished::begin(&cluster, "early");
     furnish(&cluster, "early");
     wait_for("every member to take a snapshot", || {
         cluster.ok(1, "PATCH", "/v1/objects/early:keeper", json!({"set": {"padding": "x".repeat(2_000)}}));
         (files_holding(cluster.dir(), "snapshot", "early:receipt") == 4).then_some(())
     });
     cluster.kill_all_and_restart();
+    unfinished::begin(&cluster, "late");
     furnish(&cluster, "late");
+    unfinished::begin_brief_waits(&cluster);
+    println!("{}", run_on(&cluster, "backup", &cluster.dir().join(BACKUP)));
+    unfinished::check_nothing_has_finished(&cluster);
     let timer_is_pending = |region| get(&cluster, &format!("{region}:keeper"))["state"]["rang"].is_null();
     assert!(REGIONS.iter().all(timer_is_pending), "this machine is too busy");
     cluster.kill_all();
@@ -204,6 +248,6 @@ fn write_this_versions_folder() {
     let mut shape: Value = serde_json::from_slice(&fs::read(&shape_file).unwrap()).unwrap();
     shape["port"] = 0.into();
     fs::write(shape_file, shape.to_string()).unwrap();
-    let archive = Path::new(FIXTURES).join(concat!("world-", env!("CARGO_PKG_VERSION"), ".tar.gz"));
-    tar("-czf", &archive, cluster.dir(), &[&["--owner=0", "--group=0", "up.json"], &NODE_FOLDERS[..]].concat());
+    let archive = Path::new(FIXTURES).join(format!("world-{release}.tar.gz"));
+    tar("-czf", &archive, cluster.dir(), &[&["--owner=0", "--group=0", "up.json", BACKUP], &NODE_FOLDERS[..]].concat());
 }
