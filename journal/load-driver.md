@@ -50,6 +50,21 @@ ones were commit syncs, on all nodes at the same instant, because they share a d
 segments. [log-on-disk.md](log-on-disk.md) has the change that followed. In one run the driver itself was 400 ms late, for a
 reason that was not found; reports carry `client_lag_ms` so that such a run can be told apart.
 
+## The driver in its own figures
+
+On large fleets the first second of most runs had a p99 of 140 to 350 ms, and the driver was late by as much. At that moment it
+started a thread and a TLS handshake for every node, to read `/metrics`. One host shows it too: 128 nodes with TLS, 20,000
+requests a second, and two parts that share one core. Runs alternated.
+
+| Driver | p99 of each second, ms | Its worst lateness, ms | A part's report |
+|---|---|---|---|
+| `76422ca` | 1,088, 155, 14, 264; and 1,807, 815, 14, 16 | 431; 659 | 264 KB; 308 KB |
+| Connections opened before the load, and nodes read in turn | 14, 14, 14, 14; and 15, 14, 14, 14 | 1.8; 2.1 | 33 KB |
+
+Each node is read equally long before both ends of the timed part, so its counters cover exactly as many seconds. Reading only
+before and after the load was rejected: it counts the warm-up's cold replicas. Reports shrank because latencies now keep two
+digits and not three, rounded up. A busy driver also sends every millisecond. Its 5 ms had added 2 to 3 ms to every median.
+
 ## Many drivers
 
 A start time on the command line needs agreeing clocks and a guess at how long the fill takes. Instead the drivers meet at

@@ -37,9 +37,10 @@ impl Schedule {
         if pause.is_zero() {
             tokio::task::yield_now().await;
         } else if self.batch_ms >= 1.0 {
-            tokio::time::sleep(pause).await;
+            // Tokio's timer rounds up to whole milliseconds, so this makes it round to the nearest.
+            tokio::time::sleep(pause.saturating_sub(Duration::from_micros(500))).await;
         } else {
-            // Tokio's timer rounds up to whole milliseconds, which would show in every latency at light load.
+            // That rounding would show in every latency at light load.
             drop(tokio::task::spawn_blocking(move || std::thread::sleep(pause)).await);
         }
     }

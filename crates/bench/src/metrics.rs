@@ -1,11 +1,15 @@
 //! What the nodes and switches did during the timed part, from the nodes' `/metrics` at its start and its end.
+//!
+//! Reading them all at one moment would stall the driver and the machines, and show in the figures. So the nodes are
+//! read one after another, on connections that are already open, each equally long before both ends.
 
 use crate::meeting::Sums;
 use crate::run::Part;
 use anyhow::Result;
 use lanternfall_client::ClusterFile;
 use lanternfall_model::ShardMap;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
 pub const CPU: &str = "process_cpu_seconds_total";
@@ -21,6 +25,8 @@ pub const NODES_MEASURED: &str = "nodes_measured";
 pub const MACHINES_MEASURED: &str = "machines_measured";
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+const GAP: Duration = Duration::from_millis(4);
+const BUFFER_BYTES: usize = 16 << 10;
 
 pub struct Scraper {
     http: ureq::Agent,
@@ -52,6 +58,8 @@ impl Scraper {
             tls = tls.root_certs([ureq::tls::Certificate::from_pem(ca.as_bytes())?].into());
         }
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).tls_config(tls.build());
+        let config = config.max_idle_connections(map.nodes.len()).max_idle_age(Duration::MAX);
+        let config = config.input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES);
         let own = machines(map).into_iter().enumerate().skip(part.index).step_by(part.count);
         let urls =
             own.flat_map(|(machine, nodes)| nodes.into_iter().map(move |base| (machine, format!("{base}/metrics"))));
@@ -59,9 +67,12 @@ impl Scraper {
         Ok(Scraper { http: config.build().into(), authorization: format!("Bearer {}", cluster.token), urls })
     }
 
-    pub async fn read(&self) -> Reading {
-        let mut scrapes = JoinSet::new();
+    /// Asks the last node at `last_at`, and the first at most `spread` earlier.
+    pub async fn read(&self, last_at: Instant, spread: Duration) -> Reading {
+        let (mut scrapes, count) = (JoinSet::new(), self.urls.len());
+        let gap = GAP.min(spread / count.max(1) as u32);
         for (node, (_, url)) in self.urls.iter().enumerate() {
+            tokio::time::sleep_until((last_at - gap * (count - 1 - node) as u32).into()).await;
             let request = self.http.get(url).header("Authorization", &self.authorization);
             scrapes.spawn_blocking(move || (node, request.call().and_then(|got| got.into_body().read_to_string())));
         }

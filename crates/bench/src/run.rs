@@ -23,7 +23,7 @@ const DEFAULT_WARM_UP_S: f64 = 2.0;
 /// What one lane sends with room to spare.
 const RATE_PER_LANE: f64 = 60_000.0;
 /// A busy lane sends this often, and a quiet one sends each request when it is due.
-const BUSY_BATCH_MS: f64 = 5.0;
+const BUSY_BATCH_MS: f64 = 1.0;
 const BUSY_RATE: f64 = 50_000.0;
 const DEPLOYS_AT_ONCE: usize = 200;
 
@@ -110,17 +110,19 @@ async fn conduct(settings: &Settings) -> Result<Report> {
     if part.index == 0 {
         deploy(&client, folder, objects).await?;
     }
+    let scraper = Scraper::new(cluster, &map, *part)?;
     let meeting = Meeting::join(&client, &name, *part).await?;
 
     let (share, began) = (objects.div_ceil(part.count as u64), Instant::now());
     let progress = progress_bar("filling", share, "objects");
     let before = Census::sum(lanes.each(async move |lane| census::fill(lane, &progress).await).await?);
+    // The handshakes must not fall in the timed part.
+    scraper.read(Instant::now(), Duration::ZERO).await;
     let filled = [("reused".into(), before.reused as f64), ("objects".into(), objects as f64)];
     let filled = meeting.add_up("filled", filled.into()).await?;
     ensure!(filled["objects"] == (objects * part.count as u64) as f64, "the parts were given different --objects");
     let fill_s = began.elapsed().as_secs_f64();
 
-    let scraper = Scraper::new(cluster, &map, *part)?;
     let schedule = settings.schedule(&outline);
     let began_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + schedule.warm_ms as u64;
     let driving = lanes.each(async move |lane| drive(lane, schedule, bystanders).await);
@@ -172,12 +174,18 @@ async fn deploy(client: &Client, folder: &Path, objects: u64) -> Result<()> {
 
 /// What the nodes did in the timed part, and this process's own CPU seconds.
 async fn observe(scraper: &Scraper, schedule: Schedule) -> Result<(Sums, f64)> {
-    let cpu_s = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).map(|used| used.as_secs_f64());
-    wait("warming up", schedule.start, 0.0, schedule.warm_ms).await;
-    let (cpu_before_s, before) = (cpu_s()?, scraper.read());
-    let (before, ()) = tokio::join!(before, wait("measuring", schedule.start, schedule.warm_ms, schedule.end_ms));
-    let client_cpu_s = cpu_s()? - cpu_before_s;
-    Ok((scraper.read().await.since(&before), client_cpu_s))
+    let Schedule { start, warm_ms, end_ms, .. } = schedule;
+    let span = |ms: f64| Duration::from_secs_f64(ms / 1000.0);
+    let read_by = |ms: f64| scraper.read(start + span(ms), span(warm_ms / 4.0));
+    let own_cpu_s = async {
+        let cpu_s = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).map(|used| used.as_secs_f64());
+        wait("warming up", start, 0.0, warm_ms).await;
+        let before_s = cpu_s()?;
+        wait("measuring", start, warm_ms, end_ms).await;
+        cpu_s().map(|after_s| after_s - before_s)
+    };
+    let (before, after, own_cpu_s) = tokio::join!(read_by(warm_ms), read_by(end_ms), own_cpu_s);
+    Ok((after.since(&before), own_cpu_s?))
 }
 
 async fn wait(doing: &'static str, start: Instant, from_ms: f64, until_ms: f64) {

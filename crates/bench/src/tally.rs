@@ -4,14 +4,14 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Microseconds, to three significant digits.
+/// Microseconds, rounded up by less than 1%. A digit more would make a part's report ten times as long.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub struct Latencies(Histogram<u64>);
 
 impl Default for Latencies {
     fn default() -> Latencies {
-        Latencies(Histogram::new(3).expect("three digits are allowed"))
+        Latencies(Histogram::new(2).expect("two digits are allowed"))
     }
 }
 
@@ -118,7 +118,7 @@ pub struct Second {
 impl Second {
     pub fn note_wait(&mut self, stream: usize, ms: f64) {
         self.max_ms = self.max_ms.max((ms * 10.0).round() / 10.0);
-        self.waits[stream].count(ms.round() as usize, 1);
+        self.waits[stream].count(Waits::step_of(ms.round() as usize), 1);
     }
 
     fn add(&mut self, other: &Second) {
@@ -140,26 +140,35 @@ impl Second {
     }
 }
 
-/// How many requests waited each whole number of milliseconds.
+/// How many requests waited how long: in steps of 1 ms up to 200 ms, then of 10 ms up to 1 s, and then of 100 ms.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Waits(Vec<u32>);
 
 impl Waits {
-    fn count(&mut self, ms: usize, requests: u32) {
-        self.0.resize(self.0.len().max(ms + 1), 0);
-        self.0[ms] += requests;
+    fn step_of(ms: usize) -> usize {
+        ms.min(200) + (ms.clamp(200, 1_000) - 200).div_ceil(10) + ms.saturating_sub(1_000).div_ceil(100)
+    }
+
+    fn longest_ms_in(step: usize) -> usize {
+        step.min(200) + (step.clamp(200, 280) - 200) * 10 + step.saturating_sub(280) * 100
+    }
+
+    fn count(&mut self, step: usize, requests: u32) {
+        self.0.resize(self.0.len().max(step + 1), 0);
+        self.0[step] += requests;
     }
 
     fn add(&mut self, other: &Waits) {
-        other.0.iter().enumerate().for_each(|(ms, &requests)| self.count(ms, requests));
+        other.0.iter().enumerate().for_each(|(step, &requests)| self.count(step, requests));
     }
 
     fn p99_ms(&self) -> Option<usize> {
         let (slowest, mut passed) = (self.0.iter().sum::<u32>() / 100, 0);
-        self.0.iter().rposition(|requests| {
+        let step = self.0.iter().rposition(|requests| {
             passed += requests;
             passed > slowest
-        })
+        });
+        step.map(Waits::longest_ms_in)
     }
 }
 
@@ -203,8 +212,24 @@ mod tests {
         let mut slow = StreamTally { errors: [("timeout".into(), 5)].into(), ..StreamTally::default() };
         slow.latencies.record(2_000, 15);
         quick.add(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());
-        assert_eq!([0.5, 0.99, 0.999].map(|quantile| quick.quantile_ms(quantile)), [Some(1.0), Some(2.0), None]);
+        assert_eq!([0.5, 0.99, 0.999].map(|quantile| quick.quantile_ms(quantile)), [Some(1.003), Some(2.007), None]);
         assert_eq!(quick.error_share(), 0.005);
+    }
+
+    #[test]
+    fn a_long_wait_is_rounded_up_and_never_down() {
+        let rounded = [0, 200, 201, 1_000, 1_001, 5_000].map(|ms| Waits::longest_ms_in(Waits::step_of(ms)));
+        assert_eq!(rounded, [0, 200, 210, 1_000, 1_100, 5_000]);
+    }
+
+    #[test]
+    fn half_a_minute_with_every_wait_up_to_the_deadline_makes_a_short_report() {
+        let mut tally = Tally::new(10, 30.0);
+        for (stream, micros) in (0..10).flat_map(|stream| (0..5_000_000).step_by(97).map(move |it| (stream, it))) {
+            tally.streams[stream].latencies.record(micros, 1);
+            tally.timeline[micros as usize % 30].note_wait(stream, micros as f64 / 1000.0);
+        }
+        assert!(serde_json::to_string(&tally).unwrap().len() < 400_000);
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub struct Args {
     /// Driver threads [default: one for each 60,000 requests a second]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
-    /// How long requests wait to share frames. It counts as latency [default: 0 at light load, up to 5]
+    /// How long requests wait to share frames. It counts as latency [default: 0 at light load, up to 1]
     #[arg(long, value_name = "MS", value_parser = between(0.0, 50.0))]
     batch_ms: Option<f64>,
     /// Each request's deadline
