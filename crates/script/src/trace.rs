@@ -4,19 +4,40 @@
 //! a table that it had in an earlier turn. Its host then replays it, and from there on Luau shows each instruction.
 
 use crate::context::Context;
-use crate::luau::{Ref, Slot, Stack, Step, Table, Val};
+use crate::luau::{Callee, Ref, Stack, Step, Table, Val};
 use crate::meter::Stop;
 use crate::notes::Tag;
 use crate::paths::{Depth, Key, Moment, Path, Paths, ROOT};
 use crate::run::Run;
-use lanternfall_model::limits::VALUE_DEPTH;
+use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
 use lanternfall_model::{Code, Error, Map, Name};
+use smallvec::{SmallVec, smallvec};
 
 /// For each step in `Paths`.
 const PATH_COST: usize = 30;
-/// The builtins that look at every entry of a table. `for` begins a loop.
-const LISTING: [&str; 11] =
-    ["for", "next", "pairs", "ipairs", "clone", "concat", "find", "unpack", "sort", "remove", "move"];
+/// The builtins that look at a table's entries, and not inside them.
+const LISTING: [&str; 10] = ["next", "pairs", "ipairs", "clone", "concat", "find", "maxn", "unpack", "sort", "remove"];
+/// Those that tell a script nothing of what a table holds. Any builtin that is not named in this file reads all of it.
+const BLIND: [&str; 13] = [
+    "assert",
+    "create",
+    "freeze",
+    "getmetatable",
+    "insert",
+    "isfrozen",
+    "pack",
+    "rawequal",
+    "select",
+    "setmetatable",
+    "tostring",
+    "type",
+    "typeof",
+];
+/// As many `__index` or `__newindex` tables as Luau passes through.
+const METATABLE_CHAIN: usize = 100;
+
+/// Each with its new value.
+type Writes<'a> = SmallVec<[(Place, Val<'a>); 1]>;
 
 /// Where a table lies in the state, and the turn that it is a copy from.
 #[derive(Clone, Copy, PartialEq)]
@@ -110,14 +131,39 @@ impl<'a> Tracer<'a, '_> {
         }
     }
 
-    fn get(&mut self, table: Val<'a>, key: Val<'a>) {
-        let Some((place, step)) = self.place_of(table).and_then(|place| Some((place, key_of(key)?))) else { return };
+    fn entry(&self, table: Val<'a>, key: Val<'a>) -> Val<'a> {
         self.stack.push(table);
         self.stack.push(key);
         self.stack.get(-2);
-        let (place, value) = (self.inside(place, step), self.stack.at(-1));
+        let value = self.stack.at(-1);
         self.stack.pop(2);
+        value
+    }
+
+    /// The table of the state that a script's own table passes this key on to, or else the table itself.
+    fn behind(&self, table: Val<'a>, key: Val<'a>, metamethod: &str) -> Val<'a> {
+        let next = |table: &Val<'a>| {
+            let metatable = table.table()?.metatable().filter(|_| self.entry(*table, key).is_nil())?;
+            Some(metatable.field(self.stack.key(metamethod.as_bytes())))
+        };
+        let mut chain = std::iter::successors(Some(table), next).take(METATABLE_CHAIN);
+        chain.find(|table| self.place_of(*table).is_some()).unwrap_or(table)
+    }
+
+    fn get(&mut self, table: Val<'a>, key: Val<'a>) {
+        let Some((place, step)) = self.place_of(table).and_then(|place| Some((place, key_of(key)?))) else { return };
+        let (place, value) = (self.inside(place, step), self.entry(table, key));
         self.fetch(place, value);
+    }
+
+    /// A length says where the list ends.
+    fn measure(&mut self, table: Val<'a>) {
+        if self.place_of(table).is_some() {
+            self.stack.push(table);
+            let length = self.stack.length(-1);
+            self.stack.pop(1);
+            self.get(table, Val::of_number((length + 1) as f64));
+        }
     }
 
     fn list(&mut self, table: Val<'a>) {
@@ -167,36 +213,64 @@ impl<'a> Tracer<'a, '_> {
         }
     }
 
-    fn call(&mut self, function: Slot, arguments: std::ops::Range<Slot>) -> Option<(Place, Val<'a>)> {
-        let stack = self.stack;
-        let [table, key, value] =
-            [0, 1, 2].map(|at| arguments.clone().nth(at).map_or(Val::NIL, |argument| stack.at(argument)));
-        // `for` may get `next` and then its table.
-        let place = self.place_of(table).or(self.place_of(key))?;
-        match stack.native_name(function)? {
-            b"rawget" => self.get(table, key),
-            b"rawset" => return Some((self.target(table, key)?, value)),
-            b"clear" if place.turn == self.turn => return Some((place, Val::NIL)),
-            b"for" if table.table().is_none() => self.list(key),
-            name if LISTING.iter().any(|listing| listing.as_bytes() == name) => self.list(table),
-            _ => {}
-        }
-        None
+    fn set(&mut self, table: Val<'a>, key: Val<'a>, value: Val<'a>) -> Writes<'a> {
+        self.target(table, key).map(|place| (place, value)).into_iter().collect()
     }
 
-    /// Returns the place and the value, if the step is a write to the state.
-    fn step(&mut self, step: Step<'a>) -> Option<(Place, Val<'a>)> {
-        match step {
-            Step::Get { table, key } => self.get(table, key),
-            Step::Set { table, key, value, .. } => return Some((self.target(table, key)?, value)),
-            // A length says where the list ends.
-            Step::Length(slot) if self.place_of(self.stack.at(slot)).is_some() => {
-                self.get(self.stack.at(slot), Val::of_number((self.stack.length(slot) + 1) as f64))
+    /// `table.move`. A longer span than a state can hold only fails later.
+    fn copy(&mut self, [from, first, last, at, to]: [Val<'a>; 5]) -> Writes<'a> {
+        self.list(from);
+        let [first, last, at] = [first, last, at].map(|index| index.number().unwrap_or(1.0).trunc());
+        let (to, mut writes) = (if to.is_nil() { from } else { to }, Writes::new());
+        if from.table().is_some() && self.place_of(to).is_some() {
+            for offset in (0..VALUE_BYTES).map(|offset| offset as f64).take_while(|offset| first + offset <= last) {
+                let value = self.entry(from, Val::of_number(first + offset));
+                writes.extend(self.set(to, Val::of_number(at + offset), value));
             }
-            Step::Length(_) => {}
-            Step::Call { function, arguments } => return self.call(function, arguments),
         }
-        None
+        writes
+    }
+
+    fn call(&mut self, callee: Callee<'a>, arguments: &[Val<'a>]) -> Writes<'a> {
+        let has_state = arguments.iter().any(|argument| self.place_of(*argument).is_some());
+        let Some(name) = has_state.then(|| self.stack.builtin_name(callee)).flatten() else { return Writes::new() };
+        let all @ [first, second, third, _, _] =
+            std::array::from_fn(|at| arguments.get(at).copied().unwrap_or(Val::NIL));
+        match name {
+            "pcall" => return self.call(Callee::Value(first), &arguments[1..]),
+            "xpcall" => return self.call(Callee::Value(first), arguments.get(2..).unwrap_or_default()),
+            "rawset" => return self.set(first, second, third),
+            "move" => return self.copy(all),
+            "clear" => {
+                let place = self.place_of(first).filter(|place| place.turn == self.turn);
+                return place.map_or_else(Writes::new, |place| smallvec![(place, Val::NIL)]);
+            }
+            "rawget" => self.get(first, second),
+            "rawlen" | "getn" => self.measure(first),
+            // It begins a loop, and may get `next` and then its table.
+            "for" => self.list(if first.table().is_some() { first } else { second }),
+            _ if LISTING.contains(&name) => self.list(first),
+            _ if BLIND.contains(&name) => {}
+            _ => {
+                for argument in arguments {
+                    // It may hand the script the tables inside.
+                    self.list(*argument);
+                    self.place_of(*argument).into_iter().for_each(|place| self.read(place, Depth::All));
+                }
+            }
+        }
+        Writes::new()
+    }
+
+    /// Returns what the step would write to the state.
+    fn step(&mut self, step: Step<'a>) -> Writes<'a> {
+        match step {
+            Step::Get { table, key } => self.get(self.behind(table, key, "__index"), key),
+            Step::Set { table, key, value, .. } => return self.set(self.behind(table, key, "__newindex"), key, value),
+            Step::Length(table) => self.measure(table),
+            Step::Call { callee, arguments } => return self.call(callee, &arguments),
+        }
+        Writes::new()
     }
 
     fn field(&mut self, key: &str) -> Place {
@@ -254,12 +328,14 @@ impl Context<'_> {
     /// An error is raised in place of the step.
     pub fn trace_step<'a>(&mut self, stack: Stack<'a>, step: Step<'a>) -> Result<(), Error> {
         let is_write_back = matches!(step, Step::Set { is_write_back: true, .. });
-        let Some((place, value)) = self.run.tracer(stack).and_then(|mut it| it.step(step)) else { return Ok(()) };
-        let was_changed = |tracer: Tracer| tracer.trace.paths.was_changed(place.path, tracer.branch);
-        if is_write_back && self.run.tracer(stack).is_some_and(was_changed) {
-            self.restart_if_harmless(stack)?;
+        for (place, value) in self.run.tracer(stack).map(|mut tracer| tracer.step(step)).unwrap_or_default() {
+            let was_changed = |tracer: Tracer| tracer.trace.paths.was_changed(place.path, tracer.branch);
+            if is_write_back && self.run.tracer(stack).is_some_and(was_changed) {
+                self.restart_if_harmless(stack)?;
+            }
+            self.trace_write(stack, place, value)?;
         }
-        self.trace_write(stack, place, value)
+        Ok(())
     }
 
     #[inline(always)]

@@ -22,7 +22,7 @@ pub use functions::Function;
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
 pub use stack::{Kind, Ref, Slot, Stack};
-pub use steps::Step;
+pub use steps::{Callee, Step};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
 
 use crate::{meter::Meter, records::Records};

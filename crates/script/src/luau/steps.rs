@@ -4,14 +4,25 @@
 //! only for a handler that `trace` follows.
 
 use super::layout::RawThread;
-use super::{Slot, Stack, Val};
+use super::{Kind, Slot, Stack, Val};
 use crate::bytecode::op::{self, Instruction};
 use mlua::ffi;
+use smallvec::SmallVec;
 use std::ffi::CStr;
 use std::ops::Range;
 
-/// The number of `rawset` among fast calls, which skip their `CALL`.
-const RAWSET: u8 = 49;
+/// The numbers of the fast calls that `trace` knows by name. A fast call skips its `CALL`.
+const FAST_CALLS: [(u8, &str); 9] = [
+    (1, "assert"),
+    (40, "type"),
+    (44, "typeof"),
+    (49, "rawset"),
+    (51, "rawequal"),
+    (52, "insert"),
+    (57, "select"),
+    (58, "rawlen"),
+    (63, "tostring"),
+];
 
 /// A `CallInfo`.
 #[repr(C)]
@@ -41,11 +52,17 @@ pub enum Step<'a> {
         value: Val<'a>,
         is_write_back: bool,
     },
-    Length(Slot),
+    Length(Val<'a>),
     Call {
-        function: Slot,
-        arguments: Range<Slot>,
+        callee: Callee<'a>,
+        arguments: SmallVec<[Val<'a>; 4]>,
     },
+}
+
+#[derive(Clone, Copy)]
+pub enum Callee<'a> {
+    Value(Val<'a>),
+    Builtin(&'static str),
 }
 
 impl<'a> Stack<'a> {
@@ -65,6 +82,16 @@ impl<'a> Stack<'a> {
             op::GETTABLEN | op::SETTABLEN => Val::of_number(c.into()),
             _ => unsafe { *(*frame.prototype).constants.add(operand() as usize) },
         };
+        let values = |slots: Range<Slot>| slots.map(|slot| self.at(slot)).collect();
+        let arguments_of = |call: Instruction| {
+            let first = slot(call.a()) + 1;
+            values(first..if call.b() == 0 { self.top() + 1 } else { first + Slot::from(call.b()) - 1 })
+        };
+        let skipped_call = || Instruction(unsafe { *frame.next_word.add(instruction.c().into()) });
+        let fast_call = |arguments| {
+            let known = FAST_CALLS.iter().find(|(number, _)| *number == instruction.a());
+            Step::Call { callee: Callee::Builtin(known.map_or("", |(_, name)| name)), arguments }
+        };
         Some(match instruction.op() {
             op::GETTABLE | op::GETTABLEKS | op::GETTABLEN => Step::Get { table: self.at(b), key: key() },
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
@@ -72,19 +99,18 @@ impl<'a> Stack<'a> {
                     Instruction(unsafe { *frame.next_word.add(instruction.words() - 1) }).op() == op::NOP;
                 Step::Set { table: self.at(b), key: key(), value: self.at(a), is_write_back }
             }
-            op::FASTCALL3 if instruction.a() == RAWSET => {
-                let [key, value, ..] = operand().to_le_bytes().map(|register| self.at(slot(register)));
-                Step::Set { table: self.at(b), key, value, is_write_back: false }
+            op::LENGTH => Step::Length(self.at(b)),
+            op::CALL => Step::Call { callee: Callee::Value(self.at(a)), arguments: arguments_of(instruction) },
+            op::FASTCALL => fast_call(arguments_of(skipped_call())),
+            op::FASTCALL1 | op::FASTCALL2K => fast_call(values(b..b + 1)),
+            op::FASTCALL2 | op::FASTCALL3 => {
+                let [second, third, ..] = operand().to_le_bytes().map(slot);
+                let count = if instruction.op() == op::FASTCALL2 { 2 } else { 3 };
+                fast_call([b, second, third][..count].iter().map(|slot| self.at(*slot)).collect())
             }
-            op::FASTCALL if instruction.a() == RAWSET => {
-                let function = slot(Instruction(unsafe { *frame.next_word.add(instruction.c().into()) }).a());
-                let [table, key, value] = [1, 2, 3].map(|at| self.at(function + at));
-                Step::Set { table, key, value, is_write_back: false }
-            }
-            op::LENGTH => Step::Length(b),
-            op::CALL => {
-                let end = if instruction.b() == 0 { self.top() + 1 } else { a + b - 1 };
-                Step::Call { function: a, arguments: a + 1..end }
+            op::FASTPCALL => {
+                let callee = Callee::Builtin(if instruction.a() == 0 { "pcall" } else { "xpcall" });
+                Step::Call { callee, arguments: arguments_of(skipped_call()) }
             }
             _ => return None,
         })
@@ -102,11 +128,16 @@ impl<'a> Stack<'a> {
         (1..).map_while(|level| self.info(level, c"l")).any(|info| info.currentline < 0)
     }
 
-    /// The name of a function that is not written in Luau.
-    pub fn native_name(self, function: Slot) -> Option<&'a [u8]> {
-        self.is_native(function).then(|| self.push_copy(function))?;
-        let name = self.info(-1, c"n").map(|info| info.name).filter(|name| !name.is_null());
+    /// None for a function that is written in Luau, whose own steps will be shown. It is empty if there is no name.
+    pub fn builtin_name(self, callee: Callee<'a>) -> Option<&'a str> {
+        let function = match callee {
+            Callee::Builtin(name) => return Some(name),
+            Callee::Value(function) if function.kind() != Kind::Function => return Some(""),
+            Callee::Value(function) => function,
+        };
+        self.push(function);
+        let name = self.is_native(-1).then(|| self.info(-1, c"n").map(|info| info.name).filter(|name| !name.is_null()));
         self.pop(1);
-        name.map(|name| unsafe { CStr::from_ptr(name) }.to_bytes())
+        name.map(|name| name.and_then(|name| unsafe { CStr::from_ptr(name) }.to_str().ok()).unwrap_or_default())
     }
 }

@@ -8,6 +8,7 @@ mod compiling;
 mod determinism;
 mod fuzz;
 mod hazards;
+mod hidden_reads;
 mod modules;
 mod paths;
 mod preemption;
