@@ -232,6 +232,10 @@ pub trait Host {
     fn pause(&mut self) -> Option<usize>;
     /// Whether an earlier turn of this handler did anything that another could see.
     fn has_had_effect(&self) -> bool;
+    /// Whether a turn that ends its handler must tell its `Looks`.
+    fn wants_looks(&self) -> bool {
+        false
+    }
     /// Says that the handler will probably read these objects soon.
     fn prefetch(&mut self, ids: &[Name]);
     fn print(&mut self, line: &str);
@@ -248,6 +252,19 @@ pub struct Turn {
     pub end: TurnEnd,
     /// The work done in this slice, in units of about a nanosecond. It is counted, not timed.
     pub cost: u64,
+    /// If the handler has ended and the host `wants_looks`. One that lives on has `Handler::looks`.
+    pub looks: Option<Box<Looks>>,
+}
+
+/// What one turn has seen of its own object.
+#[derive(Debug, Default, PartialEq)]
+pub struct Looks {
+    /// Those that it has read or assigned.
+    pub fields: Vec<Name>,
+    pub at_whole_state: bool,
+    pub at_version: bool,
+    /// A store and a key, or no key for its count or a list.
+    pub stores: Vec<(Name, Option<Name>)>,
 }
 
 /// A `patch` holds the top-level fields whose values the turn changed, with nil for those it removed. It has no

@@ -7,7 +7,8 @@ use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
-use crate::{Ahead, Answer, Host, Invocation, Script, StoreRead, Ticket, Turn, TurnEnd};
+use crate::{Ahead, Answer, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
+use lanternfall_model::stores::StoreQuery;
 use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -50,7 +51,7 @@ impl Handler {
 }
 
 fn failed(error: Error) -> Turn {
-    Turn { end: TurnEnd::Failed { error, place: None, is_from_world: false }, cost: 0 }
+    Turn { end: TurnEnd::Failed { error, place: None, is_from_world: false }, cost: 0, looks: None }
 }
 
 impl Handler {
@@ -76,6 +77,15 @@ impl Handler {
     /// Whether a paused turn has read something that is different in this state and version of its object.
     pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
         self.0.run.state.is_outdated(state, version)
+    }
+
+    /// Of the turn that has just paused or ended.
+    pub fn looks(&self) -> Looks {
+        let asked = self.store_reads().iter().map(|StoreRead { store, query, .. }| match query {
+            StoreQuery::Get(key) => (store.clone(), Some(key.clone())),
+            _ => (store.clone(), None),
+        });
+        Looks { stores: asked.collect(), ..self.0.run.state.looks_in(self.0.run.turn) }
     }
 
     /// What a paused turn has read of its object's stores. It is outdated too if any of that is different now.
@@ -150,7 +160,7 @@ impl Engine {
     }
 
     fn replay_slice(&mut self, handler: Handler, event: Option<&Invocation>) -> Replayed {
-        let Turn { end, cost } = self.run_slice(handler, event, None);
+        let Turn { end, cost, .. } = self.run_slice(handler, event, None);
         let handler = match end {
             TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => Ok(handler),
             TurnEnd::Failed { error, .. } => Err(error),
@@ -229,6 +239,10 @@ impl Engine {
             let held = Usage { bytes: run.held_bytes(), ..run.usage };
             end = self.store.hold(*module_id, holding, held, creator).and(end);
         }
+        let is_over = matches!(end, Ok(SliceEnd::Finished { .. }) | Err(_));
+        let wants_looks = is_over && host.is_some_and(|host| host.wants_looks());
+        let (line, is_from_world) = (run.line, run.failed_in_world);
+        let looks = wants_looks.then(|| Box::new(handler.looks()));
         let end = match end {
             Ok(SliceEnd::Suspended { patch }) => TurnEnd::Suspended { handler, patch },
             Ok(SliceEnd::Paused { has_changes }) => TurnEnd::Paused { handler, has_changes },
@@ -238,8 +252,7 @@ impl Engine {
                 TurnEnd::Finished { result, patch, is_foregone }
             }
             Err(error) => {
-                let place = run.line.map(|line| format!("{}:{line}", run.script));
-                let is_from_world = run.failed_in_world;
+                let place = line.map(|line| format!("{}:{line}", handler.0.run.script));
                 self.retire(handler, false);
                 if stopped == Some(Stop::Restart) {
                     TurnEnd::Restart
@@ -248,7 +261,7 @@ impl Engine {
                 }
             }
         };
-        Turn { end, cost }
+        Turn { end, cost, looks }
     }
 
     #[inline]

@@ -4,6 +4,7 @@
 //! encoded again when the turn ends, and the field is patched if it differs. Then the table is frozen, because a change
 //! in a later turn would be lost. A pause does none of that, and only remembers what the turn has found.
 
+use crate::Looks;
 use crate::context::{Context, outside_handler};
 use crate::fingerprint::Fingerprint;
 use crate::lookup::{Lookup, part};
@@ -86,6 +87,9 @@ pub struct State {
     version: Option<u64>,
     /// The last turn that listed the keys, and its state. Listing reads every absent field as nil.
     listing: Option<(u32, Packed)>,
+    /// The last turns that asked for all of the state, and for the version.
+    whole_turn: Option<u32>,
+    version_turn: Option<u32>,
     pub has_frozen_tables: bool,
 }
 
@@ -123,7 +127,7 @@ impl State {
             self.fields.clear();
         }
         self.forget_turn();
-        (self.listing, self.has_frozen_tables) = (None, false);
+        (self.listing, self.whole_turn, self.version_turn, self.has_frozen_tables) = (None, None, None, false);
     }
 
     fn forget_turn(&mut self) {
@@ -144,6 +148,16 @@ impl State {
 
     pub fn was_touched_in(&self, turn: u32) -> bool {
         self.fields.iter().any(|field| field.turn == Some(turn))
+    }
+
+    pub fn looks_in(&self, turn: u32) -> Looks {
+        let fields = self.fields.iter().filter(|field| field.turn == Some(turn));
+        Looks {
+            fields: fields.map(|field| field.key.clone()).collect(),
+            at_whole_state: self.whole_turn == Some(turn),
+            at_version: self.version_turn == Some(turn),
+            stores: Vec::new(),
+        }
     }
 
     /// Whether this turn has read anything that is different now.
@@ -305,6 +319,7 @@ impl Context<'_> {
 
     pub fn version(&mut self, stack: Stack) -> Result<u64, Error> {
         let version = self.input(stack, Tag::Version, |host| Ok(host.object().1))?;
+        self.run.state.version_turn = Some(self.run.turn);
         Ok(*self.run.state.version.insert(version))
     }
 
@@ -314,6 +329,7 @@ impl Context<'_> {
             return Ok(whole.clone());
         }
         let whole = self.input(stack, Tag::Whole, |host| Ok(host.object().0.clone()))?;
+        self.run.state.whole_turn = Some(self.run.turn);
         Ok(self.run.state.whole.insert(whole).clone())
     }
 
