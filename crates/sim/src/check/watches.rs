@@ -1,12 +1,16 @@
-//! A watch survives every fault, and ends with `unwatch`. Its views' ages and order are judged by `age` and `readers`.
+//! A watch survives every fault, has one run at a time, and ends with `unwatch`. Its views' ages and order are judged by
+//! `age` and `readers`.
 //!
 //! Once the world is at rest the runner changes every actor. Exactly its watchers must then see that.
 
 use super::Verdict;
-use crate::history::{History, Party};
+use crate::history::{History, Party, number_in};
 use crate::workload::Action;
 
 pub fn check(history: &History) -> Verdict {
+    for (id, object) in &history.ending.objects {
+        require!(number_in(&object.state, "watch_overlaps") == 0, "runs of a watch of {id} overlapped");
+    }
     for watcher in history.ending.poked.keys() {
         for (target, poke) in &history.ending.poked {
             let last_word =

@@ -272,8 +272,15 @@ end
 
 function actor._seen(self: Self, event: WatchEvent)
     local note = { tag = 0, began = world.now(), ended = world.now(), views = { describe(event.view) } }
-    if self.state.total % 2 == 1 then
-        -- The handler of a later view may overtake this one, which must then run again.
+    local is_seeing = `is_seeing {event.view.id}`
+    if self.state[is_seeing] then
+        self.state.watch_overlaps = 1
+    elseif self.state.total % 2 == 1 and event.view.version % 3 == 1 then
+        self.state[is_seeing] = true
+        world.sleep(event.view.version % 7 * 50 + 1)
+        self.state[is_seeing] = nil
+    elseif self.state.total % 2 == 1 then
+        -- Another watch's handler may overtake this one, which must then run again.
         local seen = self.state.seen or 0
         if event.view.version % 3 == 0 then
             world.sleep(event.view.version % 7 * 50 + 1)

@@ -4,6 +4,7 @@ use super::Owner;
 use super::handlers::Handler;
 use super::init::Retries;
 use super::queue::Work;
+use super::watches::watch_of;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Timer, is_start_timer};
 use lanternfall_model::{Error, Map, Name};
@@ -19,17 +20,40 @@ pub struct Timers {
     ///
     /// A busy door puts its timer off at every touch. Its alarm then stays where it is, and is moved only when it rings.
     alarms: BTreeSet<(u64, Name, Name)>,
-    /// By object, life and timer.
-    running: Map<(Name, u32, Name), Running>,
+    running: Runs,
     pub retries: Retries,
 }
 
-/// The handlers of one timer that have not ended.
+/// The timers, or the watches, whose handlers have not ended: by object, life and name.
+#[derive(Default)]
+pub struct Runs(Map<(Name, u32, Name), Running>);
+
 #[derive(Default)]
 struct Running {
     count: usize,
-    /// Whether a tick has come due meanwhile.
+    /// Whether another run has come due meanwhile.
     is_awaited: bool,
+}
+
+impl Runs {
+    fn begin(&mut self, start: &Start, name: Name) {
+        self.0.entry((start.event.object.clone(), start.life, name)).or_default().count += 1;
+    }
+
+    /// Says whether the next run must wait, and then notes that it does.
+    pub fn await_end(&mut self, object: &Name, life: u32, name: &Name) -> bool {
+        let running = (!self.0.is_empty()).then(|| self.0.get_mut(&(object.clone(), life, name.clone()))).flatten();
+        running.map(|running| running.is_awaited = true).is_some()
+    }
+
+    /// Says whether a run that has waited may now go.
+    fn end(&mut self, start: &Start, name: Name) -> bool {
+        let Entry::Occupied(mut running) = self.0.entry((start.event.object.clone(), start.life, name)) else {
+            return false;
+        };
+        running.get_mut().count -= 1;
+        running.get().count == 0 && running.remove().is_awaited
+    }
 }
 
 /// Where a handler counts as running, if a timer started it.
@@ -146,8 +170,7 @@ impl Owner {
         match timer.every_ms {
             // Missed ticks fire once, and the timer keeps its beat.
             Some(every_ms) => {
-                if let Some(running) = self.timers.running.get_mut(&(id.clone(), life, name.clone())) {
-                    running.is_awaited = true;
+                if self.timers.running.await_end(&id, life, &name) {
                     return None;
                 }
                 let due_ms = due_ms + (self.clock_ms - due_ms + 1).next_multiple_of(every_ms);
@@ -162,10 +185,13 @@ impl Owner {
         Some(Handler::new(start, script, true))
     }
 
-    /// A handler has begun, here or under an earlier owner. It may be a timer's.
+    /// A handler has begun, here or under an earlier owner. It may be a timer's or a watch's.
     pub(super) fn timer_began(&mut self, start: &Start) {
-        if let Some(timer) = timer_of(start) {
-            self.timers.running.entry(timer).or_default().count += 1;
+        if let Some(target) = watch_of(start) {
+            self.watches.running.begin(start, target);
+        }
+        if let Some((_, _, name)) = timer_of(start) {
+            self.timers.running.begin(start, name);
         } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
             self.queues.park(&start.event.object);
         }
@@ -174,21 +200,19 @@ impl Owner {
     /// Any handler has ended, and its caller has not yet been answered.
     #[inline]
     pub(super) fn timer_ended(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
-        if let Some(timer) = timer_of(start) {
-            self.let_next_tick_go(timer);
+        if let Some(target) = watch_of(start)
+            && self.watches.running.end(start, target.clone())
+        {
+            self.run_watch_again(start, target);
+        }
+        if let Some((id, _, name)) = timer_of(start) {
+            if self.timers.running.end(start, name.clone())
+                && let Some(alarm_ms) = self.timer(&id, &name).map(Timer::alarm_ms)
+            {
+                self.timers.alarms.insert((alarm_ms, id, name));
+            }
         } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
             self.end_start(&start.event, error, cx);
-        }
-    }
-
-    fn let_next_tick_go(&mut self, timer: (Name, u32, Name)) {
-        let Entry::Occupied(mut running) = self.timers.running.entry(timer) else { return };
-        running.get_mut().count -= 1;
-        if running.get().count == 0
-            && let ((id, _, name), Running { is_awaited: true, .. }) = running.remove_entry()
-            && let Some(alarm_ms) = self.timer(&id, &name).map(Timer::alarm_ms)
-        {
-            self.timers.alarms.insert((alarm_ms, id, name));
         }
     }
 }

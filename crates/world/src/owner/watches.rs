@@ -2,16 +2,19 @@
 //!
 //! A change queues each watcher once, and the watcher reads the newest view when its turn comes. So a slow one skips
 //! versions and holds up no one. If watermarks stop coming, the target is fetched directly before its bound runs out.
+//!
+//! A watch has one run at a time, `_watch_lost` included. Changes that come during a run make one more.
 
 use super::Owner;
 use super::handlers::Handler;
 use super::queue::Work;
 use super::reads::{Seen, Unready};
+use super::timers::Runs;
 use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
 use crate::replica::{Need, Part};
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, limits};
+use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, Value, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
 
@@ -24,6 +27,8 @@ const FIRST_GRACE: Micros = 1_000 * MS;
 const REST_AFTER_LOOK: Micros = 20;
 const REST_AFTER_FETCH: Micros = 400;
 
+const WATCH_LOST: Name = Name::new_static("_watch_lost");
+
 struct Watcher {
     handler: Name,
     gap_ms: u32,
@@ -31,8 +36,10 @@ struct Watcher {
     /// The last version that it was given.
     version: u64,
     not_before_ms: u64,
+    /// It is in its creator's queue, or will be once its pace or its last run allows.
     is_queued: bool,
-    is_lost: bool,
+    /// What `_watch_lost` was told, if there has been no view since.
+    lost: Option<Code>,
 }
 
 /// The watchers of one target that have the same bound.
@@ -58,6 +65,8 @@ pub struct Watches {
     by_target: Map<Name, Vec<Group>>,
     /// Watchers that wait for their `max_hz`: until when, who and of what.
     paced: BTreeSet<(u64, Name, Name)>,
+    /// By target.
+    pub running: Runs,
     groups_made: Map<usize, usize>,
     next_check: Micros,
 }
@@ -65,6 +74,19 @@ pub struct Watches {
 /// Rounds a bound down to two digits, so that no one can give a target a great many groups.
 fn rounded(max_age_ms: u32) -> u32 {
     max_age_ms - max_age_ms % 10u32.pow(max_age_ms.max(10).ilog10() - 1)
+}
+
+/// The target, if a watch started this handler.
+#[inline]
+pub fn watch_of(Start { event, origin, .. }: &Start) -> Option<Name> {
+    if let Some(view) = &event.view {
+        return Some(view.id.clone());
+    }
+    if event.name != WATCH_LOST || origin.is_some() || event.from.is_some() {
+        return None;
+    }
+    let Value::Text(id) = Value::read(event.args.field(b"id")) else { return None };
+    str::from_utf8(id).ok().map(Name::from)
 }
 
 impl Watches {
@@ -158,7 +180,7 @@ impl Owner {
             groups.len() - 1
         });
         let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
-        let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, is_lost: false };
+        let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, lost: None };
         groups[at].watchers.insert(id.clone(), watcher);
         if !is_queued {
             self.queues.push_watch(queue, id.clone(), watch.target.clone());
@@ -252,11 +274,10 @@ impl Owner {
         found.filter(|(_, watcher)| watcher.handler == start.event.name)
     }
 
-    /// Whether this is a watch's handler, and the watch has ended or has since told of a newer view.
+    /// Whether this is a watch's handler, and the watch has ended.
     #[inline]
     pub(super) fn is_view_outdated(&self, start: &Start) -> bool {
-        let Some(view) = &start.event.view else { return false };
-        self.watcher_of(start).is_none_or(|(_, watcher)| watcher.version > view.version)
+        start.event.view.is_some() && self.watcher_of(start).is_none()
     }
 
     /// Gives a watch's handler that runs again the newest view. If there is none within the bound, it must not run, and
@@ -305,6 +326,9 @@ impl Owner {
             self.queues.park(&id).push(Work::Watch { object: id.clone(), target });
             return None;
         }
+        if self.watches.running.await_end(&id, life, &target) {
+            return None;
+        }
         if self.clock_ms < watcher.not_before_ms {
             self.watches.paced.insert((watcher.not_before_ms, id, target));
             return None;
@@ -314,35 +338,49 @@ impl Owner {
         let watcher = group.watchers.get_mut(&id).expect("found above");
         let script = self.scripts.kinds[kind as usize].script.clone().expect("only a script can have set a watch");
         watcher.is_queued = false;
-        let lost_because = match seen {
-            Ok(Some(seen)) if seen.version <= watcher.version && !watcher.is_lost => return None,
+        let event = match seen {
+            Ok(Some(seen)) if seen.version <= watcher.version && watcher.lost.is_none() => return None,
             Ok(Some(seen)) => {
-                (watcher.version, watcher.is_lost) = (seen.version, false);
+                (watcher.version, watcher.lost) = (seen.version, None);
                 watcher.not_before_ms = self.clock_ms + u64::from(watcher.gap_ms);
                 let view = Some(Box::new(seen.into_view(&target)));
-                let event = Invocation { object: id, name: watcher.handler.clone(), view, ..Invocation::default() };
-                let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };
-                return Some(Handler::new(start, script, false));
+                Invocation { object: id, name: watcher.handler.clone(), view, ..Invocation::default() }
             }
-            Ok(None) => "not_found",
+            Ok(None) if watcher.lost == Some(Code::NotFound) => return None,
+            Ok(None) => {
+                watcher.lost = Some(Code::NotFound);
+                self.report_loss(id, kind, &target, Code::NotFound, cx)
+            }
             Err(_) => {
                 (group.is_behind, group.next_check) = (true, 0);
-                if group.is_lost { "stale" } else { return None }
+                // An outage is no news about an object that is gone.
+                if !group.is_lost || watcher.lost.is_some() {
+                    return None;
+                }
+                watcher.lost = Some(Code::Stale);
+                self.report_loss(id, kind, &target, Code::Stale, cx)
             }
         };
-        if std::mem::replace(&mut watcher.is_lost, true) {
+        if event.view.is_none() && !script.has_handler(&WATCH_LOST) {
             return None;
         }
-        self.log_line(
-            kind,
-            &id,
-            true,
-            format!("{lost_because}: the watch on {target} is lost, and will resume by itself"),
-            cx,
-        );
-        let args = Packed::map([("id", Packed::text(&target)), ("code", Packed::text(lost_because))]);
-        let event = Invocation { object: id, name: Name::new_static("_watch_lost"), args, ..Invocation::default() };
         let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };
-        script.has_handler("_watch_lost").then(|| Handler::new(start, script, false))
+        self.timer_began(&start);
+        Some(Handler::new(start, script, false))
+    }
+
+    /// Returns the event for `_watch_lost`.
+    fn report_loss(&self, id: Name, kind: u32, target: &Name, code: Code, cx: &mut Context) -> Invocation {
+        let code = code.as_str();
+        self.log_line(kind, &id, true, format!("{code}: the watch on {target} is lost, and will resume by itself"), cx);
+        let args = Packed::map([("id", Packed::text(target)), ("code", Packed::text(code))]);
+        Invocation { object: id, name: WATCH_LOST, args, ..Invocation::default() }
+    }
+
+    /// A run has ended, and the watch has had news meanwhile.
+    pub(super) fn run_watch_again(&mut self, start: &Start, target: Name) {
+        if self.life_of(&start.event.object) == Some(start.life) {
+            self.queues.push_watch(self.scripts.kinds[start.kind as usize].queue, start.event.object.clone(), target);
+        }
     }
 }
