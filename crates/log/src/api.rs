@@ -61,10 +61,25 @@ pub struct Founding<M> {
     pub machine: M,
 }
 
+/// Why a shard needed a new owner. The old one logs its own side, if it can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Vacancy {
+    /// No owner has been heard since this node started.
+    #[default]
+    Unknown,
+    NewShard,
+    Silence {
+        owner: NodeId,
+        span: Micros,
+    },
+    Handover(NodeId),
+    Resignation(NodeId),
+}
+
 /// Only the shards that this node owns have events.
 pub enum Event<M> {
     /// This node owns the shard. `machine` holds every entry of earlier terms, the last of which came `idle` ago.
-    Leading { shard: ShardId, term: u64, machine: M, idle: Micros },
+    Leading { shard: ShardId, term: u64, machine: M, idle: Micros, vacancy: Vacancy },
     /// The owner's next proposal is on its own disk and two others.
     Committed { shard: ShardId, data: Bytes },
     /// Proposals not yet delivered may or may not commit, so the state is of no further use.

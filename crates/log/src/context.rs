@@ -5,6 +5,7 @@ use crate::{
     disk::{Rest, Wal},
     links::Links,
     message::Health,
+    returns::Returns,
     timing::{DISK_SLOW, PAUSE, PROMISE},
 };
 use lanternfall_model::{Incidents, Micros, NodeId, ShardId};
@@ -24,6 +25,7 @@ pub struct Context {
     pub wal: Wal,
     /// Holds back the snapshots that only shorten the log.
     pub rest: Rest,
+    pub returns: Returns,
     pub deposed: VecDeque<ShardId>,
     pub notes: VecDeque<String>,
     pub incidents: Incidents,
@@ -43,6 +45,7 @@ impl Context {
             links: Links::new(boot),
             wal,
             rest: Rest::default(),
+            returns: Returns::default(),
             deposed: VecDeque::new(),
             notes: VecDeque::new(),
             incidents: Incidents::default(),

@@ -52,6 +52,9 @@ pub const OWNERLESS_COMPACTION: Micros = 500 * MS;
 pub const HANDOVER: Micros = 300 * MS;
 /// How long the preferred member must have answered without a gap before it gets the shard back.
 pub const RETURN_AFTER: Micros = 2 * SECOND;
+/// A node rests this long after each shard that it takes so, and waits a random part of `RETURN_SPREAD` before each.
+pub const RETURN_REST: Micros = 300 * MS;
+pub const RETURN_SPREAD: Micros = 300 * MS;
 
 /// A write that takes this long makes a node unfit to be handed a shard.
 pub const DISK_SLOW: Micros = 200 * MS;

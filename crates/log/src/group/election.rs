@@ -3,8 +3,9 @@
 //! With the owner gone, an election needs all three survivors, so a split vote costs a whole round. Members therefore
 //! campaign in order of preference, and one that sees a better candidate stands back for a while.
 
-use super::Group;
+use super::{Group, owner::DEPOSED};
 use crate::{
+    Vacancy,
     context::Context,
     membership::{Membership, Replica},
     message::{Ballot, Body, COUNTER_MAX, Canvass, Health, Round},
@@ -27,6 +28,8 @@ pub struct Election {
     pub may_vote: bool,
     /// The owner last heard, and when.
     last_owner: Option<(Replica, Micros)>,
+    /// Why the shard has no owner, if that is known to be something other than silence.
+    pub vacancy: Option<Vacancy>,
     /// The highest term in which an earlier boot may have voted.
     voted_through: u64,
     /// Members that have said that they hear no owner, and their terms.
@@ -54,7 +57,7 @@ impl Election {
 impl Group {
     /// For a group that has no history yet, and so none that this member could have forgotten.
     pub fn start_new(&mut self, cx: &Context, eager_for: Option<Micros>) {
-        self.election.may_vote = true;
+        (self.election.may_vote, self.election.vacancy) = (true, Some(Vacancy::NewShard));
         if let Some(span) = eager_for {
             (self.election.due_at, self.election.eager_until) = (cx.now, cx.now + span);
         }
@@ -62,6 +65,15 @@ impl Group {
 
     pub fn may_vote(&self) -> bool {
         self.election.may_vote
+    }
+
+    /// Why this member, which has been elected, had to stand.
+    pub fn vacancy(&self) -> Vacancy {
+        let silence = || {
+            let (owner, heard_at) = self.election.last_owner?;
+            Some(Vacancy::Silence { owner: owner.node, span: self.owner.as_ref()?.since.saturating_sub(heard_at) })
+        };
+        self.election.vacancy.or_else(silence).unwrap_or_default()
     }
 
     /// This member's place in the line of succession, from 0.
@@ -81,7 +93,7 @@ impl Group {
 
     pub(super) fn promise(&mut self, cx: &Context, owner: Replica) {
         self.election.last_owner = Some((owner, cx.now));
-        self.election.eager_until = 0;
+        (self.election.eager_until, self.election.vacancy) = (0, None);
         self.election.reports.clear();
         self.election.later_membership = None;
         self.await_owner(cx);
@@ -90,6 +102,7 @@ impl Group {
     /// A rival may have deposed this owner without winning, because the others heard the owner again in mid-election.
     /// They would then refuse everyone for another whole promise. The lease ends first, so they need not.
     pub(super) fn resign(&mut self, cx: &mut Context) {
+        self.renounce(cx, DEPOSED);
         self.step_down(cx);
         for voter in self.membership.all_voters() {
             self.send(cx, voter.replica, Body::Resign { term: self.raft.term });
@@ -99,7 +112,7 @@ impl Group {
 
     pub(super) fn on_resign(&mut self, from: Replica, term: u64) {
         if (self.raft.term, self.raft.leader_id) == (term, from.raft_id()) {
-            self.election.last_owner = None;
+            (self.election.last_owner, self.election.vacancy) = (None, Some(Vacancy::Resignation(from.node)));
         }
     }
 

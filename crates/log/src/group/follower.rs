@@ -60,9 +60,15 @@ impl Group {
         }
         self.heard_stamp = self.heard_stamp.max((term, stamp));
         self.promise(cx, from);
+        self.heard_commit = commit;
         self.catch_up_to.get_or_insert(commit);
         self.check_caught_up();
         true
+    }
+
+    /// Whether an owner is there, and has committed entries that this copy lacks.
+    pub fn is_lagging(&self, cx: &Context) -> bool {
+        self.heard_commit > self.last_index() && self.has_owner(cx)
     }
 
     /// A new owner's commit index can lag, so this copy must also have reached the owner's term.

@@ -5,6 +5,7 @@
 
 use super::{Group, owner::Owner};
 use crate::{
+    Vacancy,
     context::Context,
     membership::Replica,
     message::{Body, Health},
@@ -35,14 +36,15 @@ impl Group {
         let Some(owner) = self.owner.as_ref().filter(|owner| owner.handover.is_none()) else { return };
         let stall = cx.disk_stall();
         if cx.is_retiring || stall >= DISK_STUCK {
+            let cause = if cx.is_retiring { "this node is stopping" } else { "this node's disk is stuck" };
             match self.successor(cx, owner, Health::Working) {
                 Some(successor) => {
                     let can_serve = owner.is_reigning && stall < DISK_STALLED;
                     if !can_serve || self.prepare(cx, successor, RETIRING) {
-                        self.hand_over(cx, successor);
+                        self.hand_over(cx, successor, cause);
                     }
                 }
-                None if cx.since(owner.since) > HANDOVER => self.abdicate(cx),
+                None if cx.since(owner.since) > HANDOVER => self.abdicate(cx, cause),
                 None => {}
             }
         } else if stall >= DISK_STALLED {
@@ -53,7 +55,7 @@ impl Group {
                 .filter(|peer| self.membership.is_voter(peer.replica))
                 .all(|peer| peer.is_live(cx) && cx.links.health(peer.replica.node) > Health::Unfit);
             if let Some(successor) = self.successor(cx, owner, Health::Steady).filter(|_| others_can_elect) {
-                self.hand_over(cx, successor);
+                self.hand_over(cx, successor, "this node's disk is slow");
             }
         } else if let Some(preferred) = self.successor(cx, owner, Health::Steady)
             && preferred.node == self.membership.target[0]
@@ -98,12 +100,12 @@ impl Group {
             && self.successor(cx, owner, Health::Steady) == Some(from)
             && !self.is_reconfiguring()
         {
-            self.hand_over(cx, from);
+            self.hand_over(cx, from, "the map prefers that node");
         }
     }
 
-    pub(super) fn hand_over(&mut self, cx: &mut Context, to: Replica) {
-        self.renounce(cx);
+    pub(super) fn hand_over(&mut self, cx: &mut Context, to: Replica, cause: &str) {
+        self.renounce(cx, &format!("it goes to node {}: {cause}", to.node));
         if let Some(owner) = &mut self.owner {
             owner.handover = Some(Handover { to, expires_at: cx.now + HANDOVER });
         }
@@ -122,7 +124,8 @@ impl Group {
     }
 
     /// Steps down at once, and tells the member with the longest log not to wait.
-    pub(super) fn abdicate(&mut self, cx: &mut Context) {
+    pub(super) fn abdicate(&mut self, cx: &mut Context, cause: &str) {
+        self.renounce(cx, cause);
         let others = self.membership.voters.iter().map(|member| member.replica).filter(|&voter| voter != self.me);
         let best = others.max_by_key(|&voter| (self.matched(voter), Reverse(self.membership.preference(voter))));
         self.step_down(cx);
@@ -131,9 +134,10 @@ impl Group {
         }
     }
 
-    pub(super) fn on_take_over(&mut self, term: u64, last_index: u64) {
+    pub(super) fn on_take_over(&mut self, from: Replica, term: u64, last_index: u64) {
         if term == self.raft.term && self.owner.is_none() {
             self.election.succession = Some((term, last_index));
+            self.election.vacancy = Some(Vacancy::Handover(from.node));
         }
     }
 

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     disk::Leg,
     membership::Replica,
-    message::{Body, Entry},
+    message::{Body, Entry, Health},
     timing::{LOAD_RETRY, LOAD_STUCK, PREPARED, TICK},
 };
 use lanternfall_model::Micros;
@@ -105,7 +105,7 @@ impl Group {
     fn stand_aside(&mut self, cx: &mut Context) {
         self.loading.stands_aside_until = cx.now + LOAD_RETRY;
         if self.owner.is_some() {
-            self.abdicate(cx);
+            self.abdicate(cx, "this node cannot load it");
         } else if self.raft.state != StateRole::Follower {
             self.step_down(cx);
         }
@@ -133,8 +133,14 @@ impl Group {
         is_ready
     }
 
-    pub(super) fn on_prepare(&mut self, cx: &Context, from: Replica, term: u64) {
-        if (self.raft.term, self.raft.leader_id) == (term, from.raft_id()) {
+    pub(super) fn on_prepare(&mut self, cx: &mut Context, from: Replica, term: u64) {
+        if (self.raft.term, self.raft.leader_id) != (term, from.raft_id()) {
+            return;
+        }
+        // An owner that must go, or that is leaving the group, cannot wait for this node's convenience.
+        let is_needed = cx.links.health(from.node) == Health::Unfit || !self.membership.target.contains(&from.node);
+        let chance = cx.jitter(Micros::MAX);
+        if is_needed || cx.returns.admit(cx.now, self.shard, self.load_patience(), chance) {
             (self.loading.asked, self.loading.is_answered) = (Some((from, cx.now)), false);
         }
     }

@@ -56,6 +56,8 @@ pub struct Group {
     /// The commit index that the first owner to be heard named.
     catch_up_to: Option<u64>,
     is_caught_up: bool,
+    /// The commit index that the owner last named.
+    heard_commit: u64,
     /// The term and vote last given to the disk, and the frame that holds this group's last record.
     logged: (u64, u64),
     last_frame: u64,
@@ -108,6 +110,7 @@ impl Group {
             heard_stamp: (0, 0),
             catch_up_to: None,
             is_caught_up: false,
+            heard_commit: 0,
             logged: (0, 0),
             last_frame: 0,
             membership_frame: 0,
@@ -211,7 +214,7 @@ impl Group {
             Body::Offer { term } => self.on_offer(cx, from, term),
             Body::Accept { term } => self.on_accept(cx, from, term),
             Body::Resign { term } => self.on_resign(from, term),
-            Body::TakeOver { term, last_index } => self.on_take_over(term, last_index),
+            Body::TakeOver { term, last_index } => self.on_take_over(from, term, last_index),
             Body::ChunkAck(ack) => self.on_chunk_ack(cx, from, ack),
             Body::Removed(membership) => self.on_removed(cx, *membership),
             Body::Ask | Body::Standing(_) | Body::Chunk(_) => {}
@@ -233,7 +236,7 @@ impl Group {
     fn follow_role(&mut self, cx: &mut Context) {
         let leads = self.raft.state == StateRole::Leader;
         if self.owner.as_ref().is_some_and(|owner| !leads || owner.term != self.raft.term) {
-            self.renounce(cx);
+            self.renounce(cx, owner::DEPOSED);
             self.owner = None;
             self.await_owner(cx);
         }
@@ -243,6 +246,7 @@ impl Group {
     }
 
     pub fn end(&mut self, cx: &mut Context, removed_by: Option<Membership>) {
+        self.renounce(cx, "this node is no longer a member");
         self.step_down(cx);
         self.held.clear();
         self.raft.msgs.clear();

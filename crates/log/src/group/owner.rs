@@ -6,13 +6,14 @@
 
 use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, loading::Preparation, store};
 use crate::{
+    Vacancy,
     context::Context,
     membership::Replica,
     message::{Appended, Beat, Body, Echo, Entry, EntryKind, Standing},
     timing::{FRESH_STAMP, LEASE, MEMBER_MISSED, MEMBER_SILENT, QUORUM_MISSED},
 };
 use bytes::Bytes;
-use lanternfall_model::{Micros, NodeId};
+use lanternfall_model::{MS, Micros, NodeId};
 use raft::{
     ProgressState,
     eraftpb::{self, MessageType},
@@ -20,6 +21,7 @@ use raft::{
 use std::collections::BTreeMap;
 
 const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 12;
+pub const DEPOSED: &str = "the other members stopped hearing this node, and held an election";
 
 pub struct Owner {
     pub term: u64,
@@ -120,6 +122,7 @@ impl Group {
         let owner = self.owner.as_mut().filter(|it| it.is_opened && !it.is_reigning && it.handover.is_none())?;
         owner.is_reigning = true;
         self.is_caught_up = true;
+        cx.returns.note_taken(cx.now, self.shard);
         self.renew_lease();
         // So that the followers count as caught up without waiting for a tick.
         self.beat(cx, true);
@@ -127,10 +130,12 @@ impl Group {
     }
 
     /// Ends the lease and the reign. Neither comes back in this term.
-    pub(super) fn renounce(&mut self, cx: &mut Context) {
+    pub(super) fn renounce(&mut self, cx: &mut Context, cause: &str) {
         self.lease_until = 0;
         if self.owner.as_mut().is_some_and(|owner| std::mem::take(&mut owner.is_reigning)) {
             cx.deposed.push_back(self.shard);
+            cx.incidents.note(cx.now, "stepped down", || format!("shard {}, because {cause}", self.shard));
+            self.election.vacancy = Some(Vacancy::Resignation(cx.node));
         }
     }
 
@@ -265,8 +270,10 @@ impl Group {
         self.run_handover(cx);
         let Some(owner) = self.owner.as_ref().filter(|_| is_tick) else { return };
         if cx.since(self.quorum_of_peers(owner, Peer::last_sign)) > QUORUM_MISSED {
+            let missed = owner.peers.iter().filter(|peer| cx.since(peer.last_sign()) > QUORUM_MISSED);
+            let missed = Vec::from_iter(missed.map(|peer| peer.replica.node));
             // Followers that still hear this node would otherwise wait out their promises.
-            self.abdicate(cx);
+            self.abdicate(cx, &format!("this node has not heard nodes {missed:?} for {} ms", QUORUM_MISSED / MS));
             return;
         }
         self.beat(cx, false);

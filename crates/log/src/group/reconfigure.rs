@@ -86,7 +86,9 @@ impl Group {
                 self.raft.pending_conf_index = next.since.index;
                 self.propose(EntryKind::Membership, wire::encode(&next).into());
             }
-            Some(Step::HandOver(to)) if self.prepare(cx, to, Micros::MAX) => self.hand_over(cx, to),
+            Some(Step::HandOver(to)) if self.prepare(cx, to, Micros::MAX) => {
+                self.hand_over(cx, to, "the map moves it off this node")
+            }
             Some(Step::HandOver(_)) | None => {}
         }
     }

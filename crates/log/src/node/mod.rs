@@ -253,6 +253,7 @@ impl<M: Machine> Log<M> {
             self.may_need_snapshot = true;
             self.receiving.keys().copied().collect::<Vec<_>>().into_iter().for_each(|shard| self.save_received(shard));
             self.receiving.retain(|shard, receiving| self.installing.contains(shard) || !receiving.is_abandoned(now));
+            self.cx.returns.is_behind = self.groups.all.values().any(|group| group.is_lagging(&self.cx));
             self.ask_founders();
             self.tend_disk();
             if self.ticks.is_multiple_of(GREETING_TICKS) {
@@ -344,6 +345,11 @@ impl<M: Machine> Log<M> {
         if let Some(group) = self.groups.touch(shard) {
             group.set_target(&mut self.cx, members);
         }
+    }
+
+    /// While the node is busy, it takes only the shards whose owners fail or must go.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.cx.returns.is_busy = is_busy;
     }
 
     /// Hands every shard to another member and takes none back, before a clean stop.

@@ -124,7 +124,7 @@ impl<M: Machine> Log<M> {
             group.standby_index = Some(*index);
         }
         let Some(term) = group.loaded(&mut self.cx) else { return Ok(None) };
-        let idle = group.idle(&self.cx);
-        Ok(self.take_standby(shard).map(|machine| Event::Leading { shard, term, machine, idle }))
+        let (idle, vacancy) = (group.idle(&self.cx), group.vacancy());
+        Ok(self.take_standby(shard).map(|machine| Event::Leading { shard, term, machine, idle, vacancy }))
     }
 }

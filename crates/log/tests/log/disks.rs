@@ -163,6 +163,8 @@ fn snapshots_that_fall_due_together_are_spread_out_and_keep_up() {
     // Owners make the snapshots, so one node owns all four.
     (1..4).for_each(|shard| sim.process(shard).log.set_members(shard, vec![0, 1, 2, 3]));
     sim.wait(5 * SECOND, MS, |sim| (0..4).all(|shard| sim.owner(shard) == Some(0)));
+    // The last owner's snapshot may still be on its way to this disk.
+    sim.run_for(100 * MS);
     let saved = |sim: &mut Sim| {
         Vec::from_iter(files(sim, 0, ".snapshot").iter().map(|name| sim.node(0).disk.read(name).unwrap()))
     };

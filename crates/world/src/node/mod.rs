@@ -5,6 +5,7 @@ mod deliveries;
 mod peers;
 mod placement;
 mod shards;
+mod takeovers;
 mod time_shares;
 
 use crate::context::{Context, Link, Usage};
@@ -181,7 +182,10 @@ impl Node {
                         self.begin_reign(parent, self.shards.terms[&shard], 0);
                     }
                 }
-                Event::Leading { term, machine, idle, .. } => self.begin_reign(*machine, term, idle),
+                Event::Leading { shard, term, machine, idle, vacancy } => {
+                    self.log_takeover(shard, vacancy);
+                    self.begin_reign(*machine, term, idle);
+                }
                 Event::Deposed { shard } => self.end_reign(shard),
                 Event::SnapshotWanted { shard } => {
                     if let Some(owner) = self.shards.owner(shard) {
