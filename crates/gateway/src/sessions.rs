@@ -53,7 +53,9 @@ impl Sessions {
     /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
     pub async fn ask(&self, role: Role, call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
         let (sent, first_ms) = (Instant::now(), call.timeout_ms.min(SHARED_MS));
-        let (outcome, made_key) = send(self.shared(role), call.clone().timeout_ms(first_ms), needs_key).await;
+        let mut first_try = call.clone().timeout_ms(first_ms);
+        first_try.extra.get_or_insert_default().later_ms = call.timeout_ms - first_ms;
+        let (outcome, made_key) = send(self.shared(role), first_try, needs_key).await;
         let Some(first) = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms) else {
             return (outcome, made_key);
         };

@@ -130,6 +130,8 @@ pub struct Batch {
 pub struct Request {
     pub seq: u64,
     pub born_ms: u64,
+    /// How much longer the client waits, as of this sending. After that the request is dropped, unless it has had an effect.
+    pub left_ms: u32,
     pub object: Name,
     pub op: Op,
     pub extra: Option<Box<Extra>>,
@@ -144,6 +146,8 @@ pub struct Extra {
     pub acting_for: Option<Principal>,
     /// How long a transfer may wait for its other side. The default is `limits::DEFAULT_TIMEOUT_MS`.
     pub timeout_ms: Option<u32>,
+    /// How long its caller will go on waiting after the client has given up, by asking again under its key.
+    pub later_ms: u32,
     /// No other request has carried this key, and none will if this one is answered. An event that changes nothing then
     /// leaves no key and waits for no commit, and is answered with `Reply::Unchanged`.
     pub is_first_try: bool,

@@ -188,6 +188,7 @@ impl Lane {
         let requests = self.queue.iter_mut_from(first).map(|pending| {
             // A new owner's clock lacks whatever the last did not log. An earlier stamp can only expire sooner.
             pending.request.born_ms = pending.request.born_ms.min(clock_ms);
+            pending.request.left_ms = pending.deadline.saturating_sub(now).div_ceil(MS) as u32;
             if pending.first_sent.is_none() {
                 pending.first_sent = Some(now);
                 pending.request.born_ms = clock_ms;

@@ -156,7 +156,8 @@ impl Session {
         if wanted.is_some() {
             self.overlaps.begin(&call.object);
         }
-        let request = Request { seq: self.next_seq, born_ms: 0, object: call.object, op: call.op, extra: call.extra };
+        let request =
+            Request { seq: self.next_seq, born_ms: 0, left_ms: 0, object: call.object, op: call.op, extra: call.extra };
         self.next_seq += 1;
         let deadline = now + u64::from(call.timeout_ms.min(limits::TIMEOUT_MS)) * MS;
         let lane = self.touch(shard);

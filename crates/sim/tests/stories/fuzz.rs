@@ -119,12 +119,15 @@ impl Chaos {
                     key,
                     acting_for: Some(Principal::operator()),
                     timeout_ms: Some(timeout_ms),
+                    later_ms: timeout_ms / 2,
                     is_first_try: timeout_ms % 2 == 0,
                 };
                 let [seq, heard] = [0, 20].map(|behind| (head.after + rng.u64(..4)).saturating_sub(behind));
                 let (seq, born_ms, extra) = (number(rng, seq), number(rng, clock_ms), Some(Box::new(extra)));
-                let (session, requests) =
-                    (head.after / 10 + rng.u64(..2), vec![Request { seq, born_ms, object, op, extra }]);
+                let (session, requests) = (
+                    head.after / 10 + rng.u64(..2),
+                    vec![Request { seq, born_ms, left_ms: timeout_ms, object, op, extra }],
+                );
                 let (heard, after) = (number(rng, heard), number(rng, 0));
                 ToNode::Batch(Batch { session, shard, heard, after, requests, ..head.clone() })
             }

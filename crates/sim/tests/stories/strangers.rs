@@ -85,7 +85,7 @@ impl Plaza {
 }
 
 pub fn request(seq: u64, born_ms: u64, object: &Name, op: Op) -> Request {
-    Request { seq, born_ms, object: object.clone(), op, extra: None }
+    Request { seq, born_ms, left_ms: 60_000, object: object.clone(), op, extra: None }
 }
 
 #[test]

@@ -58,7 +58,7 @@ impl Owner {
         } else if !cx.intake.is_full() {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
-        for Request { seq, born_ms, object, op, extra } in batch.requests {
+        for Request { seq, born_ms, left_ms, object, op, extra } in batch.requests {
             // With no room to remember a refusal, the only safe answer is none. No later request may pass this one.
             let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
             if !session.has_room_for(seq, &self.capacities) {
@@ -81,7 +81,8 @@ impl Owner {
                 let holder =
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
-                self.begin(Job { origin, object, op, caller, is_ordered }, extra.key, extra.is_first_try, cx);
+                let due_ms = Some(self.deadline_in(left_ms.saturating_add(extra.later_ms)));
+                self.begin(Job { origin, object, op, caller, is_ordered, due_ms }, extra.key, extra.is_first_try, cx);
             }
         }
         Ok(())
@@ -112,7 +113,7 @@ impl Owner {
             if let Some(origin) = self.admit(id, seq, None) {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
-                let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false };
+                let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false, due_ms: None };
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), false, cx);
             }
         }

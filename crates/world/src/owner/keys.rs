@@ -24,6 +24,8 @@ struct Running {
     fingerprint: u64,
     /// The resends that wait for it.
     repeats: Vec<Origin>,
+    /// When the last of them gives up.
+    awaited_until_ms: u64,
     is_first_try: bool,
 }
 
@@ -46,9 +48,15 @@ impl Keys {
 
     pub fn mark_running(&mut self, origin: &Origin, is_first_try: bool) {
         if let Some(claim) = &origin.key {
-            self.running
-                .insert(claim.hash, Running { fingerprint: claim.fingerprint, repeats: Vec::new(), is_first_try });
+            let running =
+                Running { fingerprint: claim.fingerprint, repeats: Vec::new(), awaited_until_ms: 0, is_first_try };
+            self.running.insert(claim.hash, running);
         }
+    }
+
+    /// When the last resend that waits for this request gives up.
+    pub fn awaited_until(&self, origin: &Origin) -> u64 {
+        origin.key.as_ref().and_then(|claim| self.running.get(&claim.hash)).map_or(0, |it| it.awaited_until_ms)
     }
 }
 
@@ -85,7 +93,8 @@ impl Owner {
             Some(Running { repeats, .. }) if repeats.len() >= REPEATS => {
                 return Err(Code::Timeout.because("the request with this key is still running"));
             }
-            Some(Running { repeats, .. }) => {
+            Some(Running { repeats, awaited_until_ms, .. }) => {
+                *awaited_until_ms = job.due_ms.unwrap_or(u64::MAX).max(*awaited_until_ms);
                 repeats.push(job.origin.clone());
                 return Ok(Claim::Joined);
             }

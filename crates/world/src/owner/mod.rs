@@ -14,6 +14,7 @@ mod actions;
 mod admission;
 mod answers;
 mod backup;
+mod deadlines;
 mod directing;
 mod drafts;
 mod durable;
@@ -249,7 +250,8 @@ impl Owner {
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);
-            self.forget_orphans();
+            self.drop_overdue_parked(cx);
+            self.forget_old_lines();
             if self.clock_ms >= self.store.clock_ms + IDLE_CLOCK_INTERVAL_MS {
                 self.store.open_entry(self.header(cx));
             }

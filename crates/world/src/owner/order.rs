@@ -1,82 +1,144 @@
 //! Keeps a sender's requests to an object in order, where the object's queue does not.
 //!
-//! A burn or a delete may have to wait for verdicts, and a turn may pause with changes in its draft. The sender's later
-//! requests to the object then wait in a *line*, and everyone else's go on. And a request for an object that does not
-//! exist has no queue, so it would pass those that are still in the queue of a deleted object, or of one that is about
-//! to be made.
+//! Those that must not pass a waiting request stand in a *line* behind it, and all others go on:
+//!
+//! | What waits | Who stands behind it |
+//! |---|---|
+//! | A client's event for an avatar, whose turn has paused with changes | That client's events for that avatar |
+//! | A send, likewise | The same object's sends |
+//! | A client's burn or delete, for verdicts | All of that client's requests |
+//!
+//! And a request for an object that does not exist has no queue, so it would pass those that are still in the queue of
+//! a deleted object, or of one that is about to be made.
 
 use super::Owner;
 use super::handlers::Handler;
 use super::queue::{Caller, Job};
+use crate::context::Context;
+use lanternfall_model::protocol::Op;
 use lanternfall_model::{Map, Micros, Name, format_name};
-use std::collections::hash_map::Entry;
 
 #[derive(Default)]
 pub struct Order {
-    /// The creator of each line's object, and how many requests head it. The rest are parked under its name.
-    lines: Map<Name, (Name, usize)>,
+    /// Those who stand in a line are parked under its name.
+    lines: Map<Name, Line>,
     /// For objects that do not exist: the queue that may hold requests for them, and when the last joined it.
     orphans: Map<Name, (usize, Micros)>,
 }
 
-/// The name of the line of a client's session, or else of a script's object. No id has a space.
-fn line_of(session: Option<u64>, sender: Option<&Name>, object: &Name) -> Option<Name> {
-    match (session, sender) {
-        (Some(session), _) => Some(format_name!("{session} {object}")),
-        (_, Some(sender)) => Some(format_name!(" {sender} {object}")),
-        (None, None) => None,
-    }
+struct Line {
+    /// Of its object.
+    creator: Name,
+    /// How many waiting requests head it. It has none between one's end and the next one's start.
+    heads: usize,
+    headed_since_ms: u64,
+    /// How long its last two heads took. One slow head says little about the next.
+    took_ms: [u64; 2],
+}
+
+// No id has a space, so these names are no object's and no other line's.
+
+fn line_of_client(session: u64, object: &Name) -> Name {
+    format_name!("{session} {object} ")
+}
+
+fn line_of_avatar(session: u64, object: &Name, avatar: &Name) -> Name {
+    format_name!("{session} {object} {avatar}")
+}
+
+fn line_of_sends(sender: &Name, object: &Name) -> Name {
+    format_name!(" {sender} {object}")
 }
 
 impl Job {
-    fn line(&self) -> Option<Name> {
-        let sender = if let Caller::Script { sender, .. } = &self.caller { Some(&sender.object) } else { None };
-        line_of(self.is_ordered.then_some(self.origin.session), sender, &self.object)
+    /// The line that it heads if it waits for verdicts.
+    fn line_behind(&self) -> Option<Name> {
+        (self.is_ordered && !self.op.is_read()).then(|| line_of_client(self.origin.session, &self.object))
+    }
+}
+
+impl Order {
+    fn if_headed(&self, line: Name) -> Option<Name> {
+        self.lines.get(&line).is_some_and(|line| line.heads > 0).then_some(line)
+    }
+
+    /// The line that the request must join, if any.
+    #[inline]
+    pub fn line_ahead_of(&self, Job { origin, object, op, caller, is_ordered, .. }: &Job) -> Option<Name> {
+        match (caller, op) {
+            _ if self.lines.is_empty() => None,
+            (Caller::Script { sender, is_send: true }, _) => self.if_headed(line_of_sends(&sender.object, object)),
+            _ if !is_ordered => None,
+            (_, Op::Event { avatar: Some(avatar), .. }) => self
+                .if_headed(line_of_client(origin.session, object))
+                .or_else(|| self.if_headed(line_of_avatar(origin.session, object, avatar))),
+            _ => self.if_headed(line_of_client(origin.session, object)),
+        }
     }
 }
 
 impl Owner {
     /// The request is about to wait for verdicts.
-    pub(super) fn open_line(&mut self, job: &Job) {
-        if let (Some(object), Some(line), false) = (self.store.objects.get(&job.object), job.line(), job.op.is_read()) {
-            self.head_line(line, object.kind);
+    pub(super) fn open_line(&mut self, job: &Job, now: Micros) {
+        let (Some(object), Some(line)) = (self.store.objects.get(&job.object), job.line_behind()) else { return };
+        self.head_line(line.clone(), object.kind);
+        // A client's requests stand in one line at a time, or two lines could let them go in the wrong order.
+        let creator = self.order.lines[&line].creator.clone();
+        let of_avatars = self.queues.parked.keys().filter(|name| name.starts_with(line.as_str()));
+        for name in of_avatars.cloned().collect::<Vec<_>>() {
+            self.requeue(&name, &creator, now);
         }
     }
 
     /// Returns the line, which the handler must leave.
     pub(super) fn open_line_behind(&mut self, Handler { session, start, .. }: &Handler) -> Option<Name> {
-        // Of a script's requests, only sends are in order. No one waits for their answers.
-        let sender = start.event.from.as_ref().filter(|_| start.origin.is_none()).map(|from| &from.0);
-        let line = line_of(*session, sender, &start.event.object)?;
+        let line = match (session, &start.event.from) {
+            (Some(session), _) => line_of_client(*session, &start.event.object),
+            (None, Some(from)) if start.origin.is_none() => line_of_sends(&from.0, &start.event.object),
+            _ => return None,
+        };
         self.head_line(line.clone(), start.kind);
         Some(line)
     }
 
-    fn head_line(&mut self, line: Name, kind: u32) {
-        self.order.lines.entry(line).or_insert_with(|| (self.store.kinds[kind as usize].creator.clone(), 0)).1 += 1;
+    fn head_line(&mut self, name: Name, kind: u32) {
+        let unheaded = || Line { creator: Name::default(), heads: 0, headed_since_ms: 0, took_ms: [0; 2] };
+        let line = self.order.lines.entry(name).or_insert_with(unheaded);
+        if line.heads == 0 {
+            (line.creator, line.headed_since_ms) = (self.store.kinds[kind as usize].creator.clone(), self.clock_ms);
+        }
+        line.heads += 1;
     }
 
-    /// The line that the request must join, if any.
-    #[inline]
-    pub(super) fn line_ahead_of(&self, job: &Job) -> Option<Name> {
-        (!self.order.lines.is_empty()).then(|| job.line()).flatten().filter(|line| self.order.lines.contains_key(line))
+    /// Refuses a request that would not reach the head of the line in time.
+    pub(super) fn join_line(&mut self, line: &Name, job: Job, cx: &mut Context) {
+        let ([last_ms, earlier_ms], ahead) = (self.order.lines[line].took_ms, self.queues.park(line).len() as u64);
+        if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + ahead * last_ms.min(earlier_ms)) {
+            return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
+        }
+        self.park_request(line, job, cx);
     }
 
     /// The request's wait is over, and it is done before any queued work.
     pub(super) fn end_line(&mut self, job: &Job, now: Micros) {
-        if let Some(line) = self.line_ahead_of(job).filter(|_| !job.op.is_read()) {
+        if let Some(line) = job.line_behind().and_then(|line| self.order.if_headed(line)) {
             self.leave_line(&line, &job.object, now);
         }
     }
 
-    pub(super) fn leave_line(&mut self, line: &Name, object: &Name, now: Micros) {
-        let Entry::Occupied(mut heads) = self.order.lines.entry(line.clone()) else { unreachable!("it was opened") };
-        heads.get_mut().1 -= 1;
-        if heads.get().1 == 0 {
-            let (creator, _) = heads.remove();
-            let queue = self.requeue(line, &creator, now);
-            self.note_orphans(object, queue, now);
+    pub(super) fn leave_line(&mut self, name: &Name, object: &Name, now: Micros) {
+        let line = self.order.lines.get_mut(name).expect("it was opened");
+        line.heads -= 1;
+        if line.heads > 0 {
+            return;
         }
+        line.took_ms = [self.clock_ms - line.headed_since_ms, line.took_ms[0]];
+        let creator = line.creator.clone();
+        if !self.queues.is_parked(name) {
+            self.order.lines.remove(name);
+        }
+        let queue = self.requeue(name, &creator, now);
+        self.note_orphans(object, queue, now);
     }
 
     pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {
@@ -94,7 +156,8 @@ impl Owner {
         })
     }
 
-    pub(super) fn forget_orphans(&mut self) {
+    pub(super) fn forget_old_lines(&mut self) {
+        self.order.lines.retain(|_, line| line.heads > 0);
         let queues = &self.queues.all;
         self.order.orphans.retain(|_, (queue, joined)| queues[*queue].oldest().is_some_and(|oldest| oldest <= *joined));
     }

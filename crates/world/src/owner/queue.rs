@@ -51,6 +51,14 @@ pub struct Job {
     pub caller: Caller,
     /// A client's own requests to an object start in order. A gateway's come from callers who know nothing of each other.
     pub is_ordered: bool,
+    /// When its caller gives up, on the shard's clock.
+    pub due_ms: Option<u64>,
+}
+
+impl Job {
+    fn parked_bytes(&self) -> usize {
+        size_of::<Work>() + wire::encode(&self.op).len()
+    }
 }
 
 pub enum Work {
@@ -275,6 +283,15 @@ impl Queues {
     pub fn park(&mut self, id: &Name) -> &mut Vec<Work> {
         self.parked.entry(id.clone()).or_default()
     }
+
+    /// The request has left those that are parked under this name, and the others stay.
+    pub fn uncount_parked(&mut self, name: &Name, job: &Job) {
+        if let (Caller::Client(..), Some((position, parked))) = (&job.caller, self.parked_bytes.get_mut(name)) {
+            let bytes = job.parked_bytes().min(*parked);
+            *parked -= bytes;
+            self.all[*position].parked_bytes -= bytes;
+        }
+    }
 }
 
 impl Owner {
@@ -345,7 +362,7 @@ impl Owner {
     pub(super) fn park_request(&mut self, name: &Name, job: Job, cx: &mut Context) {
         if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
             let (position, parked) = self.queues.parked_bytes.entry(name.clone()).or_insert((serving, 0));
-            let (queue, bytes) = (&mut self.queues.all[*position], size_of::<Work>() + wire::encode(&job.op).len());
+            let (queue, bytes) = (&mut self.queues.all[*position], job.parked_bytes());
             if queue.parked_bytes + bytes > self.capacities.parked_bytes {
                 return self.refuse_for_load(job, "too much is waiting for this creator's objects to start", cx);
             }

@@ -200,7 +200,7 @@ impl Owner {
         if self.readers.settling_count >= self.capacities.settling_requests {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
-        self.open_line(&job);
+        self.open_line(&job, cx.link.now);
         self.readers.add_settling(
             &job.object.clone(),
             self.store.revision_of(&job.object),
@@ -239,6 +239,7 @@ impl Owner {
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
         self.end_line(&job, cx.link.now);
+        let Some(job) = self.unless_overdue(job, cx) else { return };
         // The object may have been deleted meanwhile, and even made again by another creator.
         let object = self.store.objects.get(&job.object).ok_or_else(|| no_such_object(&job.object));
         let creator = object.map(|object| &self.store.kind_of(object).creator);

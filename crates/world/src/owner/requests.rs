@@ -6,7 +6,7 @@ use super::queue::{Caller, Job, Work};
 use super::scripts::no_such_script;
 use super::{Owner, access};
 use crate::context::Context;
-use crate::ledger::{Delta, Effect, Object, Start};
+use crate::ledger::{Delta, Effect, Object, Origin, Start};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
 use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
 use lanternfall_script::Invocation;
@@ -88,14 +88,22 @@ impl Owner {
         }
     }
 
-    /// Refuses a request that was taken but not done. Its key stays free, so that it can be sent again.
-    pub(super) fn refuse_for_load(&mut self, mut job: Job, why: &str, cx: &mut Context) {
-        cx.link.counters.overloaded += 1;
-        let error = Code::Overloaded.because(why);
-        for repeat in job.origin.key.take().map(|claim| self.keys.abandon(&claim)).unwrap_or_default() {
+    pub(super) fn refuse_for_load(&mut self, job: Job, why: &str, cx: &mut Context) {
+        self.turn_away(job.origin, Code::Overloaded.because(why), cx);
+    }
+
+    /// Refuses a request that was taken but not done.
+    pub(super) fn turn_away(&mut self, mut origin: Origin, error: Error, cx: &mut Context) {
+        self.free_key(&mut origin, &error, cx);
+        self.answer(origin, Err(error), Some(0), cx);
+    }
+
+    /// A request is about to be turned away. Its key stays free, so that it can be sent again.
+    pub(super) fn free_key(&mut self, origin: &mut Origin, error: &Error, cx: &mut Context) {
+        cx.link.counters.overloaded += u64::from(error.code == Code::Overloaded);
+        for repeat in origin.key.take().map(|claim| self.keys.abandon(&claim)).unwrap_or_default() {
             self.answer(repeat, Err(error.clone()), Some(0), cx);
         }
-        self.refuse(job, error, 0, cx);
     }
 
     /// Answers a request that did nothing, because of the state at revision `needs`.
@@ -106,12 +114,13 @@ impl Owner {
     /// Does a request, or returns the handler that will. Also returns the cost, if that is more than usual.
     #[inline]
     pub(super) fn execute(&mut self, job: Job, cx: &mut Context) -> (Option<Handler>, u64) {
+        let Some(job) = self.unless_overdue(job, cx) else { return (None, 0) };
         if self.sessions.accounts.is_full(&job.caller) {
             self.refuse_for_load(job, "this creator's clients have not heard their earlier answers", cx);
             return (None, 0);
         }
-        if let Some(line) = self.line_ahead_of(&job) {
-            self.park_request(&line, job, cx);
+        if let Some(line) = self.order.line_ahead_of(&job) {
+            self.join_line(&line, job, cx);
             return (None, 0);
         }
         if self.queues.is_parked(&job.object) && !matches!(job.op, Op::Event { .. }) {
@@ -261,7 +270,7 @@ impl Owner {
             self.refuse(job, no_such_script(&script.name), self.store.revision, cx);
             return None;
         }
-        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered } = job else {
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, .. } = job else {
             unreachable!()
         };
         let (from, depth, is_send) = match caller {
