@@ -214,7 +214,7 @@ fn check_updates<'a>(turn: &'a Turn, before: &State, known: &mut Map<&'a str, (i
     Ok(())
 }
 
-/// A handler that changes state before it waits goes before its client's later requests.
+/// A handler that changes state before it waits goes before its client's later events for the same avatar.
 fn check_place_in_line(history: &History, case: &Case, all: &[Case]) -> Verdict {
     let is_sure =
         case.lines.iter().take_while(|line| !line.is_wait() && !matches!(line, Line::Try(_))).any(Line::is_change);
@@ -224,7 +224,10 @@ fn check_place_in_line(history: &History, case: &Case, all: &[Case]) -> Verdict 
         is_plain.then_some((sending.client, place, case.booked().next()?.0.start))
     };
     let Some((client, sent, booked)) = sending(case).filter(|_| is_sure) else { return Ok(()) };
-    let overtakes = |other: &&Case| sending(other).is_some_and(|it| it.0 == client && it.1 > sent && it.2 < booked);
+    let overtakes = |other: &&Case| {
+        other.visit.buyer == case.visit.buyer
+            && sending(other).is_some_and(|it| it.0 == client && it.1 > sent && it.2 < booked)
+    };
     all.iter().find(overtakes).map_or(Ok(()), |other| Err(format!("its client's later step {} overtook it", other.tag)))
 }
 
