@@ -58,6 +58,17 @@ impl Target {
     pub const RESENT: u8 = 2;
     /// It met a missing link, and goes on in the other path's order so as not to come back there.
     pub const TURNED: u8 = 4;
+    /// This copy took neither of the channel's two paths.
+    pub const DETOUR: u8 = 8;
+    /// Its client has one way in, and that machine sends it on by both paths.
+    pub const FORKS: u8 = 16;
+    /// The top three bits say which of the receiver's copies have lately reached the sender.
+    pub const HEARD_SHIFT: u8 = 5;
+
+    /// Its path, or 2 for a detour.
+    pub fn copy(&self) -> usize {
+        if self.flags & Target::DETOUR != 0 { 2 } else { self.path() }
+    }
 
     /// 0 for rows first, 1 for columns first.
     pub fn order(&self) -> usize {

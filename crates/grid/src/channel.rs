@@ -1,12 +1,13 @@
 //! Both directions of one class of traffic between two stations: numbering, acknowledging and sending again.
 //!
-//! The sender keeps each bundle until it is acknowledged. When an acknowledgement is late it sends all of them again, on
-//! every path, and after that only the oldest, so that a dead peer costs little. In the end it gives them up. Every bundle
-//! says which is the oldest that its sender keeps, so the receiver notices that by itself, as it does a new epoch.
+//! The sender keeps each bundle until it is acknowledged. When an acknowledgement is late it sends the oldest few again, on
+//! every path. The answer says which paths work, and the rest of the *backlog* follows on one of them, in a window that
+//! grows as the peer keeps up. A backlog that has waited too long is given up. Every bundle says which is the oldest that
+//! its sender keeps, so the receiver notices that by itself, as it does a new epoch.
 
 use crate::bundle::Target;
 use crate::record::Record;
-use crate::{Class, StationId};
+use crate::{Class, StationId, is_client};
 use lanternfall_model::{MS, Micros, SECOND, wire};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -20,7 +21,26 @@ const EARLY_PLACES_KEPT: usize = 4;
 const PATIENCE_MIN: Micros = 100 * MS;
 /// How long a channel uses every path after trouble.
 const WIDE_TIME: Micros = 2 * SECOND;
-const GIVE_UP_AFTER: Micros = 5 * SECOND;
+/// It does so only with this much on its way, since the other paths are other machines' to use.
+const WIDE_BYTES: usize = 32 << 10;
+/// By then a machine's shards have other owners and its replicas are too old, so its backlog would only hold it up.
+const MACHINE_DEADLINE: Micros = SECOND;
+/// A reset costs a client its emits.
+const CLIENT_DEADLINE: Micros = 5 * SECOND;
+
+/// Which copies of a bundle are sent: a bit for each of the two paths, and one for a detour.
+#[derive(Clone, Copy)]
+pub enum Spread {
+    /// The direct link, or both paths if there is none; and a detour if only that works.
+    Usual {
+        heard: u8,
+    },
+    Everywhere,
+    /// One of those that the peer has heard.
+    Once {
+        heard: u8,
+    },
+}
 
 pub struct Sealed {
     pub payload: Arc<[u8]>,
@@ -40,6 +60,7 @@ pub struct Channel {
     pub is_dirty: bool,
     pub is_watched: bool,
     wide_until: Micros,
+    deadline: Micros,
 
     epoch: u32,
     open: Vec<u8>,
@@ -51,6 +72,11 @@ pub struct Channel {
     /// How many of `kept` are on their way, and their size.
     flying: usize,
     flying_bytes: usize,
+    /// From sending again until no bundle waits for the window, which meanwhile grows towards what the class allows.
+    has_backlog: bool,
+    window_bytes: usize,
+    /// Which copies the peer has lately had.
+    heard_by_peer: u8,
     /// When the oldest was first sent or an acknowledgement last came, and when it was last sent.
     stalled_since: Micros,
     waiting_since: Micros,
@@ -60,6 +86,8 @@ pub struct Channel {
 
     peer_epoch: u32,
     expected_seq: u32,
+    /// When each of the peer's copies last came.
+    copies_heard_at: [Micros; 3],
     /// Bundles that overtook others, from `expected_seq` on.
     early: VecDeque<Option<(Micros, Box<[u8]>)>>,
     early_bytes: usize,
@@ -79,7 +107,7 @@ pub enum Check {
 }
 
 impl Channel {
-    pub fn new(peer: StationId, class: Class, epoch: u32, now: Micros) -> Channel {
+    pub fn new(me: StationId, peer: StationId, class: Class, epoch: u32, now: Micros) -> Channel {
         Channel {
             peer,
             class,
@@ -88,6 +116,7 @@ impl Channel {
             is_dirty: false,
             is_watched: false,
             wide_until: 0,
+            deadline: if is_client(me) || is_client(peer) { CLIENT_DEADLINE } else { MACHINE_DEADLINE },
             epoch,
             open: Vec::new(),
             open_stamp: 0,
@@ -96,12 +125,16 @@ impl Channel {
             first_seq: 0,
             flying: 0,
             flying_bytes: 0,
+            has_backlog: false,
+            window_bytes: WINDOW_BYTES[class as usize],
+            heard_by_peer: 0,
             stalled_since: 0,
             waiting_since: 0,
             timeouts: 0,
             round_trip: None,
             peer_epoch: 0,
             expected_seq: 0,
+            copies_heard_at: [0; 3],
             early: VecDeque::new(),
             early_bytes: 0,
             owes_ack: false,
@@ -132,6 +165,10 @@ impl Channel {
 
     pub fn is_wide(&self, now: Micros) -> bool {
         now < self.wide_until
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.timeouts > 0
     }
 
     #[inline]
@@ -168,9 +205,11 @@ impl Channel {
 
     fn target(&mut self, offset: usize, flags: u8) -> Target {
         (self.owes_ack, self.is_ack_due) = (false, false);
+        let is_lately = |at: Micros| u8::from(at > 0 && at + PATIENCE_MIN / 2 >= self.heard_at);
+        let heard = self.copies_heard_at.iter().rfold(0, |heard, at| heard << 1 | is_lately(*at));
         Target {
             station: self.peer.into(),
-            flags,
+            flags: flags | heard << Target::HEARD_SHIFT,
             kept: (offset as u16).into(),
             epoch: self.epoch.into(),
             seq: self.first_seq.wrapping_add(offset as u32).into(),
@@ -182,7 +221,18 @@ impl Channel {
 
     pub fn has_more_to_send(&self) -> bool {
         let window = if self.timeouts > 1 { 1 } else { WINDOW_BUNDLES };
-        self.flying < self.kept.len().min(window) && self.flying_bytes < WINDOW_BYTES[self.class as usize]
+        self.flying < self.kept.len().min(window) && self.flying_bytes < self.window_bytes
+    }
+
+    /// For the next bundle.
+    pub fn spread(&self, now: Micros) -> Spread {
+        let has_payload = self.has_more_to_send() && !self.kept[self.flying].payload.is_empty();
+        let is_cheap = !has_payload || self.kept_bytes.min(self.window_bytes) <= WIDE_BYTES;
+        match (self.is_wide(now) && is_cheap, self.has_backlog && !is_cheap) {
+            (true, _) => Spread::Everywhere,
+            (_, true) => Spread::Once { heard: self.heard_by_peer },
+            _ => Spread::Usual { heard: self.heard_by_peer },
+        }
     }
 
     /// The next bundle to send. One with no payload is an acknowledgement.
@@ -206,11 +256,13 @@ impl Channel {
 
     /// Takes a bundle's head. Says whether frames have been lost, in either direction.
     pub fn handle_target(&mut self, now: Micros, target: &Target) -> bool {
-        self.heard_at = now;
+        (self.heard_at, self.copies_heard_at[target.copy()]) = (now, now);
         if target.flags & Target::RESENT != 0 {
             self.widen(now);
+            self.is_ack_due = true;
         }
         if target.ack_epoch == self.epoch {
+            self.heard_by_peer = target.flags >> Target::HEARD_SHIFT;
             self.handle_ack(now, target.ack.get());
         }
         let oldest = target.seq.get().wrapping_sub(target.kept.get().into());
@@ -236,11 +288,15 @@ impl Channel {
         }
         for sealed in self.kept.drain(..count) {
             self.kept_bytes -= sealed.payload.len();
+            self.window_bytes += sealed.payload.len();
             if self.flying > 0 {
                 self.flying -= 1;
                 self.flying_bytes -= sealed.payload.len();
             }
         }
+        let most = WINDOW_BYTES[self.class as usize];
+        self.has_backlog &= self.flying < self.kept.len();
+        self.window_bytes = if self.has_backlog { self.window_bytes.min(most) } else { most };
         (self.first_seq, self.timeouts, self.stalled_since, self.waiting_since) = (ack, 0, now, now);
     }
 
@@ -289,7 +345,7 @@ impl Channel {
     pub fn check(&mut self, now: Micros) -> Check {
         self.is_ack_due |= self.owes_ack;
         if self.flying > 0 {
-            if now >= self.stalled_since + GIVE_UP_AFTER && self.timeouts > 1 {
+            if now >= self.stalled_since + self.deadline && self.timeouts > 1 {
                 return Check::GiveUp;
             }
             if now >= self.waiting_since + self.patience() {
@@ -307,12 +363,16 @@ impl Channel {
 
     pub fn send_again(&mut self, now: Micros) {
         (self.flying, self.flying_bytes) = (0, 0);
+        if !self.kept.is_empty() {
+            (self.has_backlog, self.window_bytes) = (true, WIDE_BYTES);
+        }
         self.widen(now);
     }
 
     /// Drops all that has not been acknowledged. Says whether that was any frame.
     pub fn give_up(&mut self) -> bool {
         self.seal();
+        self.open = Vec::new();
         self.first_seq = self.first_seq.wrapping_add(self.kept.len() as u32);
         (self.kept, self.flying, self.flying_bytes) = (VecDeque::new(), 0, 0);
         std::mem::take(&mut self.kept_bytes) > 0

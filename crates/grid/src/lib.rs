@@ -8,12 +8,12 @@
 //! - A **channel** joins any two stations, once for each [`Class`]. It seals what gathered since the last packet into a
 //!   numbered *bundle*, and keeps it until it is acknowledged. Machines on the way forward bundles unread, and may drop
 //!   them. So all recovery is between a channel's two stations. With no direct link, each bundle takes two paths that
-//!   share no machine, and the first copy counts; after a timeout it takes a detour too.
+//!   share no machine, and the first copy counts. After a timeout a little takes a detour too, and the rest one path.
 //! - A bundle holds **records**: the frames of nodes and clients, and notices about them.
 //!
 //! **The contract.** Within a class, one end's frames to another arrive in order, or both ends are told of a reset, the
 //! receiver before any frame that follows the gap. Frames from before a reset may still come after it, even twice. A
-//! paused or unreachable end causes a reset only after seconds, so each end also watches for silence by itself. What a
+//! paused or unreachable end causes a reset only after a second or more, so each end also watches for silence by itself. What a
 //! switch loses by restarting is told at the next contact with it, and not to a receiver that has had nothing from it.
 //!
 //! A driver reads its input, then the clock, hands both over, and calls `step`. A machine's nodes use its switch's clock.
@@ -27,6 +27,7 @@ mod ports;
 mod queue;
 mod record;
 mod router;
+mod slow_ways;
 mod station;
 mod switch;
 mod topology;

@@ -27,12 +27,19 @@ pub struct Link {
     answer_at: Micros,
     /// Since when bundles have gone with nothing heard.
     unanswered_since: Option<Micros>,
+    /// The size of the last packet, if the socket has yet to take it all.
+    blocked_bytes: usize,
+    last_packet_bytes: usize,
+    /// The sum and the number of the round trips that have not been taken.
+    round_trips: (Micros, u64),
 }
 
 /// Turns the stamps in one packet into times that are no later, on this station's clock.
 pub struct Conversion {
     sent: Micros,
     sent_here: Micros,
+    /// How long the packet and the one that it echoes were on their way, waits in sockets included.
+    pub age: Micros,
 }
 
 impl Conversion {
@@ -56,11 +63,19 @@ impl Link {
             last_heard: None,
             answer_at: 0,
             unanswered_since: None,
+            blocked_bytes: 0,
+            last_packet_bytes: 0,
+            round_trips: (0, 0),
         }
     }
 
     pub fn queued_bytes(&self) -> usize {
         self.queues.iter().map(Queue::len).sum()
+    }
+
+    /// Whether its socket is full, and all that waits for it here and in the driver.
+    pub fn burden(&self) -> (bool, usize) {
+        (self.blocked_bytes > 0, self.blocked_bytes + self.queued_bytes())
     }
 
     pub fn class_bytes(&self, class: Class) -> usize {
@@ -79,7 +94,16 @@ impl Link {
             self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
         }
         let sent_here = if echo == 0 { 0 } else { echo.saturating_add(echo_age - echo_age.div_ceil(DRIFT)) };
-        Conversion { sent, sent_here: sent_here.min(now) }
+        let sent_before = if echo == 0 { now } else { echo.saturating_add(echo_age).saturating_add(echo_age / DRIFT) };
+        let age = now.saturating_sub(sent_before);
+        self.round_trips = (self.round_trips.0 + age, self.round_trips.1 + 1);
+        Conversion { sent, sent_here: sent_here.min(now), age }
+    }
+
+    /// The mean since the last call. If nothing has come, it is how long an answer has been awaited.
+    pub fn take_round_trip(&mut self, now: Micros) -> Option<Micros> {
+        let (sum, count) = std::mem::take(&mut self.round_trips);
+        sum.checked_div(count).or_else(|| Some((now - self.unanswered_since?).saturating_sub(ANSWER_DELAY)))
     }
 
     /// Returns how many bytes left the queues.
@@ -88,7 +112,7 @@ impl Link {
         let head = PacketHead { sent: now.into(), echo: echo.into(), echo_age: (now - heard_at).into() };
         packet.extend_from_slice(head.as_bytes());
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
-        self.answer_at = Micros::MAX;
+        (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         if taken > 0 {
             self.unanswered_since.get_or_insert(now);
         }
@@ -97,6 +121,7 @@ impl Link {
 
     /// Its socket is full, so the peer has bundles to answer.
     pub fn note_blocked(&mut self, now: Micros) {
+        self.blocked_bytes = self.last_packet_bytes;
         self.unanswered_since.get_or_insert(now);
     }
 

@@ -5,9 +5,9 @@ use crate::link::Link;
 use crate::pacer::Pacer;
 use crate::topology::Neighbours;
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires, is_client};
-use lanternfall_model::{MS, Map, Micros, SECOND};
+use lanternfall_model::{Incidents, MS, Map, Micros, SECOND};
 use slab::Slab;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 const REDIAL_AFTER: Micros = 100 * MS;
 /// Of two machines that want a link, the one with the higher id waits this long for the other to dial.
@@ -19,6 +19,8 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// Once all links together queue this much, each may queue far less.
 const CROWDED_BYTES: usize = 256 << 20;
 const CROWDED_QUEUE_BYTES: usize = 256 << 10;
+/// Past this much for one group of clients, the links that are furthest behind are closed.
+const CLIENTS_QUEUE_BYTES: usize = 40 << 20;
 
 /// Links that share a budget of packets, so that no number of clients can slow the machines.
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +55,7 @@ pub struct Router {
     packet: Vec<u8>,
     pub random: fastrand::Rng,
     pub counters: Counters,
+    pub incidents: Incidents,
 }
 
 impl Router {
@@ -77,7 +80,23 @@ impl Router {
             packet: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
             counters: Counters::default(),
+            incidents: Incidents::default(),
         }
+    }
+
+    /// For the operator's log, which only a switch has.
+    pub fn tell(&mut self, now: Micros, kind: &'static str, peer: StationId, cause: fmt::Arguments) {
+        if !is_client(self.me) {
+            self.incidents.note(now, kind, || match self.neighbours.addresses.get(&peer) {
+                Some(address) => format!("machine {address}: {cause}"),
+                None => format!("{} {peer:016x}: {cause}", if is_client(peer) { "client" } else { "machine" }),
+            });
+        }
+    }
+
+    /// Whether a packet has waited so long that its bundles have since been sent another way, or given up.
+    pub fn is_stale(&self, age: Micros) -> bool {
+        age > self.link_silence
     }
 
     pub fn set_neighbours(&mut self, now: Micros, neighbours: Neighbours) {
@@ -104,7 +123,7 @@ impl Router {
     /// A newer link to the same peer wins, since the older may be one that only this side believes in.
     pub fn link_opened(&mut self, now: Micros, id: LinkId, peer: StationId, opening: Opening) {
         if let Some(older) = self.link_to(peer) {
-            self.close(now, older);
+            self.close(now, older, "a newer link has replaced it");
         }
         let link = self.links.insert(Link::new(id, peer, opening));
         self.by_id.insert(id, link);
@@ -145,14 +164,25 @@ impl Router {
         }
     }
 
-    fn close(&mut self, now: Micros, link: usize) {
-        let id = self.links[link].id;
+    fn close(&mut self, now: Micros, link: usize, cause: &str) {
+        let Link { id, peer, .. } = self.links[link];
+        let kind = if is_client(peer) { "closed a client's link" } else { "closed a link" };
+        self.tell(now, kind, peer, format_args!("{cause}"));
         self.link_closed(now, id);
         self.closed.push(id);
     }
 
     pub fn link(&mut self, id: LinkId) -> Option<&mut Link> {
         self.by_id.get(&id).map(|link| &mut self.links[*link])
+    }
+
+    /// With no link, it has no end.
+    pub fn take_round_trip(&mut self, now: Micros, peer: StationId) -> Option<Micros> {
+        self.link_to(peer).map_or(Some(Micros::MAX), |link| self.links[link].take_round_trip(now))
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
     }
 
     pub fn link_count(&self) -> usize {
@@ -188,11 +218,14 @@ impl Router {
         };
         let direct = |link| (link, 0);
         let found = self.standing_link_to(machine).map(direct).or_else(by_grid);
-        found.or_else(|| self.link_to(machine).map(direct)).or_else(|| self.any_link())
+        found.or_else(|| self.link_to(machine).map(direct)).or_else(|| self.any_link([None; 2]))
     }
 
-    pub fn any_link(&mut self) -> Option<(usize, u8)> {
-        Some((*self.random.choice(&self.machine_links)?, if self.random.bool() { Target::TURNED } else { 0 }))
+    /// One that is not `taken`, if there is any.
+    pub fn any_link(&mut self, taken: [Option<usize>; 2]) -> Option<(usize, u8)> {
+        let (before, after) = self.machine_links.split_at(self.random.usize(..self.machine_links.len().max(1)));
+        let link = after.iter().chain(before).find(|link| !taken.contains(&Some(**link))).or(after.first())?;
+        Some((*link, if self.random.bool() { Target::TURNED } else { 0 }))
     }
 
     /// Passes a bundle on towards those of its targets that are not this station.
@@ -212,6 +245,12 @@ impl Router {
             let targets: Vec<_> = branch.iter().map(|(_, target)| *target).collect();
             self.push(branch[0].0, head, &targets, bundle.payload);
         }
+    }
+
+    /// Passes on the bundle of a client that has no other way in, by both paths unless there is a direct link.
+    pub fn fork(&mut self, bundle: &Bundle, target: &Target) {
+        let paths = if self.standing_link_to(target.station.get()).is_some() { 1 } else { 2 };
+        (0..paths).for_each(|path| self.forward(&Bundle { targets: &[Target { path, ..*target }], ..*bundle }));
     }
 
     #[inline]
@@ -272,8 +311,10 @@ impl Router {
             let link = &self.links[key];
             let is_unwanted = link.opening == Opening::Dialled && !self.neighbours.wanted.contains_key(&link.peer);
             let (dead_at, answer_at) = (link.dead_at(self.link_silence), link.answer_at());
-            if now >= dead_at || (is_tidying && is_unwanted) {
-                self.close(now, key);
+            if now >= dead_at {
+                self.close(now, key, "it has stopped answering");
+            } else if is_tidying && is_unwanted {
+                self.close(now, key, "the map no longer calls for it");
             } else if now >= answer_at {
                 self.list(key);
                 next = next.min(dead_at);
@@ -327,5 +368,32 @@ impl Router {
             self.counters.packets_sent += packets;
             self.counters.bytes_sent += bytes as u64;
         }
+        if group != Group::Machines {
+            self.shed_clients(now, group);
+            self.closed.drain(..).for_each(|link| wires.close(link));
+        }
     }
+
+    /// After a round, only links that are behind are still listed.
+    fn shed_clients(&mut self, now: Micros, group: Group) {
+        let burdens = self.listed[group as usize].iter().map(|key| (self.links[*key].burden(), *key));
+        for key in heaviest(burdens, CLIENTS_QUEUE_BYTES) {
+            self.close(now, key, "too much waits for clients, and this one is furthest behind");
+        }
+    }
+}
+
+/// Takes whether each is stalled, its bytes and its key. Gives those that must go for the rest to fit: stalled ones
+/// first, and larger ones first.
+pub fn heaviest(burdens: impl Iterator<Item = ((bool, usize), usize)> + Clone, bytes_max: usize) -> Vec<usize> {
+    let mut total: usize = burdens.clone().map(|((_, bytes), _)| bytes).sum();
+    let mut ranked: Vec<_> =
+        if total > bytes_max { burdens.filter(|((_, bytes), _)| *bytes > 0).collect() } else { Vec::new() };
+    ranked.sort_unstable();
+    let excess = ranked.into_iter().rev().take_while(|((_, bytes), _)| {
+        let is_over = total > bytes_max;
+        total -= bytes;
+        is_over
+    });
+    excess.map(|(_, key)| key).collect()
 }

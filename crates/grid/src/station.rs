@@ -1,19 +1,21 @@
 //! What a switch and a client have in common: channels to other stations, carried by a router's links.
 
 use crate::bundle::{Bundle, HOPS_MAX, Head, Target, take_bundle, take_packet_head};
-use crate::channel::{Channel, Check};
+use crate::channel::{Channel, Check, Spread};
 use crate::record::Record;
-use crate::router::{Group, Router};
+use crate::router::{Group, Router, heaviest};
 use crate::{Class, LinkId, Settings, StationId, Wires, is_client};
 use lanternfall_model::{Code, Error, MS, Map, Micros};
 use slab::Slab;
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 /// This is also how long an acknowledgement waits for a bundle to ride on.
 const CHECK_INTERVAL: Micros = 20 * MS;
-/// A channel gives up once it keeps this much, and so does the largest once all together keep the second.
+/// A channel gives up once it keeps this much.
 const KEPT_BYTES_MAX: usize = 64 << 20;
-const ALL_KEPT_BYTES_MAX: usize = 512 << 20;
+/// So do those that are furthest behind, once all channels to machines, or all to clients, keep this much.
+const MACHINES_KEPT_BYTES_MAX: usize = 512 << 20;
+const CLIENTS_KEPT_BYTES_MAX: usize = 80 << 20;
 const ALL_EARLY_BYTES_MAX: usize = 128 << 20;
 /// Past this many channels, further clients are ignored.
 const CHANNELS_MAX: usize = 100_000;
@@ -32,6 +34,9 @@ struct Start {
     flags: u8,
     way: StationId,
 }
+
+/// For the first path, the second, and a detour.
+type Starts = [Option<Start>; 3];
 
 /// One copy of a payload that several channels share.
 struct SharedCopy {
@@ -82,7 +87,7 @@ impl Station {
         let make = || {
             // A channel to a client can be forgotten and made again within one run.
             let epoch = if is_client(peer) { self.router.random.u32(1..) } else { self.epoch };
-            self.channels.insert(Channel::new(peer, class, epoch, now))
+            self.channels.insert(Channel::new(self.me, peer, class, epoch, now))
         };
         *self.keys.entry((peer, class)).or_insert_with(make)
     }
@@ -139,6 +144,7 @@ impl Station {
         let conversion = link.handle_packet(now, take_packet_head(&mut packet)?, !packet.is_empty());
         let (sender, answer_at) = (link.peer, link.answer_at());
         self.router.check_by(answer_at);
+        let is_stale = self.router.is_stale(conversion.age);
         while !packet.is_empty() {
             let mut bundle = take_bundle(&mut packet)?;
             if is_client(sender) && !self.is_clients_own(sender, &bundle) {
@@ -151,7 +157,13 @@ impl Station {
                 // It would wander until its hops ran out.
                 [target] if is_client(sender) && !self.router.knows(target.station.get()) => {}
                 targets => {
-                    self.router.forward(&bundle);
+                    match targets {
+                        _ if is_stale => self.router.counters.bundles_dropped += 1,
+                        [target] if is_client(sender) && target.flags & Target::FORKS != 0 => {
+                            self.router.fork(&bundle, target)
+                        }
+                        _ => self.router.forward(&bundle),
+                    }
                     if let Some(target) = targets.iter().find(|target| target.station == self.me) {
                         self.receive(now, &bundle, target, inbox);
                     }
@@ -172,16 +184,20 @@ impl Station {
             return;
         }
         let key = self.key(now, peer, class);
-        if self.channels[key].peer_epoch() != Some(target.epoch.get()) {
+        let is_same_life = self.channels[key].peer_epoch() == Some(target.epoch.get());
+        if !is_same_life {
             self.stir_outdated(peer, class, target.epoch.get());
         }
         let channel = &mut self.channels[key];
         self.early_bytes -= channel.early_bytes();
-        if is_client(peer) {
-            channel.ways[target.path()] = Some(target.way.get());
+        match is_client(peer) {
+            true if target.flags & Target::FORKS != 0 => channel.ways = [Some(target.way.get()); 2],
+            true => channel.ways[target.path()] = Some(target.way.get()),
+            false => {}
         }
         if channel.handle_target(now, target) {
-            self.router.counters.resets += 1;
+            let cause = if is_same_life { "it has given up what it sent" } else { "it has started afresh" };
+            note_reset(&mut self.router, now, channel, format_args!("{cause}"));
             inbox.handle_reset(peer, class);
         }
         let is_numbered = target.flags & Target::NUMBERED != 0;
@@ -214,9 +230,9 @@ impl Station {
         Class::ALL.map(|class| self.keys.get(&(peer, class)).copied()).into_iter().flatten()
     }
 
-    fn starts(&mut self, now: Micros, key: usize) -> [Option<Start>; 3] {
+    fn starts(&mut self, key: usize, is_wide: bool) -> Starts {
         let (me, router, channel) = (self.me, &mut self.router, &self.channels[key]);
-        let (peer, is_wide) = (channel.peer, channel.is_wide(now));
+        let peer = channel.peer;
         let ways =
             if is_client(me) { router.first_hops(peer).map_or([None; 2], |it| it.map(Some)) } else { channel.ways };
         let has_client = is_client(me) || is_client(peer);
@@ -230,7 +246,9 @@ impl Station {
         let [first, second] = [0, 1].map(|path| {
             let (link, flags) = match ways[path] {
                 _ if !has_client => router.link_towards(peer, path)?,
-                Some(way) if is_client(me) => (router.link_to(way)?, 0),
+                Some(way) if is_client(me) => {
+                    (router.link_to(way)?, if ways[0] == ways[1] { Target::FORKS } else { 0 })
+                }
                 Some(way) if way == me => (router.link_to(peer)?, 0),
                 way => router.link_towards(way?, path)?,
             };
@@ -239,25 +257,31 @@ impl Station {
         let is_distinct = first.map(|it| (it.link, it.way)) != second.map(|it| (it.link, it.way));
         let detour = match is_wide {
             true if has_client => direct.filter(|_| ![first, second].contains(&direct)),
-            true => router.any_link().map(|(link, flags)| Start { link, path: 0, flags, way: 0 }),
+            true => {
+                let taken = [first, second].map(|start| start.map(|it| it.link));
+                router.any_link(taken).map(|(link, flags)| Start { link, path: 0, flags, way: 0 })
+            }
             false => None,
         };
-        [first, second.filter(|_| is_distinct), detour]
+        [first, second.filter(|_| is_distinct), detour.map(|it| Start { flags: it.flags | Target::DETOUR, ..it })]
     }
 
     fn send_from(&mut self, now: Micros, key: usize, inbox: &mut impl Inbox) {
         if self.channels[key].kept_bytes() > KEPT_BYTES_MAX {
-            self.give_up(key, inbox);
+            self.give_up(now, key, "it takes frames more slowly than they come", inbox);
         }
-        let starts = self.starts(now, key);
+        self.channels[key].seal();
+        let usual = self.starts(key, false);
+        let all = if self.channels[key].is_wide(now) { self.starts(key, true) } else { usual };
         let channel = &mut self.channels[key];
         channel.is_dirty = false;
-        channel.seal();
         let (from, class) = (self.me.into(), channel.class as u8);
-        while let Some((target, sealed)) = channel.poll_bundle(now) {
+        while let spread = channel.spread(now)
+            && let Some((target, sealed)) = channel.poll_bundle(now)
+        {
             let stamp = sealed.map_or(0, |sealed| sealed.stamp).into();
             let head = Head { payload_bytes: 0.into(), targets: 0.into(), class, hops_left: HOPS_MAX, from, stamp };
-            for Start { link, path, flags, way } in starts.into_iter().flatten() {
+            for Start { link, path, flags, way } in choose(spread, usual, all).into_iter().flatten() {
                 let target = Target { path, flags: target.flags | flags, way: way.into(), ..target };
                 self.router.counters.bundles_sent += 1;
                 match sealed {
@@ -289,10 +313,11 @@ impl Station {
         self.shared.clear();
     }
 
-    fn give_up(&mut self, key: usize, inbox: &mut impl Inbox) {
+    fn give_up(&mut self, now: Micros, key: usize, cause: &str, inbox: &mut impl Inbox) {
         let channel = &mut self.channels[key];
+        let bytes = channel.kept_bytes();
         if channel.give_up() {
-            self.router.counters.resets += 1;
+            note_reset(&mut self.router, now, channel, format_args!("{cause}, so {bytes} bytes for it were dropped"));
             inbox.handle_reset(channel.peer, channel.class);
         }
         // The peer learns of the loss from any later bundle, so there must be one, unless it has left for good.
@@ -304,11 +329,16 @@ impl Station {
     fn check_channels(&mut self, now: Micros, inbox: &mut impl Inbox) {
         self.next_check = now + CHECK_INTERVAL;
         let mut watched = std::mem::take(&mut self.watched);
-        let kept_bytes = |key: &usize| self.channels[*key].kept_bytes();
-        let is_crowded = watched.iter().map(kept_bytes).sum::<usize>() > ALL_KEPT_BYTES_MAX;
-        let largest = if is_crowded { watched.iter().copied().max_by_key(kept_bytes) } else { None };
+        for (of_clients, bytes_max) in [(false, MACHINES_KEPT_BYTES_MAX), (true, CLIENTS_KEPT_BYTES_MAX)] {
+            let channels = watched.iter().map(|key| (&self.channels[*key], *key));
+            let burdens = channels.filter(|(channel, _)| is_client(channel.peer) == of_clients);
+            for key in heaviest(burdens.map(|(it, key)| ((it.is_stalled(), it.kept_bytes()), key)), bytes_max) {
+                self.give_up(now, key, "too much is unacknowledged here, and it is furthest behind", inbox);
+                self.mark_dirty(key);
+            }
+        }
         watched.retain(|&key| {
-            match if largest == Some(key) { Check::GiveUp } else { self.channels[key].check(now) } {
+            match self.channels[key].check(now) {
                 Check::Idle => self.channels[key].is_watched = false,
                 Check::Waiting => {}
                 Check::Send => self.mark_dirty(key),
@@ -317,7 +347,7 @@ impl Station {
                     self.mark_dirty(key);
                 }
                 Check::GiveUp => {
-                    self.give_up(key, inbox);
+                    self.give_up(now, key, "it has stopped acknowledging", inbox);
                     self.mark_dirty(key);
                 }
             }
@@ -358,4 +388,22 @@ impl Station {
         let check = if self.watched.is_empty() { Micros::MAX } else { self.next_check };
         rounds.fold(check.min(self.router.next_check()), Micros::min)
     }
+}
+
+/// `all` has a detour, or a client's second way, where `usual` has not.
+fn choose(spread: Spread, usual: Starts, all: Starts) -> Starts {
+    let first_heard = |heard: u8| (0..3).filter(|copy| heard >> copy & 1 == 1).find_map(|copy| all[copy]);
+    let is_unusual = |start: &Start| usual.iter().flatten().all(|it| it.link != start.link);
+    match spread {
+        Spread::Everywhere => all,
+        Spread::Usual { .. } if all == usual => usual,
+        Spread::Usual { heard } => [usual[0], usual[1], first_heard(heard).filter(is_unusual)],
+        Spread::Once { heard } => first_heard(heard).map_or(usual, |start| [Some(start), None, None]),
+    }
+}
+
+fn note_reset(router: &mut Router, now: Micros, channel: &Channel, cause: fmt::Arguments) {
+    router.counters.resets += 1;
+    let kind = if is_client(channel.peer) { "reset a client" } else { "reset" };
+    router.tell(now, kind, channel.peer, format_args!("{:?}: {cause}", channel.class));
 }

@@ -51,6 +51,16 @@ impl Switch {
         self.station.router.counters
     }
 
+    /// The next line for the operator's log.
+    pub fn poll_incident(&mut self, now: Micros) -> Option<String> {
+        self.station.router.incidents.poll(now)
+    }
+
+    /// What waits for other stations' acknowledgements, or for room on a link.
+    pub fn held_bytes(&self) -> usize {
+        self.station.channels().map(|channel| channel.kept_bytes()).sum::<usize>() + self.station.router.queued_bytes()
+    }
+
     pub fn link_count(&self) -> usize {
         self.station.router.link_count()
     }

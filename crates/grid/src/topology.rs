@@ -42,6 +42,8 @@ pub struct Neighbours {
     pub wanted: BTreeMap<StationId, String>,
     /// For each machine of the cluster, the first hop on each path to it.
     pub first_hops: Map<StationId, [StationId; 2]>,
+    /// Every machine's, for the log.
+    pub addresses: Map<StationId, String>,
 }
 
 impl Neighbours {
@@ -114,7 +116,8 @@ impl Topology {
         let linked = first_hops.values().flatten().copied().chain(partners).chain(callers).filter(|id| *id != me);
         let linked: Set<_> = linked.collect();
         let wanted = linked.into_iter().filter_map(|id| Some((id, self.machine(id)?.address.clone()))).collect();
-        Neighbours { wanted, first_hops }
+        let addresses = self.machines.iter().map(|machine| (machine.id, machine.address.clone())).collect();
+        Neighbours { wanted, first_hops, addresses }
     }
 }
 

@@ -4,6 +4,7 @@ use crate::port::read_all;
 use crate::ports::credit_for;
 use crate::record::{CREDIT_BYTES, Record};
 use crate::router::Group;
+use crate::slow_ways::SlowWays;
 use crate::station::{Inbox, Station};
 use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
@@ -49,6 +50,7 @@ pub struct Uplink {
     homes: Map<NodeId, StationId>,
     /// The machine on each path.
     ways: [StationId; 2],
+    slow_ways: SlowWays,
     is_pinned: bool,
     /// A pinned client's machine, which it keeps even if that is drained.
     pinned_address: Option<String>,
@@ -57,7 +59,7 @@ pub struct Uplink {
 }
 
 impl Uplink {
-    /// `id` comes from the machine `first`, whose link the driver reports next. A pinned client uses no other machine.
+    /// `id` comes from the machine `first`, whose link the driver reports next. A pinned client links to no other machine.
     /// Each node is handed `credentials` before this client's frames. `seed` must differ at every start.
     pub fn new(
         id: StationId,
@@ -73,6 +75,7 @@ impl Uplink {
             topology: Topology::of(&ShardMap::default()),
             homes: Map::default(),
             ways: [first; 2],
+            slow_ways: SlowWays::default(),
             is_pinned,
             pinned_address: None,
             talks: Talks::default(),
@@ -110,11 +113,23 @@ impl Uplink {
         let random = &mut self.station.router.random;
         let fitness = |machine: &&Machine| {
             let is_apart = [machine.place[0] != other[0], machine.place[1..] != other[1..]];
-            (!self.ways.contains(&machine.id), is_apart.into_iter().filter(|it| *it).count(), random.u32(..))
+            let is_fresh = [!self.ways.contains(&machine.id), !self.slow_ways.is_shunned(machine.id)];
+            (is_fresh, is_apart.into_iter().filter(|it| *it).count(), random.u32(..))
         };
         if let Some(machine) = self.topology.machines.iter().max_by_key(fitness).filter(|_| !self.is_pinned) {
             self.ways[path] = machine.id;
             self.next_heartbeat = now;
+        }
+    }
+
+    /// It looks only in steps that are taken anyway, so an idle client stays idle.
+    fn leave_slow_way(&mut self, now: Micros) {
+        if self.slow_ways.is_time_to_look(now) && !self.is_pinned && self.topology.machines.len() > 2 {
+            let round_trips = self.ways.map(|way| self.station.router.take_round_trip(now, way));
+            if let Some(path) = self.slow_ways.look(now, self.ways, round_trips) {
+                self.replace_way(now, path);
+                self.set_neighbours(now);
+            }
         }
     }
 
@@ -128,6 +143,7 @@ impl Uplink {
         let neighbours = Neighbours {
             wanted,
             first_hops: self.topology.machines.iter().map(|machine| (machine.id, self.ways)).collect(),
+            addresses: Map::default(),
         };
         self.station.router.set_neighbours(now, neighbours);
     }
@@ -227,6 +243,7 @@ impl Uplink {
         while let Some(node) = self.talks.credited.pop() {
             self.send_waiting(now, node);
         }
+        self.leave_slow_way(now);
         // It goes on both paths, so each machine also learns the ways back.
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + CLIENT_SILENCE_MAX / 3;

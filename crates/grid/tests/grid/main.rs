@@ -1,5 +1,6 @@
 //! Switches and uplinks on simulated wires, with ends that number their frames and check the contract on each.
 
 mod ends;
+mod local_failure;
 mod net;
 mod stories;

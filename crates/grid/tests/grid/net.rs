@@ -23,6 +23,10 @@ pub struct Host {
     clock_rate: u64,
     clock_start: Micros,
     pub is_paused: bool,
+    /// Whether the sockets to it take nothing more.
+    pub is_full: bool,
+    /// How long packets wait for it.
+    pub lag: Micros,
     inbox: VecDeque<(Micros, LinkId, Vec<u8>)>,
     /// Packets that wait behind a cut.
     stalled: Vec<(LinkId, Vec<u8>)>,
@@ -35,6 +39,7 @@ struct Output {
     packets: Vec<(LinkId, Vec<u8>)>,
     batches: Vec<(NodeId, Vec<u8>)>,
     paused_nodes: BTreeSet<NodeId>,
+    full_links: Vec<LinkId>,
 }
 
 impl Wires for Output {
@@ -46,8 +51,8 @@ impl Wires for Output {
         self.closed.push(link);
     }
 
-    fn has_room(&self, _: LinkId) -> bool {
-        true
+    fn has_room(&self, link: LinkId) -> bool {
+        !self.full_links.contains(&link)
     }
 
     fn send(&mut self, link: LinkId, packet: &[u8]) {
@@ -130,7 +135,8 @@ impl Net {
             let id = if host < machines { machine_id(&address(host)) } else { client_id(host as u64) };
             let (clock_rate, clock_start) = (net.random.u64(990..=1010), net.random.u64(1..100 * SECOND));
             let (logic, inbox, stalled) = (net.start(host, clock_start), VecDeque::new(), Vec::new());
-            net.hosts.push(Host { logic, id, clock_rate, clock_start, is_paused: false, inbox, stalled });
+            let (is_paused, is_full, lag) = Default::default();
+            net.hosts.push(Host { logic, id, clock_rate, clock_start, is_paused, is_full, lag, inbox, stalled });
         }
         net.run(400 * MS, |_| {});
         net.ends.resets = 0;
@@ -148,6 +154,15 @@ impl Net {
         let mut uplink = Uplink::new(id, first, false, vec![host as u8], self.random.u64(..), self.settings);
         uplink.set_map(now, &self.map);
         Logic::Uplink(Box::new(uplink))
+    }
+
+    /// Makes a client that has sent nothing yet link to this machine alone, as an HTTP gateway does.
+    pub fn pin(&mut self, client: usize, machine: usize) {
+        self.break_links_of(client);
+        let (id, way) = (self.hosts[client].id, self.hosts[machine].id);
+        let mut uplink = Uplink::new(id, way, true, vec![client as u8], self.random.u64(..), self.settings);
+        uplink.set_map(self.clock_at(client, self.now), &self.map);
+        self.hosts[client].logic = Logic::Uplink(Box::new(uplink));
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -174,9 +189,13 @@ impl Net {
         self.hosts.iter().position(|host| host.id == id).unwrap()
     }
 
-    pub fn restart(&mut self, machine: usize) {
-        let links = self.links.iter().filter(|(_, (a, b))| *a == machine || *b == machine);
+    fn break_links_of(&mut self, host: usize) {
+        let links = self.links.iter().filter(|(_, (a, b))| *a == host || *b == host);
         links.map(|(link, _)| *link).collect::<Vec<_>>().into_iter().for_each(|link| self.break_link(link));
+    }
+
+    pub fn restart(&mut self, machine: usize) {
+        self.break_links_of(machine);
         self.dials.retain(|(_, from, _)| *from != machine);
         self.nodes()
             .filter(|it| machine_of(*it) == machine)
@@ -274,13 +293,15 @@ impl Net {
 
     fn step(&mut self, index: usize) {
         let (now, true_now) = (self.clock_at(index, self.now), self.now);
+        let full = self.links.iter().filter(|(_, (a, b))| self.hosts[*a].is_full || self.hosts[*b].is_full);
+        let full_links = full.map(|(link, _)| *link).collect();
         let host = &mut self.hosts[index];
         if host.is_paused {
             return;
         }
-        let mut output = Output { paused_nodes: self.paused_nodes.clone(), ..Output::default() };
+        let mut output = Output { paused_nodes: self.paused_nodes.clone(), full_links, ..Output::default() };
         output.packets = std::mem::take(&mut host.stalled);
-        while let Some((_, link, packet)) = host.inbox.pop_front_if(|(arrival, ..)| *arrival <= true_now) {
+        while let Some((_, link, packet)) = host.inbox.pop_front_if(|(arrival, ..)| *arrival + host.lag <= true_now) {
             match &mut host.logic {
                 Logic::Switch(switch) => switch.handle_packet(now, link, &packet).unwrap(),
                 Logic::Uplink(uplink) => uplink.handle_packet(now, link, &packet).unwrap(),

@@ -70,13 +70,6 @@ impl Machines {
         grid.link_opened(now, self.pool.insert(stream, machine), machine, Opening::Accepted);
     }
 
-    pub fn close(&mut self, link: LinkId) {
-        if let Some(member) = self.pool.remove(link) {
-            let address = &self.peers[&member.tag].address;
-            tracing::info!(address, "closed a link that was silent, replaced or no longer needed");
-        }
-    }
-
     pub fn send(&mut self, link: LinkId, packet: &[u8]) {
         match &mut self.distance {
             Some(distance) => distance.hold(link, packet),

@@ -166,6 +166,9 @@ impl Turns {
         self.connections.machines.tend(now, &mut self.grid, &mut self.context);
         self.connections.flush();
         self.lobby.tend(now, &mut self.context);
+        while let Some(line) = self.grid.poll_incident(now) {
+            tracing::warn!("{line}");
+        }
         self.connections.nodes.take_has_sent()
     }
 
@@ -224,7 +227,7 @@ impl Wires for Connections {
     }
 
     fn close(&mut self, link: LinkId) {
-        self.machines.close(link);
+        self.machines.pool.remove(link);
         self.clients.pool.remove(link);
     }
 
