@@ -171,8 +171,9 @@ impl Engine {
     }
 
     /// What a handler whose turn has ended in a wait may still do to its object, which has this state.
-    pub fn ahead(&self, _handler: &Handler, _state: &Packed) -> Ahead {
-        Ahead { changes_any_field: true, changes_store: true, trades: true, ..Ahead::default() }
+    pub fn ahead(&self, handler: &Handler, _state: &Packed) -> Ahead {
+        let module = &self.store.modules[handler.0.module];
+        module.ahead.of(handler.0.run.frames(&self.store.heaps[module.heap]))
     }
 
     pub fn discard(&mut self, handler: Handler) {
@@ -223,7 +224,8 @@ impl Engine {
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.needs));
         let mut end = begun.and_then(|()| context.run_slice(heap));
         let (Context { run, host }, meter) = (context, heap.vm.meter());
-        let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost), meter.stopped());
+        let search_cost = if let Ok(SliceEnd::Suspended { .. }) = end { module.ahead.find() } else { 0 };
+        let (cost, stopped) = (meter.spent() + std::mem::take(unreported_cost) + search_cost, meter.stopped());
         heap.vm.records().swap_lent(&mut run.records);
         let forgiven = if run.trace.is_some() { meter.spent() - meter.spent() / TRACED_SLOWDOWN } else { 0 };
         run.usage = meter.usage();

@@ -45,7 +45,7 @@ impl Part<'_> {
         }
     }
 
-    fn split(bytecode: &[u8]) -> Vec<Part<'_>> {
+    pub fn split(bytecode: &[u8]) -> Vec<Part<'_>> {
         match bytecode {
             [PARTS, parts @ ..] => postcard::from_bytes(parts).expect("only `join` writes parts"),
             _ => vec![Part { module: None, bytecode: bytecode.into() }],

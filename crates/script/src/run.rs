@@ -6,7 +6,7 @@
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::keyed::Stores;
-use crate::luau::{Flow, Ref, Resumed, Stack, Thread, Val, Wake};
+use crate::luau::{Flow, Frame, Ref, Resumed, Stack, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
@@ -111,6 +111,11 @@ impl Run {
 
     fn stack<'a>(&self, heap: &'a Heap, branch: usize) -> Stack<'a> {
         heap.vm.stack(self.branches[branch].thread.as_ref().expect("the branch has not ended"))
+    }
+
+    /// Of all the branches that have not ended.
+    pub fn frames<'a>(&self, heap: &'a Heap) -> impl Iterator<Item = Option<Frame<'a>>> {
+        self.branches.iter().flat_map(|branch| &branch.thread).flat_map(|thread| heap.vm.stack(thread).frames())
     }
 
     /// Readies the first branch to call the event's handler.

@@ -3,6 +3,7 @@
 //! One phase of Luau's collector cannot be divided, and it grows with the heap. So there are many small VMs. A
 //! script is loaded in one, and its handlers start there; once that VM is full, the script is loaded again in another.
 
+use crate::ahead::CodeAhead;
 use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_BYTES, VM_HELD_STRINGS};
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::luau::Ref;
@@ -22,6 +23,7 @@ pub struct Module {
     pub bytes: usize,
     pub longest_string: usize,
     pub needs: Needs,
+    pub ahead: CodeAhead,
     hash: u128,
     /// Whether new handlers start on this copy. If not, it lasts until its waiting handlers end.
     is_cached: bool,
@@ -145,6 +147,7 @@ impl Store {
             bytes,
             longest_string: usage.longest_string,
             needs: script.needs,
+            ahead: CodeAhead::new(script),
             hash,
             is_cached: true,
             recently_used: false,

@@ -9,6 +9,7 @@ pub const GETGLOBAL: u8 = 7;
 pub const SETGLOBAL: u8 = 8;
 pub const GETUPVAL: u8 = 9;
 pub const SETUPVAL: u8 = 10;
+pub const CLOSEUPVALS: u8 = 11;
 pub const GETIMPORT: u8 = 12;
 pub const GETTABLE: u8 = 13;
 pub const SETTABLE: u8 = 14;
@@ -48,6 +49,7 @@ pub const FASTCALL3: u8 = 60;
 pub const FORGPREP_NEXT: u8 = 61;
 pub const GETVARARGS: u8 = 63;
 pub const DUPCLOSURE: u8 = 64;
+pub const PREPVARARGS: u8 = 65;
 pub const LOADKX: u8 = 66;
 pub const JUMPX: u8 = 67;
 pub const FASTCALL: u8 = 68;
@@ -64,6 +66,8 @@ pub const IDIV: u8 = 81;
 pub const IDIVK: u8 = 82;
 pub const FASTPCALL: u8 = 89;
 
+/// The operand of a `CAPTURE` that shares a register with the closure.
+pub const CAPTURE_VARIABLE: u8 = 1;
 /// The operand of a `CAPTURE` that passes on one of the function's own upvalues.
 pub const CAPTURE_UPVALUE: u8 = 2;
 

@@ -18,7 +18,7 @@ mod stack;
 mod steps;
 mod vm;
 
-pub use functions::Function;
+pub use functions::{Frame, Function};
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
 pub use stack::{Kind, Ref, Slot, Stack};

@@ -38,6 +38,7 @@ struct RawFrame {
 struct RawPrototype {
     header: [u8; 8],
     constants: *const Val<'static>,
+    code: *const u32,
 }
 
 pub enum Step<'a> {
@@ -68,6 +69,12 @@ pub enum Callee<'a> {
 impl<'a> Stack<'a> {
     pub fn set_stepping(self, is_on: bool) {
         unsafe { ffi::lua_singlestep(self.raw, is_on.into()) }
+    }
+
+    /// The position in its code where the Luau function `level` calls up will go on.
+    pub(super) unsafe fn position(self, level: usize) -> u32 {
+        let frame = unsafe { &*(*self.raw.cast::<RawThread>()).frame.cast::<RawFrame>().sub(level) };
+        unsafe { frame.next_word.offset_from((*frame.prototype).code) as u32 }
     }
 
     /// Only for the hook, while a Luau function is running.

@@ -1,5 +1,7 @@
 //! Real scripts against a mock host.
 
+mod ahead;
+mod ahead_drawn;
 mod budgets;
 mod builtins;
 mod calls;

@@ -6,7 +6,7 @@ use lanternfall_model::{Code, Error};
 use lanternfall_script::{compile, lint};
 use serde_json::json;
 
-fn bundle(source: &str, modules: &[(&str, &str)]) -> Result<String, Error> {
+pub fn bundle(source: &str, modules: &[(&str, &str)]) -> Result<String, Error> {
     let mut bundler = Bundler::new("s", source)?;
     while let Some(wanted) = bundler.wanted() {
         let found = modules.iter().find(|(name, _)| wanted == *name).map(|(_, text)| *text);
