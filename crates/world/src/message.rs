@@ -4,10 +4,11 @@
 //! it, even twice. `resends` says when one is repeated.
 
 use lanternfall_grid::Class;
+use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Op, Outcome};
 use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot, wire};
 use lanternfall_script::Ticket;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,12 +227,47 @@ pub struct Letter {
     pub waiter: Option<(u64, Ticket)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Sender {
     pub object: Name,
     pub creator: Name,
     /// How many calls are waiting on this one.
     pub depth: u8,
+    pub callers: Option<Arc<Callers>>,
+}
+
+/// Set in an encoded depth if `callers` follow. Letters that were saved before there were claims have none.
+const HAS_CALLERS: u8 = 1 << 7;
+
+impl Serialize for Sender {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Sender { object, creator, depth, callers } = self;
+        match callers {
+            None => (object, creator, depth).serialize(serializer),
+            Some(callers) => ((object, creator, depth | HAS_CALLERS), callers).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Sender {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Sender, D::Error> {
+        struct Parts;
+        impl<'de> de::Visitor<'de> for Parts {
+            type Value = Sender;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("a sender")
+            }
+
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut parts: A) -> Result<Sender, A::Error> {
+                let (object, creator, depth): (_, _, u8) =
+                    parts.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+                let callers = if depth & HAS_CALLERS == 0 { None } else { parts.next_element()? };
+                Ok(Sender { object, creator, depth: depth & !HAS_CALLERS, callers })
+            }
+        }
+        deserializer.deserialize_tuple(2, Parts)
+    }
 }
 
 /// Letters from one shard to another, under the rules of a client's batch. Their outcomes are always logged, so they

@@ -179,6 +179,15 @@ pub struct LetterId {
     pub number: u64,
 }
 
+/// The handlers that wait for a call, however indirectly, and hold claims.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Callers {
+    /// Each claim's token, and which of its handler's calls this is under.
+    pub claims: Vec<(u64, u32)>,
+    /// Of the innermost call.
+    pub timeout_ms: u32,
+}
+
 /// A script's send, write or call that was on its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
@@ -186,6 +195,8 @@ pub struct Letter {
     pub from: Name,
     pub from_creator: Name,
     pub depth: u8,
+    #[serde(default)]
+    pub callers: Option<Callers>,
     pub to: Name,
     pub body: Body,
     /// Every write and call has one.

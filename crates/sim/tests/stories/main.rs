@@ -2,6 +2,7 @@
 
 mod backup;
 mod capacities;
+mod claims;
 mod early;
 mod failover;
 mod fuzz;

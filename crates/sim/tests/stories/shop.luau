@@ -129,8 +129,9 @@ function shop.score(self: any, event: any)
 end
 
 function shop.age(self: any, event: any)
-    local price = self.state.price
+    local price = if event.args.is_first then nil else self.state.price
     local view = world.read(event.args.id, event.args.opts)
+    price = price or self.state.price
     sell(event, 10)
     return { price = price, n = view.state.n, as_of = world.now() - view.age_ms, age_ms = view.age_ms }
 end

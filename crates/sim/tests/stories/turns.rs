@@ -154,7 +154,7 @@ fn a_handler_that_has_run_three_times_goes_before_its_rivals() {
 }
 
 #[test]
-fn a_handler_that_waits_for_a_silent_server_does_not_keep_the_right_of_way() {
+fn a_handler_that_waits_for_a_silent_server_does_not_keep_its_precedence() {
     let mut shop = Shop::new(1);
     let (buyer, prepares) = (shop.buyers(1).remove(0), shop.prepares.clone());
     shop.cluster.steer(move |message| match message {
@@ -319,11 +319,12 @@ fn an_update_inside_a_table_is_never_lost() {
 
 #[test]
 fn a_second_run_gets_views_with_true_ages() {
-    for (opts, n) in [(json!({ "fresh": true }), 0), (json!({ "max_age_ms": 2000 }), 0), (json!({}), 1)] {
+    let (fresh, lax) = (json!({ "fresh": true }), json!({ "max_age_ms": 2000 }));
+    for (opts, is_first, n) in [(fresh.clone(), true, 0), (fresh, false, 1), (lax, false, 0), (json!({}), false, 1)] {
         let mut shop = Shop::new(1);
         let [buyer, other] = <[Name; 2]>::try_from(shop.buyers(2)).unwrap();
         shop.cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
-        let request = shop.offer(&buyer, "age", json!({ "id": other, "opts": opts }));
+        let request = shop.offer(&buyer, "age", json!({ "id": other, "opts": opts, "is_first": is_first }));
         shop.cluster.await_held();
         shop.cluster.set_n(&other, 1);
         let changed_ms = shop.cluster.unix_ms();

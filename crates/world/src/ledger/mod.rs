@@ -3,6 +3,7 @@
 //! Only [`Effect`]s change it. The owner applies each as it records it, and a new owner replays those that were saved
 //! since the last snapshot.
 
+mod claim;
 mod compare;
 mod effect;
 mod history;
@@ -15,6 +16,7 @@ mod stores;
 mod tests;
 mod timer_set;
 
+pub use claim::{Claim, Mode, Part, Uses};
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes, split_in};
 pub use records::*;
 pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};

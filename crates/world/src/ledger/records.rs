@@ -1,11 +1,13 @@
 //! The rows of a ledger's tables.
 
+use super::Claim;
 use crate::TradeId;
 use bytes::Bytes;
+use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Outcome;
 use lanternfall_model::{Items, Name, Packed, Slot};
 use lanternfall_script::{Answer, Invocation, Query, Ticket};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -198,12 +200,45 @@ pub struct Start {
 }
 
 /// What the world knows of a suspended handler without replaying it.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "(Vec<Wait>, Vec<Name>, bool, Reach)")]
 pub struct Progress {
     pub waits: Vec<Wait>,
     pub locks: Vec<Name>,
     pub offer_used: bool,
     pub had_effect: bool,
+    pub claim: Option<Arc<Claim>>,
+    pub callers: Option<Arc<Callers>>,
+}
+
+/// Saved progress ends with this. Before there were claims it ended with `had_effect`, whose bytes the first two have.
+#[derive(Serialize, Deserialize)]
+enum Reach {
+    NoEffect,
+    Effect,
+    Claims { had_effect: bool, claim: Option<Arc<Claim>>, callers: Option<Arc<Callers>> },
+}
+
+impl Serialize for Progress {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let reach = match (self.had_effect, self.claim.clone(), self.callers.clone()) {
+            (false, None, None) => Reach::NoEffect,
+            (true, None, None) => Reach::Effect,
+            (had_effect, claim, callers) => Reach::Claims { had_effect, claim, callers },
+        };
+        (&self.waits, &self.locks, self.offer_used, reach).serialize(serializer)
+    }
+}
+
+impl From<(Vec<Wait>, Vec<Name>, bool, Reach)> for Progress {
+    fn from((waits, locks, offer_used, reach): (Vec<Wait>, Vec<Name>, bool, Reach)) -> Progress {
+        let (had_effect, claim, callers) = match reach {
+            Reach::NoEffect => (false, None, None),
+            Reach::Effect => (true, None, None),
+            Reach::Claims { had_effect, claim, callers } => (had_effect, claim, callers),
+        };
+        Progress { waits, locks, offer_used, had_effect, claim, callers }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -219,6 +254,20 @@ pub struct Wait {
     /// What the script allowed, which a later run of its turn must allow too to keep the deadline.
     #[serde(skip)]
     pub timeout_ms: u64,
+    /// It is for a sleep or a lock, which lets other handlers in.
+    #[serde(skip)]
+    pub is_rest: bool,
+    /// The trade that it was for, if that has failed for want of the object's own items.
+    #[serde(skip)]
+    pub lacking: Option<Box<Awaited>>,
+}
+
+impl Wait {
+    #[inline]
+    pub fn new(ticket: Ticket, due_ms: u64, on: Awaited) -> Wait {
+        let is_rest = matches!(on, Awaited::Sleep | Awaited::Lock(_));
+        Wait { ticket, due_ms, on, letter: None, version: None, timeout_ms: 0, is_rest, lacking: None }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -268,7 +268,10 @@ impl Owner {
             };
             let creator = self.store.kinds[kind].creator.clone();
             let depth = timeout_ms.map_or(0, |_| handler.start.depth + 1);
-            let (session, sender) = (self.letter_session(&creator), Sender { object: own.clone(), creator, depth });
+            let is_call = matches!(op, Op::Event { .. });
+            let callers = timeout_ms.filter(|_| is_call).and_then(|timeout_ms| handler.callers_of(ticket, timeout_ms));
+            let (session, sender) =
+                (self.letter_session(&creator), Sender { object: own.clone(), creator, depth, callers });
             let waiter = timeout_ms.map(|_| (handler.id, ticket));
             let letter = self.post(Letter { session, sender, to, op, key, waiter }, cx);
             if let Some(timeout_ms) = timeout_ms {

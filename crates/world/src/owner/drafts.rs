@@ -8,15 +8,16 @@
 //! A run whose branches took turns at waiting for reads is only a *rehearsal*. On warm replicas they would have run in
 //! order, and they may have lost each other's updates. It has fetched what they need, and the next run counts.
 //!
-//! A turn after a sleep or a lock runs again from there, by a replay of the turns before it.
+//! A later turn runs again from its own start, by a replay of the turns before it. After an effect, only a trade pauses it.
 
 use super::Owner;
+use super::claims::Standing;
 use super::handlers::{Frame, Handler, Lived};
-use super::turn::{Actions, NOTHING};
-use super::waits::RUN_AGAIN;
+use super::turn::Actions;
+use super::{counts, uses};
 use crate::context::Context;
 use crate::ledger::Awaited;
-use lanternfall_model::{Code, Name, Packed};
+use lanternfall_model::{Code, Name, Packed, Set};
 use lanternfall_script::{self as script, Call, Engine, Ticket};
 
 /// A turn that has run this often and got no further goes before its rivals.
@@ -35,8 +36,10 @@ pub struct Draft {
     /// When this run first paused, and how long the one before it waited.
     paused_ms: Option<u64>,
     pub waited_ms: u64,
-    /// When it asked for the right of way.
-    pub asked_ms: Option<u64>,
+    pub standing: Standing,
+    /// The other objects whose items it has counted, and whether its own has since traded such an item with one.
+    pub counted: Set<Name>,
+    pub has_old_count: bool,
 }
 
 impl Handler {
@@ -63,12 +66,13 @@ impl Owner {
         for (ticket, trade) in actions.calls.extract_if(.., |(_, call)| matches!(call, Call::Trade { .. })) {
             self.await_trade(handler, ticket, trade, cx);
         }
-        if has_changes || !actions.calls.is_empty() {
+        if (has_changes || !actions.calls.is_empty()) && !handler.progress.had_effect {
             self.keep_place(handler);
         }
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
         actions.is_interleaved |= frame.is_forked() && is_reading() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
+        self.note_counts(handler);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
         self.log_start(handler, cx);
@@ -107,7 +111,9 @@ impl Owner {
         let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
         let has_read_change =
             is_changed && (frame.is_outdated(&object.state, object.version) || frame.needs_trace(&object.state));
-        let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items);
+        let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items)
+            || actions.lacked.iter().any(|give| object.items.covers(give))
+            || handler.draft.as_ref().is_some_and(|draft| draft.has_old_count);
         self.queues.charge(bytes / 8);
         has_read_change
             || (is_changed && self.has_other_answers(&handler.start.event.object, frame.store_reads()))
@@ -116,42 +122,40 @@ impl Owner {
             || !(actions.calls.is_empty() || self.host(handler, actions, cx).0.may_still_act())
     }
 
-    /// Runs a turn that was outdated while it waited for `ticket` again, now or once it has the right of way.
+    /// Undoes a turn that was outdated while it waited for `ticket`, and runs it again.
+    #[cold]
     pub(super) fn try_again(
         &mut self,
         handler: &mut Handler,
-        ticket: Ticket,
+        (frame, ticket): (script::Handler, Ticket),
+        actions: &Actions,
         engine: &mut Engine,
         cx: &mut Context,
     ) -> Lived {
-        let held_up_rivals = self.holds_up_rivals(handler);
-        self.give_way(&handler.start.event.object, handler.id);
+        self.let_lapse(handler);
+        let items = self.object_of(handler).map(|object| &object.items);
         let draft = handler.draft.get_or_insert_default();
         draft.setbacks = if ticket > draft.furthest { 1 } else { draft.setbacks + 1 };
         draft.furthest = draft.furthest.max(ticket);
         draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
-        if draft.setbacks >= FAIR_RUNS && !self.claim_way(handler) {
-            self.drop_spare_trades(&mut handler.recall, cx);
-            return (true, 0);
-        }
-        // It has nothing left to lose to them, and if it ran first they would yield to every one of its runs.
-        if held_up_rivals {
-            self.queues.push_resume(self.queue_of_handler(handler), handler.id, RUN_AGAIN);
-            return (true, 0);
-        }
-        self.run_again(handler, engine, cx)
+        let starved = items.filter(|_| draft.setbacks >= FAIR_RUNS);
+        draft.standing.precedence = starved.map(|items| uses::reads(frame.looks(), actions, items));
+        engine.discard(frame);
+        self.set_aside(handler, actions, cx);
+        self.run_with_precedence(handler, engine, cx)
     }
 
     /// Runs the turn that `set_aside` has undone.
     pub(super) fn run_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        if handler.draft.as_mut().is_some_and(|draft| std::mem::take(&mut draft.has_old_count)) {
+            handler.recall.forget_calls(|on| counts::counted(on).is_some());
+        }
         if handler.notes.is_empty() {
             return self.first_turn_again(handler, engine, cx);
         }
-        let Some(ticket) = handler.recall.opening else { return self.restart(handler, engine, cx) };
         let is_alive = self.count_run(handler, cx);
         if is_alive {
-            self.add_wait(handler.id, &mut handler.progress, ticket, 0, Awaited::Turn(NOTHING));
-            self.queues.push_resume_first(self.queue_of_handler(handler), handler.id, ticket);
+            self.reopen(handler, cx);
         }
         (is_alive, 0)
     }
@@ -159,6 +163,7 @@ impl Owner {
     /// Runs the whole handler again under a new id, so that nothing meant for the old run reaches it.
     pub(super) fn restart(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
         self.close_draft(handler, cx);
+        self.set_claim(handler, None);
         self.release_all(handler, cx);
         self.forget_turns(handler, cx);
         (handler.id, handler.progress.offer_used) = (self.handlers.next_id(), false);
@@ -176,14 +181,12 @@ impl Owner {
     /// Fails the handler if it has run too often.
     fn count_run(&mut self, handler: &mut Handler, cx: &mut Context) -> bool {
         handler.runs += 1;
-        if handler.runs > RUNS {
-            self.give_up(handler, cx);
+        // One that has had an effect must finish, and each of its turns may have to run again.
+        let may_run = handler.runs <= RUNS || handler.progress.had_effect;
+        if !may_run {
+            self.fail(handler, Code::Conflict.because("other handlers kept changing what this one had read"), None, cx);
         }
-        handler.runs <= RUNS
-    }
-
-    pub(super) fn give_up(&mut self, handler: &mut Handler, cx: &mut Context) {
-        self.fail(handler, Code::Conflict.because("other handlers kept changing what this one had read"), None, cx);
+        may_run
     }
 
     /// The turn is over, whether or not it has been recorded.
@@ -195,11 +198,14 @@ impl Owner {
         if let Some(number) = handler.recall.trade.take() {
             self.abort_trade(number, cx);
         }
-        let Some(draft) = handler.draft.take() else { return handler.recall.forget() };
         self.drop_spare_trades(&mut handler.recall, cx);
         handler.recall.forget();
-        self.give_way(&handler.start.event.object, handler.id);
-        if let Some(line) = draft.line {
+        if handler.draft.is_none() {
+            return;
+        }
+        self.leave_contest(handler, cx);
+        self.forget_counts(handler);
+        if let Some(line) = handler.draft.take().and_then(|draft| draft.line) {
             self.leave_line(&line, &handler.start.event.object, cx.link.now);
         }
     }

@@ -6,8 +6,9 @@
 
 use super::Owner;
 use super::handlers::{Frame, Handler, Lived};
+use super::turn::Actions;
 use crate::context::Context;
-use crate::ledger::{Effect, Progress, SavedHandler, Start, TurnRecord};
+use crate::ledger::{Claim, Effect, Progress, SavedHandler, Start, TurnRecord};
 use bytes::Bytes;
 use lanternfall_script::{Engine, Ticket};
 use std::collections::VecDeque;
@@ -30,7 +31,7 @@ impl Owner {
         saved.iter().for_each(|(id, _)| self.restore_waits_unless_dormant(*id, cx));
     }
 
-    /// Gives a logged handler its locks and its request back.
+    /// Gives a logged handler its locks, its claim and its request back.
     pub(super) fn adopt_handler(&mut self, id: u64, saved: &Arc<SavedHandler>) {
         let script = self.store.scripts.get(&saved.start.script).expect("a handler's code is kept").clone();
         let mut handler = Handler::new(Start::clone(&saved.start), script, true);
@@ -40,6 +41,7 @@ impl Owner {
         for name in &handler.progress.locks {
             self.handlers.locks.insert(handler.start.lock_key(name), VecDeque::new());
         }
+        self.handlers.claims.hold(&handler);
         self.timer_began(&saved.start);
         self.handlers.last_id = id;
         self.keep(Box::new(handler));
@@ -51,6 +53,24 @@ impl Owner {
         if handler.is_detached && !handler.logged.is_there {
             self.log_turns(handler, Progress::default(), cx);
         }
+    }
+
+    /// A verdict or a receipt is in this log entry, and the turn that takes it will not be. So it is logged as pending.
+    #[inline]
+    pub(super) fn log_opening(&mut self, handler: &mut Handler, actions: &Actions, cx: &Context) {
+        let Some(opening) = handler.recall.opening.as_mut().filter(|opening| opening.is_unlogged) else { return };
+        opening.is_unlogged = false;
+        let mut progress = Progress { offer_used: opening.offer_used, ..handler.progress.clone() };
+        progress.locks.truncate(actions.locks_before);
+        progress.waits.retain(|wait| wait.ticket < actions.first_ticket);
+        progress.waits.push(opening.wait.clone());
+        self.log_turns(handler, progress, cx);
+    }
+
+    /// Changes only the claim of a handler that is in the log.
+    pub(super) fn log_claim(&mut self, handler: u64, claim: Option<Arc<Claim>>, cx: &Context) {
+        let progress = Progress { claim, ..self.store.handlers.get(&handler).expect("it has called").progress.clone() };
+        self.record(Effect::Suspend(Box::new(TurnRecord { handler, start: None, notes: Bytes::new(), progress })), cx);
     }
 
     /// Logs the turns that have ended since the last call.

@@ -1,14 +1,16 @@
 //! The end of a turn: whether it counts, what it records, and the end of its handler.
 
 use super::Owner;
+use super::claims::Ruling;
 use super::handlers::{Frame, Handler, Lived, Preempted};
 use super::turn::Actions;
 use crate::context::Context;
-use crate::ledger::{Awaited, Delta, Effect, Progress};
+use crate::ledger::{Awaited, Claim, Delta, Effect, Progress};
 use crate::{LogLine, Output};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Packed, limits};
 use lanternfall_script::{self as script, Engine, Turn, TurnEnd};
+use std::sync::Arc;
 
 impl Owner {
     pub(super) fn may_suspend(&self, handler: &Handler) -> Result<(), Error> {
@@ -32,27 +34,35 @@ impl Owner {
         let usage = self.scripts.kinds[handler.start.kind as usize].usage;
         let cost = turn.cost + std::mem::take(&mut actions.cost);
         cx.usage.scripts[usage].cpu_ns += cost;
-        let patch = match &turn.end {
-            TurnEnd::Finished { patch, .. } | TurnEnd::Suspended { patch, .. } => Some(patch),
-            TurnEnd::Failed { .. } => Some(&Packed::EMPTY_MAP),
-            TurnEnd::Paused { .. } | TurnEnd::Preempted { .. } | TurnEnd::Restart => None,
-        };
-        let was_rehearsal = patch.is_some() && actions.is_interleaved;
-        handler.recall.rehearsals += u8::from(was_rehearsal);
-        let (is_alive, more) = if was_rehearsal || patch.is_some_and(|it| self.must_yield(handler, &actions, it)) {
-            if let TurnEnd::Suspended { handler: frame, .. } = turn.end {
-                engine.discard(frame);
+        let (is_alive, more) = match turn.end {
+            TurnEnd::Restart => self.restart(handler, engine, cx),
+            end @ (TurnEnd::Paused { .. } | TurnEnd::Preempted { .. }) => {
+                self.log_opening(handler, &actions, cx);
+                (self.keep_turn(handler, (end, None), actions, engine, cx), 0)
             }
-            self.set_aside(handler, &actions);
-            if was_rehearsal { self.run_again(handler, engine, cx) } else { self.yield_way(handler, cx) }
-        } else if let TurnEnd::Restart = turn.end {
-            self.restart(handler, engine, cx)
-        } else {
-            let waits = matches!(turn.end, TurnEnd::Suspended { .. } | TurnEnd::Paused { .. });
-            cx.usage.scripts[usage].suspensions += u64::from(waits);
-            (self.keep_turn(handler, turn.end, actions, engine, cx), 0)
+            end if actions.is_interleaved => {
+                handler.recall.rehearsals += 1;
+                self.undo(handler, end, &actions, engine, cx);
+                self.run_again(handler, engine, cx)
+            }
+            end => match self.rule_on(handler, (&end, turn.looks), &actions, engine, cx) {
+                Ruling::Stands(claim) => (self.keep_turn(handler, (end, claim), actions, engine, cx), 0),
+                Ruling::Waits(want) => {
+                    self.undo(handler, end, &actions, engine, cx);
+                    self.wait_in_line(handler, *want, cx)
+                }
+            },
         };
         (is_alive, cost + more)
+    }
+
+    #[cold]
+    fn undo(&mut self, handler: &mut Handler, end: TurnEnd, actions: &Actions, engine: &mut Engine, cx: &mut Context) {
+        if let TurnEnd::Suspended { handler: frame, .. } = end {
+            engine.discard(frame);
+        }
+        self.log_opening(handler, actions, cx);
+        self.set_aside(handler, actions, cx);
     }
 
     /// Takes what a turn has done so far, and says whether the handler lives on.
@@ -60,11 +70,13 @@ impl Owner {
     fn keep_turn(
         &mut self,
         handler: &mut Handler,
-        end: TurnEnd,
+        (end, claim): (TurnEnd, Option<Arc<Claim>>),
         mut actions: Actions,
         engine: &mut Engine,
         cx: &mut Context,
     ) -> bool {
+        let waits = matches!(end, TurnEnd::Suspended { .. } | TurnEnd::Paused { .. });
+        cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].suspensions += u64::from(waits);
         let end = match end {
             TurnEnd::Suspended { handler: frame, .. } | TurnEnd::Paused { handler: frame, .. }
                 if let Err(error) = self.may_suspend(handler) =>
@@ -88,7 +100,7 @@ impl Owner {
                 }
             }
             TurnEnd::Suspended { handler: frame, patch } => {
-                return self.suspend(handler, frame, patch, actions, engine, cx);
+                return self.suspend(handler, frame, (patch, claim), actions, engine, cx);
             }
             TurnEnd::Paused { handler: frame, has_changes } => {
                 self.pause(handler, frame, has_changes, actions, cx);
@@ -124,13 +136,15 @@ impl Owner {
         &mut self,
         handler: &mut Handler,
         mut frame: script::Handler,
-        patch: Packed,
+        (patch, claim): (Packed, Option<Arc<Claim>>),
         actions: Actions,
         engine: &mut Engine,
         cx: &mut Context,
     ) -> bool {
         let has_acted = actions.has_recorded || !actions.calls.is_empty() || handler.recall.trade.is_some();
-        let has_changed = has_acted || patch.has_fields();
+        let has_changed = has_acted || patch.has_fields() || claim != handler.progress.claim;
+        // The turn's calls carry it.
+        self.set_claim(handler, claim);
         if let Err(error) = self.commit_turn(handler, patch, actions, cx) {
             engine.discard(frame);
             self.fail(handler, error, None, cx);
@@ -219,6 +233,7 @@ impl Owner {
     fn end_as(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, is_foregone: bool, cx: &mut Context) {
         let (had_effect, was_logged) = (handler.progress.had_effect, handler.logged.is_there);
         self.close_draft(handler, cx);
+        self.set_claim(handler, None);
         if !handler.progress.waits.is_empty() || !handler.progress.locks.is_empty() {
             self.release_all(handler, cx);
         }

@@ -158,6 +158,7 @@ impl Export<'_> {
             from: sender.object,
             from_creator: sender.creator,
             depth: sender.depth,
+            callers: sender.callers.as_deref().cloned(),
             to,
             body,
             key: if is_key_new { Some(format_name!("backup {:x} {number}", self.take)) } else { key },

@@ -1,21 +1,22 @@
 //! Handlers, and the start of each of their turns. `endings` takes what a turn has done.
 //!
 //! Until its first effect a handler can be undone and run again (`drafts`). From then on it must finish, so it is in
-//! the log (`durable`), and each of its reads and waits ends a turn.
+//! the log (`durable`), and keeps its rivals out by `claims`.
 
 use super::Owner;
+use super::claims::Claims;
+use super::counts::Counts;
 use super::drafts::Draft;
 use super::durable::Logged;
 use super::firings::Firings;
-use super::recall::Recall;
+use super::recall::{Opening, Recall};
 use super::requests::no_such_object;
-use super::right_of_way::Ways;
 use super::turn::{Actions, Waiting};
 use super::waits::{LockKey, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, SavedHandler, Start, Wait};
 use lanternfall_model::{Map, Name};
-use lanternfall_script::{self as script, Answer, Answered, Engine, Script, Ticket, TurnEnd};
+use lanternfall_script::{self as script, Answer, Engine, Query, Script, Ticket};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub struct Handler {
     pub script: Arc<Script>,
     /// Its client's, if that client's requests to an object are in order.
     pub session: Option<u64>,
+    /// When its caller gives up, on the shard's clock.
+    pub due_ms: Option<u64>,
     pub progress: Progress,
     pub frame: Frame,
     /// Of the turns that have ended.
@@ -68,7 +71,8 @@ pub struct Handlers {
     pub deadlines: BTreeSet<(u64, u64, Ticket)>,
     /// For each held lock, who waits for it.
     pub locks: Map<LockKey, VecDeque<(u64, Ticket)>>,
-    pub ways: Ways,
+    pub claims: Claims,
+    pub counts: Counts,
     pub firings: Firings,
 }
 
@@ -80,6 +84,7 @@ impl Handler {
             start,
             script,
             session: None,
+            due_ms: None,
             progress: Progress::default(),
             frame: Frame::Dropped,
             notes: Vec::new(),
@@ -188,8 +193,8 @@ impl Owner {
     pub(super) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.work_on(id, |owner, handler| match ticket {
             START_AGAIN => owner.restart(handler, engine, cx),
-            RUN_AGAIN => owner.take_way(handler, engine, cx),
-            _ if handler.wait(ticket).is_none() => (true, 0),
+            RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
+            _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
                 owner.answer_call(handler, ticket, engine, cx)
             }
@@ -202,71 +207,94 @@ impl Owner {
         let (frame, before) = (handler.take_frame(), self.store.revision);
         let mut paused = handler.draft.as_mut().and_then(|draft| draft.paused.take());
         if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
-            engine.discard(frame);
-            self.set_aside(handler, &actions);
-            return self.try_again(handler, ticket, engine, cx);
+            return self.try_again(handler, (frame, ticket), &actions, engine, cx);
         }
         if self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state)) {
             engine.discard(frame);
             handler.frame = Frame::Untraced;
             return self.replay(handler, ticket, engine, cx);
         }
-        let is_private = !handler.progress.had_effect && !frame.has_first_rules();
+        let is_private = (paused.is_some() || !handler.progress.had_effect) && !frame.has_first_rules();
         let is_receipt = handler.wait(ticket).is_some_and(|wait| wait.letter.is_some());
         let is_trade = handler.wait(ticket).is_some_and(|wait| matches!(wait.on, Awaited::Trade { .. }));
-        let is_early = paused.is_some() && is_trade && handler.is_reading();
-        let Some(answer) = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten() else {
+        let (is_early, offer_used) =
+            (paused.is_some() && is_trade && handler.is_reading(), handler.progress.offer_used);
+        let taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten();
+        let Some((answer, wait)) = taken.and_then(|taken| self.unless_restocked(handler, taken, cx)) else {
             handler.frame = Frame::Suspended(frame);
-            if paused.is_some() && !is_trade {
-                self.wake_for_votes(handler);
+            match paused {
+                // An earlier run's vote may hold the items that this read waits for.
+                None => self.drop_spare_trades(&mut handler.recall, cx),
+                Some(_) if !is_trade => self.wake_for_votes(handler),
+                Some(_) => {}
             }
             handler.draft.iter_mut().for_each(|draft| draft.paused = paused.take());
             return (true, 0);
         };
-        let mut actions = paused.unwrap_or_else(|| Self::next_turn(handler, &frame, ticket, &answer));
+        let (is_opening, has_recorded) = (paused.is_none(), self.store.revision != before);
+        let mut actions = paused.unwrap_or_else(|| Self::next_turn(handler, &frame));
         if handler.recall.trade.is_some() {
             actions.waiting = Waiting::AlwaysEnds;
         }
         actions.began_with_receipt = is_receipt;
-        actions.has_recorded = self.store.revision != before;
+        actions.has_recorded |= has_recorded;
+        self.note_items_seen(handler, &wait, &mut actions);
+        if is_opening {
+            let offer_used = if handler.recall.trade.is_some() { offer_used } else { handler.progress.offer_used };
+            let on = wait.lacking.map_or(wait.on, |trade| *trade);
+            handler.recall.opening = Some(Opening::new(Wait { on, lacking: None, ..wait }, offer_used, has_recorded));
+        } else if let Awaited::Read { .. } = wait.on {
+            handler.recall.note(wait.timeout_ms, wait.on, answer.as_ref().err(), false);
+        }
         if !self.load_object(handler, &mut actions, cx) {
             engine.discard(frame);
             return (false, 0);
         }
-        let (waits, locks) = (handler.progress.waits.len(), handler.progress.locks.len());
-        let unlogged_answer = actions.has_recorded.then(|| answer.clone());
         let turn = engine.resume(frame, ticket, answer, &mut self.host(handler, &mut actions, cx).0);
-        // A verdict or a receipt is in this log entry, and the turn that takes it will not be. So log it as pending.
-        if let (Some(answer), TurnEnd::Preempted { .. }) = (unlogged_answer, &turn.end) {
-            let mut progress = handler.progress.clone();
-            progress.locks.truncate(locks);
-            progress.waits.truncate(waits);
-            progress.waits.push(Wait {
-                ticket,
-                due_ms: 0,
-                on: Awaited::Turn(answer),
-                letter: None,
-                version: None,
-                timeout_ms: 0,
-            });
-            self.log_turns(handler, progress, cx);
-        }
         self.close_turn(handler, turn, actions, engine, cx)
     }
 
-    /// Opens the turn that begins with this answer.
+    /// A trade that lacked the object's own items is made again if they have come before its handler could hear of it.
     #[inline]
-    fn next_turn(handler: &mut Handler, frame: &script::Handler, ticket: Ticket, answer: &Answer) -> Actions {
+    fn unless_restocked(
+        &mut self,
+        handler: &mut Handler,
+        taken: (Answer, Wait),
+        cx: &mut Context,
+    ) -> Option<(Answer, Wait)> {
+        match taken.1.lacking.as_deref() {
+            Some(trade @ Awaited::Trade { give, .. }) if !self.lacks(&handler.start, give) => {
+                self.wait_again(handler, Wait { on: trade.clone(), ..taken.1 }, true, cx);
+                None
+            }
+            _ => Some(taken),
+        }
+    }
+
+    /// Notes what the end of a wait tells a turn of its object's items.
+    #[inline]
+    fn note_items_seen(&self, handler: &Handler, wait: &Wait, actions: &mut Actions) {
+        match wait.lacking.as_deref().unwrap_or(&wait.on) {
+            Awaited::Trade { give, .. } if wait.lacking.is_some() => actions.lacked.push(give.clone()),
+            Awaited::Read { query: Query::Count(id, _) | Query::Items(id), .. }
+                if *id == handler.start.event.object =>
+            {
+                actions.items = self.object_of(handler).map(|object| object.items.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Opens a turn that is not its handler's first.
+    #[inline]
+    fn next_turn(handler: &Handler, frame: &script::Handler) -> Actions {
         let Progress { had_effect, waits, locks, .. } = &handler.progress;
-        let waiting = if frame.has_first_rules() {
-            Waiting::Ends
-        } else if *had_effect || !waits.is_empty() || handler.recall.trade.is_some() {
-            Waiting::AlwaysEnds
-        } else {
-            Waiting::Pauses
+        let waiting = match had_effect {
+            _ if frame.has_first_rules() => Waiting::Ends,
+            _ if !waits.is_empty() => Waiting::AlwaysEnds,
+            true => Waiting::TradePauses,
+            false => Waiting::Pauses,
         };
-        let is_repeatable = waiting == Waiting::Pauses && matches!(answer, Ok(Answered::Value(_)));
-        handler.recall.opening = is_repeatable.then_some(ticket);
         Actions::new(waiting, locks.len())
     }
 

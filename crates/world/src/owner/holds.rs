@@ -130,6 +130,9 @@ impl Owner {
         else {
             return false;
         };
+        if committed {
+            self.handlers.outdate_counts(id, &hold.coordinator, [&hold.debit, &hold.credit]);
+        }
         self.record(Effect::Release { id: id.clone(), hold: hold.number, committed }, cx);
         true
     }

@@ -12,7 +12,7 @@ use crate::ledger::Effect;
 use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::{EMPTY_STORE_BYTES, Found, Store, StoreQuery, entry_bytes};
-use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, Set};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed};
 use lanternfall_script::{Call, StoreRead, budget::STRETCH_COST};
 
 /// In a large store, in the engine's units.
@@ -33,16 +33,6 @@ impl Actions {
             Call::Set { store, key, .. } => Some((store, key)),
             _ => None,
         })
-    }
-
-    /// Whether a turn with these actions, which changes something, could outdate a paused one.
-    pub fn may_outdate(&self, reads: &[StoreRead]) -> bool {
-        let (keys, stores): (Set<_>, Set<_>) = self.set_keys().map(|set| (set, set.0)).unzip();
-        let is_touched = |read: &StoreRead| match &read.query {
-            StoreQuery::Get(key) => keys.contains(&(&read.store, key)),
-            _ => stores.contains(&read.store),
-        };
-        cost_to_ask_again(reads).is_none() || reads.iter().any(is_touched)
     }
 }
 

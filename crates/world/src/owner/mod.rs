@@ -6,7 +6,7 @@
 //!
 //! A request passes `admission` (is it new?), `queue` (whose turn is it?), `requests` (do it) and `answers`. An event
 //! goes on to `handlers`, whose calls are served by `turn` and `actions`, and wait in `waits` for `reads`, `outbox` or
-//! `trades`. A turn that pauses is in `drafts`, and each is recorded or undone in `endings`.
+//! `trades`. A turn that pauses is in `drafts`. Each is judged by `claims`, and recorded or undone in `endings`.
 
 mod access;
 mod accounts;
@@ -14,6 +14,9 @@ mod actions;
 mod admission;
 mod answers;
 mod backup;
+mod claims;
+mod contest;
+mod counts;
 mod deadlines;
 mod directing;
 mod drafts;
@@ -42,7 +45,6 @@ mod requests;
 mod rescript;
 mod restore;
 mod restore_letters;
-mod right_of_way;
 mod rounds;
 mod scripts;
 mod sessions;
@@ -50,6 +52,7 @@ mod store;
 mod timers;
 mod trades;
 mod turn;
+mod uses;
 mod waits;
 mod watches;
 

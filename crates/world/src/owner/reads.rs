@@ -16,6 +16,8 @@ const ROUNDS: u8 = 4;
 #[derive(Clone, Default)]
 pub struct ReadAttempt {
     asked: Micros,
+    /// The shard's, when it was asked.
+    pub revision: u64,
     /// For held items in this shard: the transfers to wait for, and when those were all there were.
     holds_up_to: u64,
     holds_as_of: Micros,
@@ -85,6 +87,7 @@ impl Owner {
     pub(super) fn new_read(&self, cx: &Context) -> ReadAttempt {
         ReadAttempt {
             asked: cx.link.now,
+            revision: self.store.revision,
             holds_up_to: self.store.revision,
             holds_as_of: cx.link.now,
             settled: 0,

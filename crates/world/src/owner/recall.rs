@@ -8,9 +8,9 @@ use super::handlers::{Frame, Handler};
 use super::turn::Actions;
 use super::waits::NO_TICKET;
 use crate::context::Context;
-use crate::ledger::Awaited;
-use lanternfall_model::{Code, Error};
-use lanternfall_script::{Query, Ticket};
+use crate::ledger::{Awaited, Wait};
+use lanternfall_model::{Code, Error, limits};
+use lanternfall_script::Query;
 
 const REHEARSALS: u8 = 2;
 
@@ -21,13 +21,32 @@ pub struct Asked {
     /// Its deadline, if it was still waiting.
     pub due_ms: Option<u64>,
     pub failure: Option<Error>,
+    /// It failed for want of the object's own items, which may have come since.
+    pub is_lacking: bool,
+}
+
+/// The wait whose end began this turn, as it must be for the turn to begin again.
+pub struct Opening {
+    /// A view would grow old, and a vote may be dropped. So a read or an uncommitted trade is kept, and not its answer.
+    pub wait: Wait,
+    pub offer_used: bool,
+    /// A verdict or a receipt came with it, which is in the log before any turn that has taken it.
+    pub is_unlogged: bool,
+    /// The next run must read anew.
+    is_old: bool,
+}
+
+impl Opening {
+    pub fn new(wait: Wait, offer_used: bool, is_unlogged: bool) -> Box<Opening> {
+        Box::new(Opening { wait, offer_used, is_unlogged, is_old: false })
+    }
 }
 
 #[derive(Default)]
 pub struct Recall {
     pub seed: Option<u64>,
-    /// The sleep or lock whose end began this turn, if the handler was waiting for nothing else.
-    pub opening: Option<Ticket>,
+    /// A handler's first turn has none.
+    pub opening: Option<Box<Opening>>,
     /// A first trade that the script has been told of. It commits with this turn, or not at all.
     pub trade: Option<u64>,
     /// How many runs have been undone because their branches overtook each other. It outlasts a turn, since running
@@ -42,13 +61,13 @@ pub struct Recall {
 impl Recall {
     /// Notes a call that has its answer, unless asking anew would do as well.
     #[inline]
-    pub fn note(&mut self, timeout_ms: u64, on: Awaited, failure: Option<&Error>) {
+    pub fn note(&mut self, timeout_ms: u64, on: Awaited, failure: Option<&Error>, is_lacking: bool) {
         let is_read = matches!(on, Awaited::Read { .. });
         let failure = failure.filter(|error| !is_read || error.code != Code::NotFound).cloned();
         let is_plain =
             matches!(on, Awaited::Read { query: Query::State(_) | Query::States(_), max_age_ms: Some(_), .. });
         if failure.is_some() || !is_plain {
-            self.asked.push(Asked { timeout_ms, on, due_ms: None, failure });
+            self.asked.push(Asked { timeout_ms, on, due_ms: None, failure, is_lacking });
         }
     }
 
@@ -63,6 +82,18 @@ impl Recall {
         let found = [true, false].into_iter().find_map(|exact| self.spare.iter().rposition(|asked| fits(asked, exact)));
         let asked = self.spare.remove(found?);
         Some(Asked { due_ms: asked.due_ms.filter(|_| asked.timeout_ms == timeout_ms), ..asked })
+    }
+
+    /// What this turn's runs have asked.
+    pub fn calls(&self) -> impl Iterator<Item = &Awaited> {
+        let opening = self.opening.iter().map(|opening| &opening.wait.on);
+        self.asked.iter().chain(&self.spare).map(|asked| &asked.on).chain(opening)
+    }
+
+    /// Has the next run ask these anew. None may be a trade that is still live.
+    pub fn forget_calls(&mut self, is_old: impl Fn(&Awaited) -> bool) {
+        self.spare.retain(|asked| !is_old(&asked.on));
+        self.opening.iter_mut().for_each(|opening| opening.is_old |= is_old(&opening.wait.on));
     }
 
     /// Whether a branch that waits for a read holds up the others. That is slow, but needs no further run.
@@ -82,28 +113,55 @@ impl Recall {
 
 impl Owner {
     /// Undoes a turn whose frame is gone, and keeps its calls for the next run.
-    pub(super) fn set_aside(&mut self, handler: &mut Handler, actions: &Actions) {
+    pub(super) fn set_aside(&mut self, handler: &mut Handler, actions: &Actions, cx: &mut Context) {
         let recall = &mut handler.recall;
-        if let Some(number) = recall.trade.take() {
-            recall.asked.push(Asked { timeout_ms: 0, on: self.trades.awaited(number), due_ms: None, failure: None });
+        let open = |timeout_ms, on, due_ms| Asked { timeout_ms, on, due_ms, failure: None, is_lacking: false };
+        let opened_by = recall.opening.as_ref().map(|opening| &opening.wait.on);
+        match (recall.trade.take(), opened_by) {
+            (Some(number), Some(Awaited::Trade { number: first, .. })) if number == *first => {
+                self.abort_trade(number, cx)
+            }
+            (Some(number), _) => recall.asked.push(open(0, self.trades.awaited(number), None)),
+            (None, _) => {}
         }
-        for wait in std::mem::take(&mut handler.progress.waits) {
+        for wait in handler.progress.waits.extract_if(.., |wait| wait.ticket >= actions.first_ticket) {
             self.handlers.deadlines.remove(&(wait.due_ms, handler.id, wait.ticket));
             if let Awaited::Trade { number, .. } = wait.on {
                 self.trades.hand_to(number, handler.id, NO_TICKET);
             }
             if let Awaited::Read { .. } | Awaited::Trade { .. } = wait.on {
-                recall.asked.push(Asked {
-                    timeout_ms: wait.timeout_ms,
-                    on: wait.on,
-                    due_ms: Some(wait.due_ms),
-                    failure: None,
-                });
+                recall.asked.push(open(wait.timeout_ms, wait.on, Some(wait.due_ms)));
             }
         }
         recall.spare.extend(recall.asked.drain(..).rev());
-        (handler.progress.offer_used, handler.frame) = (false, Frame::Dropped);
+        handler.progress.offer_used = recall.opening.as_ref().is_some_and(|opening| opening.offer_used);
+        handler.frame = Frame::Dropped;
         self.release_locks(handler, actions.locks_before);
+    }
+
+    /// Has an undone turn's opening happen again, and then whatever its handler's other branches have had meanwhile.
+    pub(super) fn reopen(&mut self, handler: &mut Handler, cx: &mut Context) {
+        let opening = handler.recall.opening.take().expect("only a first turn has none");
+        let (Opening { wait, is_old, .. }, queue) = (*opening, self.queue_of_handler(handler));
+        handler.progress.waits.iter().for_each(|other| self.queues.push_resume(queue, handler.id, other.ticket));
+        self.queues.push_resume_first(queue, handler.id, wait.ticket);
+        self.wait_again(handler, wait, is_old, cx);
+    }
+
+    /// Makes a call that has had its answer once more, with all its time.
+    pub(super) fn wait_again(&mut self, handler: &mut Handler, mut wait: Wait, is_old: bool, cx: &mut Context) {
+        match &mut wait.on {
+            Awaited::Read { attempt, .. } => {
+                *attempt = if is_old { self.new_read(cx) } else { attempt.clone().again() }
+            }
+            Awaited::Trade { with, give, take, number } => {
+                *number = self.begin_trade(handler, wait.ticket, with.clone(), give.clone(), take.clone(), cx);
+            }
+            _ => {}
+        }
+        // A new owner does not know what the script allowed.
+        let ms = if wait.timeout_ms == 0 { limits::DEFAULT_TIMEOUT_MS.into() } else { wait.timeout_ms };
+        self.add_wait(handler.id, &mut handler.progress, wait.ticket, ms, wait.on).is_rest = wait.is_rest;
     }
 
     /// Drops the trades that this run has not made again. Their holds could keep it waiting.

@@ -273,10 +273,10 @@ impl Owner {
         let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, .. } = job else {
             unreachable!()
         };
-        let (from, depth, is_send) = match caller {
-            Caller::Client(..) => (None, 0, false),
+        let (from, depth, callers, is_send) = match caller {
+            Caller::Client(..) => (None, 0, None, false),
             Caller::Script { sender, is_send } => {
-                (Some(Box::new((sender.object, sender.creator))), sender.depth, is_send)
+                (Some(Box::new((sender.object, sender.creator))), sender.depth, sender.callers, is_send)
             }
         };
         let event = Invocation { object, name, args, avatar, offer, from, view: None };
@@ -289,7 +289,9 @@ impl Owner {
             Some(origin)
         };
         let start = Start { event, life, kind, script: script.hash, origin, depth, is_init: false };
-        Some(Handler { session, ..Handler::new(start, script, is_send) })
+        let mut handler = Handler::new(start, script, is_send);
+        (handler.session, handler.progress.callers) = (session, callers);
+        Some(handler)
     }
 
     fn write(&mut self, id: &Name, write: &Write, items: Option<Items>, cx: &Context) -> Outcome {

@@ -38,7 +38,8 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
         Body::Call { name, args, offer } => Op::Event { name, args, avatar: None, offer },
         Body::Write(write) => Op::Write(write),
     };
-    (Sender { object: letter.from.clone(), creator: letter.from_creator.clone(), depth: letter.depth }, op)
+    let callers = letter.callers.clone().map(Into::into);
+    (Sender { object: letter.from.clone(), creator: letter.from_creator.clone(), depth: letter.depth, callers }, op)
 }
 
 impl Owner {

@@ -379,6 +379,7 @@ impl Owner {
         cx.replicas.raise(&prepare.coordinator, &prepare.participant, Some(hold), cx.link.now);
         cx.link.counters.trades_committed += 1;
         let Prepare { trade, coordinator, participant, debit, credit, .. } = prepare;
+        self.handlers.outdate_counts(&coordinator, &participant, [&debit, &credit]);
         let commit =
             PeerMessage::Commit { trade, coordinator: coordinator.clone(), participant: participant.clone(), hold };
         let to = cx.link.routes.shard_of(&participant);

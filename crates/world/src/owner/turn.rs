@@ -9,6 +9,7 @@ use crate::ledger::{Awaited, Progress, Start, Wait};
 use lanternfall_model::stores::{Found, Store, StoreQuery};
 use lanternfall_model::{Code, Items, Name, Packed, check_id, format_name, limits, region_of};
 use lanternfall_script::{Answer, Answered, Call, Host, Invocation, Query, Script, Ticket};
+use std::cell::Cell;
 
 pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
 
@@ -17,6 +18,8 @@ pub const NOTHING: Answer = Ok(Answered::Value(Packed::NIL));
 pub enum Waiting {
     /// The handler has had no effect, so a read or a trade only pauses the turn.
     Pauses,
+    /// It has had one, so only a trade does.
+    TradePauses,
     /// It ends the turn, even if its answer is at hand.
     AlwaysEnds,
     /// It ends the turn if it has to wait. This is for handlers that version 0.1 began.
@@ -33,12 +36,18 @@ pub struct Actions {
     pub waiting: Waiting,
     /// How many locks the handler held when the turn began.
     pub locks_before: usize,
+    /// Of its first call. Waits with earlier tickets are other branches', from earlier turns.
+    pub first_ticket: Ticket,
     /// Whether the answer that began it came with an effect.
     pub has_recorded: bool,
     pub began_with_receipt: bool,
     pub was_preempted: bool,
     /// The object's items, if the turn has read any of them.
     pub items: Option<Items>,
+    /// What its trades have failed to give, since the object had too few.
+    pub lacked: Vec<Items>,
+    /// Whether it has read anything else of its object.
+    has_looked: Cell<bool>,
     /// Whether it has paused for a read inside `world.all`.
     pub is_interleaved: bool,
     /// What the host's part of the turn has cost, in the engine's units.
@@ -62,10 +71,13 @@ impl Actions {
             prints: Vec::new(),
             waiting,
             locks_before,
+            first_ticket: Ticket::MAX,
             has_recorded: false,
             began_with_receipt: false,
             was_preempted: false,
             items: None,
+            lacked: Vec::new(),
+            has_looked: Cell::new(false),
             is_interleaved: false,
             cost: 0,
             bytes: 0,
@@ -120,7 +132,7 @@ impl TurnHost<'_> {
 
     /// From here on, the turn cannot pause.
     pub fn stop_pausing(&mut self) {
-        if self.actions.waiting == Waiting::Pauses {
+        if let Waiting::Pauses | Waiting::TradePauses = self.actions.waiting {
             self.actions.waiting = Waiting::AlwaysEnds;
         }
     }
@@ -131,16 +143,26 @@ impl TurnHost<'_> {
         due_ms.map_or(timeout_ms, |due_ms| due_ms.saturating_sub(self.owner.clock_ms + 1) as u32)
     }
 
+    /// Whether this run has looked at its object, which has changed since a read was asked. A fresh read must be as new.
+    fn has_seen_later_than(&self, asked: &Asked) -> bool {
+        let Asked { on: Awaited::Read { attempt, .. }, failure: None, .. } = asked else { return false };
+        let has_looked =
+            self.actions.has_looked.get() || self.actions.items.is_some() || !self.actions.lacked.is_empty();
+        has_looked && self.actions.version > attempt.revision
+    }
+
     #[inline]
     fn read(&mut self, ticket: Ticket, query: Query, max_age_ms: Option<u32>, timeout_ms: u32) -> Option<Answer> {
         // It belongs to the next turn, so nothing that a run of this one has read will do.
-        if self.actions.waiting == Waiting::AlwaysEnds {
+        if let Waiting::AlwaysEnds | Waiting::TradePauses = self.actions.waiting {
+            self.stop_pausing();
             let attempt = self.owner.new_read(self.cx);
             return self.wait_briefly(ticket, timeout_ms.into(), Awaited::Read { query, max_age_ms, attempt });
         }
         let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Read { query: asked, max_age_ms: bound, .. } if *asked == query && *bound == max_age_ms)
         });
+        let earlier = earlier.filter(|asked| max_age_ms.is_some() || !self.has_seen_later_than(asked));
         let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         let mut attempt = match earlier {
             Some(Asked { on, failure: Some(error), .. }) => return self.answer(timeout_ms, on, Err(error)),
@@ -185,7 +207,7 @@ impl TurnHost<'_> {
 
     #[inline]
     fn answer(&mut self, timeout_ms: u32, on: Awaited, answer: Answer) -> Option<Answer> {
-        self.recall.note(timeout_ms.into(), on, answer.as_ref().err());
+        self.recall.note(timeout_ms.into(), on, answer.as_ref().err(), false);
         Some(answer)
     }
 
@@ -200,7 +222,14 @@ impl TurnHost<'_> {
         });
         let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         match earlier {
-            Some(Asked { on, failure: Some(error), .. }) => self.answer(timeout_ms, on, Err(error)),
+            Some(Asked { is_lacking: true, .. }) if !self.owner.lacks(self.start, give) => {
+                self.act(ticket, call).transpose()
+            }
+            Some(Asked { on, failure: Some(error), is_lacking, .. }) => {
+                self.actions.lacked.extend(is_lacking.then(|| give.clone()));
+                self.recall.note(timeout_ms.into(), on, Some(&error), is_lacking);
+                Some(Err(error))
+            }
             Some(Asked { on: on @ Awaited::Trade { number, .. }, .. })
                 if self.owner.trades.hand_to(number, self.handler, ticket) =>
             {
@@ -229,16 +258,20 @@ impl TurnHost<'_> {
         if self.actions.waiting == Waiting::Ends {
             return Some(NOTHING);
         }
-        self.wait_briefly(ticket, 0, Awaited::Turn(NOTHING))
+        self.wait_briefly(ticket, 0, Awaited::Turn(NOTHING));
+        self.progress.waits.last_mut().expect("just added").is_rest = true;
+        None
     }
 }
 
 impl Host for TurnHost<'_> {
     fn object(&self) -> (&Packed, u64) {
+        self.actions.has_looked.set(true);
         (&self.actions.state, self.actions.version)
     }
 
     fn read_store(&self, name: &Name, query: &StoreQuery) -> Found {
+        self.actions.has_looked.set(true);
         // A preempted turn's object may have been replaced, by another creator's too.
         let id = &self.start.event.object;
         let is_own = self.owner.life_of(id) == Some(self.start.life);
@@ -250,6 +283,7 @@ impl Host for TurnHost<'_> {
     }
 
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
+        self.actions.first_ticket = self.actions.first_ticket.min(ticket);
         match call {
             Call::Read { query, max_age_ms, timeout_ms } => self.read(ticket, query, max_age_ms, timeout_ms),
             Call::Lock { name } => self.lock(ticket, name),
@@ -268,7 +302,9 @@ impl Host for TurnHost<'_> {
     }
 
     fn pause(&mut self) -> Option<usize> {
-        let Actions { waiting: Waiting::Pauses, calls, prints, bytes, kept_bytes, .. } = self.actions else {
+        let Actions { waiting: Waiting::Pauses | Waiting::TradePauses, calls, prints, bytes, kept_bytes, .. } =
+            self.actions
+        else {
             return None;
         };
         let printed = prints.iter().map(String::len).sum::<usize>();
@@ -278,6 +314,10 @@ impl Host for TurnHost<'_> {
 
     fn has_had_effect(&self) -> bool {
         self.progress.had_effect
+    }
+
+    fn wants_looks(&self) -> bool {
+        self.owner.handlers.claims.are_on(self.start)
     }
 
     fn prefetch(&mut self, ids: &[Name]) {
@@ -317,6 +357,11 @@ impl Start {
 }
 
 impl Owner {
+    /// Whether a handler's object has too few items to give these.
+    pub(super) fn lacks(&self, start: &Start, give: &Items) -> bool {
+        self.store.objects.get(&start.event.object).is_some_and(|object| !object.items.covers(give))
+    }
+
     /// The engine's host for a handler, and what the handler starts from.
     #[inline]
     pub(super) fn host<'a>(

@@ -6,15 +6,15 @@ use super::reads::Reader;
 use super::turn::NOTHING;
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Start, Wait};
-use lanternfall_model::{Code, Name, limits};
+use lanternfall_model::{Code, Error, Name, limits};
 use lanternfall_script::{Answer, Ticket};
 use std::collections::hash_map::Entry;
 
 /// Queued in place of a ticket, for a handler that must run its first turn again.
 pub const START_AGAIN: Ticket = Ticket::MAX;
-/// The same for one that has waited for the right of way, or for its holder.
+/// The same for one that waits for others' claims.
 pub const RUN_AGAIN: Ticket = Ticket::MAX - 1;
-/// Stands for no call. Its deadline is that of a handler's right of way.
+/// Stands for no call. Its deadline is that of a handler's claim that lapses.
 pub const NO_TICKET: Ticket = Ticket::MAX - 2;
 
 /// The object, its life and the lock's name.
@@ -51,7 +51,7 @@ impl Owner {
         if progress.waits.capacity() == 0 {
             progress.waits.reserve_exact(1);
         }
-        progress.waits.push_mut(Wait { ticket, due_ms, on, letter: None, version: None, timeout_ms: ms })
+        progress.waits.push_mut(Wait { timeout_ms: ms, ..Wait::new(ticket, due_ms, on) })
     }
 
     /// Has the handler look at one of its waits in its next turn.
@@ -64,28 +64,38 @@ impl Owner {
     /// Ends a wait with this answer, unless it has one already.
     pub(super) fn end_wait(&mut self, id: u64, ticket: Ticket, answer: Answer) {
         let Some(handler) = self.handlers.by_id.get_mut(&id) else { return };
-        let Some(wait) = handler.wait(ticket).filter(|wait| !matches!(wait.on, Awaited::Turn(_))) else { return };
-        let (failure, timeout_ms) = (answer.as_ref().err().cloned(), wait.timeout_ms);
+        let Handler { start, progress, recall, draft, .. } = &mut **handler;
+        let is_open = |wait: &&mut Wait| wait.ticket == ticket && !matches!(wait.on, Awaited::Turn(_));
+        let Some(wait) = progress.waits.iter_mut().find(is_open) else { return };
+        let failure = answer.as_ref().err().cloned();
         let on = std::mem::replace(&mut wait.on, Awaited::Turn(answer));
-        if handler.draft.is_some() && matches!(on, Awaited::Read { .. } | Awaited::Trade { .. }) {
-            handler.recall.note(timeout_ms, on, failure.as_ref());
+        if let (Awaited::Trade { give, .. }, Some(Error { code: Code::Insufficient, .. })) = (&on, &failure)
+            && self.store.objects.get(&start.event.object).is_some_and(|object| !object.items.covers(give))
+        {
+            wait.lacking = Some(Box::new(on.clone()));
+        }
+        let is_paused = draft.as_ref().is_some_and(|draft| draft.paused.is_some());
+        if is_paused && matches!(on, Awaited::Read { .. } | Awaited::Trade { .. }) {
+            recall.note(wait.timeout_ms, on, failure.as_ref(), wait.lacking.is_some());
         }
         self.wake(id, ticket);
     }
 
     /// Removes a wait that can be answered now. While the handler `is_private`, a trade's verdict is left to its turn.
+    ///
+    /// What would not be the same a second time is left in the wait that it returns, and all else is `Awaited::Turn`.
     pub(super) fn take_answer(
         &mut self,
         handler: &mut Handler,
         ticket: Ticket,
         is_private: bool,
         cx: &mut Context,
-    ) -> Option<Answer> {
+    ) -> Option<(Answer, Wait)> {
         let Handler { id, start, progress, needs, recall, .. } = handler;
         let at = progress.waits.iter().position(|wait| wait.ticket == ticket)?;
         let (wait, before) = (&mut progress.waits[at], self.store.revision);
         let answer = match &mut wait.on {
-            Awaited::Turn(answer) => std::mem::replace(answer, NOTHING),
+            Awaited::Turn(answer) => answer.clone(),
             Awaited::Read { query, max_age_ms, attempt } => {
                 let timeout_ms = wait.due_ms.saturating_sub(self.clock_ms) as u32;
                 let reader = Reader { object: &start.event.object, handler: *id, ticket, kind: start.kind, timeout_ms };
@@ -102,16 +112,17 @@ impl Owner {
             }
             Awaited::Trade { .. } | Awaited::Receipt | Awaited::Lock(_) | Awaited::Sleep => return None,
         };
-        let wait = progress.waits.remove(at);
-        if let Some(letter) = wait.letter {
+        let mut wait = progress.waits.remove(at);
+        if let Some(letter) = wait.letter.take() {
             self.close_letter(letter, wait.version, cx);
         }
         progress.had_effect |= self.store.revision != before;
         self.handlers.deadlines.remove(&(wait.due_ms, *id, ticket));
-        if is_private && matches!(wait.on, Awaited::Read { .. }) {
-            recall.note(wait.timeout_ms, wait.on, answer.as_ref().err());
+        if let (Awaited::Trade { give, take, .. }, false) = (&wait.on, is_private) {
+            self.handlers.claims.note_trade(handler, give, take);
+            wait.on = Awaited::Turn(NOTHING);
         }
-        Some(answer)
+        Some((answer, wait))
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
@@ -119,12 +130,18 @@ impl Owner {
             let due = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms);
             let Some(&(_, id, ticket)) = due else { return };
             self.handlers.deadlines.pop_first();
-            let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
             if ticket == NO_TICKET {
-                let object = handler.start.event.object.clone();
-                self.give_way(&object, id);
+                self.work_on(id, |owner, handler| {
+                    owner.let_lapse(handler);
+                    (true, 0)
+                });
                 continue;
             }
+            if ticket == RUN_AGAIN {
+                self.wake(id, ticket);
+                continue;
+            }
+            let handler = self.handlers.by_id.get_mut(&id).expect("a deadline goes with its handler");
             let message = match &handler.wait(ticket).expect("a deadline goes with its wait").on {
                 Awaited::Turn(_) => continue,
                 Awaited::Sleep => {
@@ -211,6 +228,7 @@ impl Owner {
         let mut waits = std::mem::take(&mut handler.progress.waits);
         for wait in &mut waits {
             self.handlers.deadlines.insert((wait.due_ms, id, wait.ticket));
+            wait.is_rest = matches!(wait.on, Awaited::Sleep | Awaited::Lock(_));
             match &mut wait.on {
                 Awaited::Turn(_) => woken.push(wait.ticket),
                 Awaited::Read { attempt, .. } => {

@@ -68,7 +68,17 @@ impl Line {
     fn upgraded(self) -> Line {
         let Line::Send { from, from_creator, number, to, name, args } = self else { return self };
         let (id, body) = (LetterId { session: 0, number }, Body::Send { name, args });
-        Line::Letter(backup::Letter { id, from, from_creator, depth: 0, to, body, key: None, is_key_new: false })
+        Line::Letter(backup::Letter {
+            id,
+            from,
+            from_creator,
+            depth: 0,
+            callers: None,
+            to,
+            body,
+            key: None,
+            is_key_new: false,
+        })
     }
 }
 

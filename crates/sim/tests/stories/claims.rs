@@ -1,0 +1,302 @@
+//! An object's handlers act as if they ran one at a time, though they call, write, read and trade meanwhile.
+
+use crate::strangers::{code, event};
+use crate::world::{World, buy, world};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Op, Supply, Transfer, Write};
+use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{Crash, Fate, RequestId, event_op};
+use lanternfall_world::PeerMessage;
+use serde_json::{Value as Json, json};
+
+/// A shop on node 1, which is 40 ms from the others, and the object that it calls, on the one node that cannot succeed it.
+struct Shop {
+    cluster: Cluster,
+    id: Name,
+    far: Name,
+}
+
+fn object(cluster: &mut Cluster, node: NodeId, name: &str, far: &str, items: &[(&str, u64)]) -> Name {
+    let id = cluster.id_on(node, name);
+    let state = json!({ "far": far, "left": 3, "price": 1, "n": 0, "gold": 100 });
+    cluster.create(&id, Some("claims"), state, items).unwrap();
+    assert!(cluster.poll_until(5 * SECOND, |cluster| cluster.owner_of(&id) == Some(node)));
+    id
+}
+
+impl Shop {
+    fn new(items: &[(&str, u64)]) -> Shop {
+        let mut cluster = world();
+        cluster.deploy("claims", include_str!("claims.luau")).unwrap();
+        let far = object(&mut cluster, 5, "far", "", &[]);
+        let id = object(&mut cluster, 1, "shop", &far, items);
+        cluster.network.slow(&[1], &[2, 3, 4, 5], 20 * MS);
+        cluster.run_for(SECOND);
+        Shop { cluster, id, far }
+    }
+
+    /// Each has a client of its own, so that only claims order them.
+    fn begin(&mut self, op: Op) -> RequestId {
+        let client = self.cluster.add_client(Principal::operator(), false);
+        self.cluster.submit(client, Call::new(self.id.clone(), op).timeout_ms(20_000))
+    }
+
+    fn crowd(&mut self, name: &str, args: impl IntoIterator<Item = Json>) -> Vec<RequestId> {
+        args.into_iter().map(|args| self.begin(event(name, args))).collect()
+    }
+
+    fn results(&mut self, sent: Vec<RequestId>) -> Vec<Json> {
+        sent.into_iter().map(|request| self.cluster.wait_for_result(request).unwrap()).collect()
+    }
+
+    fn buyer(&mut self, n: usize) -> Name {
+        self.cluster.object_on(3, &format!("buyer{n}-"), &[("coins", 10)])
+    }
+
+    /// Begins a handler, and lets it get as far as its first call.
+    fn begin_holder(&mut self, op: Op) -> RequestId {
+        self.cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+        let request = self.begin(op);
+        self.cluster.await_held();
+        request
+    }
+
+    fn assert_waits(&mut self, request: RequestId) {
+        self.cluster.run_for(500 * MS);
+        assert_eq!(self.cluster.outcome(request), None);
+    }
+
+    fn hold_view_of_far(&mut self) {
+        let far = self.far.clone();
+        self.cluster.steer(move |message| match message {
+            PeerMessage::Fetched { view, .. } if view.id == far => Fate::Hold,
+            _ => Fate::Pass,
+        });
+    }
+}
+
+fn count_of(results: &[Json], wanted: &str) -> usize {
+    results.iter().filter(|result| *result == wanted).count()
+}
+
+#[test]
+fn no_wait_between_a_check_and_its_record_oversells() {
+    for how in ["call first", "call before the trade", "second trade", "write", "read", "branches"] {
+        for crash_after_ms in [None, Some(90), Some(170), Some(330)] {
+            let mut shop = Shop::new(&[("apple", 100)]);
+            let buyers: Vec<_> = (0..10).map(|n| shop.buyer(n)).collect();
+            let sent = buyers.iter().map(|buyer| shop.begin(buy(buyer, json!(how)))).collect();
+            if let Some(ms) = crash_after_ms {
+                shop.cluster.run_for(ms * MS);
+                shop.cluster.crash(1, Crash::PowerLoss);
+            }
+            let results = shop.results(sent);
+            assert_eq!(
+                (count_of(&results, "sold"), count_of(&results, "sold out")),
+                (3, 7),
+                "{how} {crash_after_ms:?}"
+            );
+            assert_eq!((shop.cluster.count(&shop.id, "apple"), shop.cluster.field(&shop.id, "left")), (97, json!(0)));
+        }
+    }
+}
+
+#[test]
+fn a_claim_outlives_its_owner() {
+    let mut shop = Shop::new(&[]);
+    let holder = shop.begin_holder(event("seat", json!("ada")));
+    shop.cluster.crash(1, Crash::PowerLoss);
+    shop.cluster.run_for(SECOND);
+    let rival = shop.begin(event("seat", json!("bo")));
+    shop.assert_waits(rival);
+    shop.cluster.let_go();
+    assert_eq!(shop.results(vec![holder, rival]), [json!("ada"), json!("bo")]);
+}
+
+#[test]
+fn a_change_in_mid_handler_is_hidden_from_handlers_and_not_from_plain_requests() {
+    let mut shop = Shop::new(&[]);
+    shop.begin_holder(event("seat", json!("ada")));
+    let (look, raise) = (shop.begin(event("look", json!(null))), shop.begin(event("raise", json!(null))));
+    shop.assert_waits(look);
+    assert!(shop.cluster.outcome(raise).is_some(), "it uses other fields");
+    assert_eq!(shop.cluster.state_for_another(&shop.id)["chair"], "ada");
+}
+
+#[test]
+#[ignore = "needs the code ahead"]
+fn keys_are_claimed_one_by_one() {
+    let mut shop = Shop::new(&[]);
+    let began = shop.cluster.now();
+    let sent = shop.crowd("redeem", (0..40).map(|n| json!(format!("code{}", n % 20))));
+    let results = shop.results(sent);
+    assert_eq!((count_of(&results, "redeemed"), count_of(&results, "used")), (20, 20));
+    assert!(shop.cluster.now() - began < 500 * MS);
+}
+
+#[test]
+fn a_handler_that_will_destroy_its_object_pays_once() {
+    let mut shop = Shop::new(&[]);
+    let sent = shop.crowd("pay_and_vanish", vec![json!(null); 5]);
+    let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
+    assert_eq!((codes, shop.cluster.field(&shop.far, "n")), (vec![Code::NotFound; 4], json!(1)));
+}
+
+#[test]
+#[ignore = "needs the code ahead"]
+fn handlers_that_only_read_before_a_call_or_do_nothing_after_it_run_side_by_side() {
+    for name in ["toll", "greet"] {
+        let mut shop = Shop::new(&[]);
+        let (began, sent) = (shop.cluster.now(), shop.crowd(name, vec![json!(null); 50]));
+        shop.results(sent);
+        assert!(shop.cluster.now() - began < 400 * MS, "{name}");
+        assert_eq!(shop.cluster.field(&shop.id, "n"), json!(50));
+    }
+}
+
+#[test]
+#[ignore = "needs the code ahead"]
+fn a_stream_of_readers_does_not_starve_a_writer() {
+    let mut shop = Shop::new(&[]);
+    let mut raise = None;
+    for n in 0..50 {
+        shop.begin(event("toll", json!(null)));
+        raise = raise.or_else(|| (n == 10).then(|| shop.begin(event("raise", json!(null)))));
+        shop.cluster.run_for(20 * MS);
+    }
+    assert!(shop.cluster.outcome(raise.unwrap()).is_some());
+    let tolls_before = shop.cluster.wait_for_result(raise.unwrap()).unwrap().as_u64().unwrap();
+    shop.cluster.run_for(SECOND);
+    assert_eq!(shop.cluster.field(&shop.id, "n"), json!(tolls_before + 2 * (50 - tolls_before)));
+}
+
+#[test]
+fn goods_in_escrow_are_neither_counted_nor_spent_by_others() {
+    let mut shop = Shop::new(&[]);
+    let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+    let holder = shop.begin_holder(event_op("escrow", json!(null), Some(&buyer), Some(offer)));
+    let (till, tip) = (shop.begin(event("till", json!(null))), shop.begin(event("tip", json!(null))));
+    shop.assert_waits(tip);
+    shop.cluster.let_go();
+    assert_eq!(shop.results(vec![holder, till]), [json!(null), json!(0)]);
+    assert_eq!((code(shop.cluster.wait(tip)), shop.cluster.count(&buyer, "coins")), (Some(Code::Insufficient), 10));
+}
+
+#[test]
+fn a_call_back_runs_inside_its_caller() {
+    for crash_after_ms in [None, Some(60), Some(110), Some(170)] {
+        let mut shop = Shop::new(&[]);
+        let sent = shop.crowd("round_trip", vec![json!(null); 3]);
+        if let Some(ms) = crash_after_ms {
+            shop.cluster.run_for(ms * MS);
+            shop.cluster.crash(1, Crash::PowerLoss);
+        }
+        let mut results = shop.results(sent);
+        results.sort_by_key(Json::as_u64);
+        assert_eq!(results, [json!(11), json!(22), json!(33)], "{crash_after_ms:?}");
+    }
+}
+
+#[test]
+fn what_a_call_back_changes_stays_hidden_until_its_caller_ends() {
+    let mut shop = Shop::new(&[]);
+    shop.cluster.steer(|message| match message {
+        PeerMessage::Letters(it) if format!("{:?}", it.letters).contains("nothing") => Fate::Hold,
+        _ => Fate::Pass,
+    });
+    shop.begin(event("round_trip", json!(null)));
+    shop.cluster.await_held();
+    let look = shop.begin(event("look", json!(null)));
+    shop.assert_waits(look);
+    shop.cluster.let_go();
+    assert_eq!(shop.cluster.wait_for_result(look), Ok(json!("taken")));
+}
+
+#[test]
+fn of_two_mutual_calls_one_gives_up_and_never_applies() {
+    let mut shop = Shop::new(&[]);
+    let (id, far) = (shop.id.clone(), shop.far.clone());
+    shop.cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    let sent = [(&id, &far), (&far, &id)].map(|(from, to)| shop.cluster.begin_event(from, "gift", json!(to)));
+    shop.cluster.run_for(100 * MS);
+    shop.cluster.let_go();
+    let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
+    assert!(!codes.is_empty() && codes.iter().all(|code| *code == Code::Conflict), "{codes:?}");
+    shop.cluster.run_for(5 * SECOND);
+    let gold = [id, far].map(|id| shop.cluster.field(&id, "gold").as_u64().unwrap());
+    assert_eq!((gold[0] + gold[1], gold[0].abs_diff(gold[1])), (200, 20 * (2 - codes.len() as u64)));
+}
+
+#[test]
+#[ignore = "needs the code ahead"]
+fn the_last_to_wait_in_a_circle_of_keys_fails_at_once() {
+    let mut shop = Shop::new(&[]);
+    let (began, sent) = (shop.cluster.now(), shop.crowd("swap", [json!(["a", "b"]), json!(["b", "a"])]));
+    let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
+    assert!(codes == [Code::Conflict] && shop.cluster.now() - began < 500 * MS, "{codes:?}");
+}
+
+#[test]
+fn a_sleep_lets_others_in() {
+    let mut shop = Shop::new(&[]);
+    let nap = shop.begin_holder(event("nap", json!(null)));
+    let look = shop.begin(event("look", json!(null)));
+    shop.assert_waits(look);
+    shop.cluster.let_go();
+    assert_eq!((shop.cluster.outcome(nap).is_none(), shop.cluster.outcome(look).is_some()), (true, true));
+}
+
+#[test]
+fn a_gem_that_moves_between_two_counts_is_counted_once() {
+    for mine_first in [true, false] {
+        let mut shop = Shop::new(&[]);
+        let other = shop.cluster.object_on(3, "other", &[("gem", 1)]);
+        shop.hold_view_of_far();
+        let tally = shop.begin(event("tally", json!({ "other": other, "mine_first": mine_first })));
+        shop.cluster.await_held();
+        let transfer = Transfer { to: shop.id.clone(), give: Items::of([("gem", 1)]), take: Items::NONE };
+        shop.cluster.call_as_another(&other, Op::Transfer(transfer.into())).unwrap();
+        shop.cluster.let_go();
+        assert_eq!(shop.cluster.wait_for_result(tally), Ok(json!(1)), "{mine_first}");
+    }
+}
+
+#[test]
+fn a_double_click_gets_one_badge() {
+    let mut shop = Shop::new(&[("badge", 5)]);
+    let buyer = shop.buyer(0);
+    let sent = shop.crowd("badge", vec![json!(buyer); 4]);
+    shop.results(sent);
+    assert_eq!(shop.cluster.count(&buyer, "badge"), 1);
+}
+
+#[test]
+fn a_trade_that_lacked_goods_is_made_again_after_a_restock() {
+    let mut shop = Shop::new(&[]);
+    let Op::Event { avatar, offer, .. } = buy(&shop.buyer(0), json!(null)) else { unreachable!() };
+    shop.hold_view_of_far();
+    let purchase = shop.begin(Op::Event { name: "last_apple".into(), args: Packed::NIL, avatar, offer });
+    shop.cluster.run_for(10 * MS);
+    let write = Write { set: Packed::from_json(&json!({ "chair": "stocked" })), ..Write::default() };
+    let restock = Supply { write, mint: Items::of([("apple", 10)]), ..Supply::default() };
+    shop.cluster.call_as_another(&shop.id, Op::Supply(Box::new(restock))).unwrap();
+    shop.cluster.let_go();
+    assert_eq!(shop.cluster.wait_for_result(purchase), Ok(json!("sold")));
+    assert_eq!(shop.cluster.field(&shop.id, "chair"), "stocked");
+}
+
+#[test]
+fn a_line_that_is_too_long_to_be_served_in_time_refuses_newcomers() {
+    let mut shop = Shop::new(&[]);
+    let client = shop.cluster.add_client(Principal::operator(), false);
+    let mut sent = Vec::new();
+    for n in 0..1_500 {
+        let op = event_op("seat", json!(n), Some(&format!("guest{n}")), None);
+        sent.push(shop.cluster.submit(client, Call::new(shop.id.clone(), op).timeout_ms(20_000)));
+        shop.cluster.run_for(4 * MS);
+    }
+    shop.cluster.run_for(100 * MS);
+    let refused = sent.iter().filter(|it| shop.cluster.outcome(**it).cloned().and_then(code) == Some(Code::Overloaded));
+    assert!(refused.count() > 1_000);
+}

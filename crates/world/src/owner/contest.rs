@@ -1,0 +1,165 @@
+//! The claims on one object, and the turns that wait for them. It knows nothing of handlers but their ids.
+
+use crate::ledger::{Mode, Part, Uses};
+use lanternfall_model::{Items, Map, Set};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Who uses each part, in each mode.
+#[derive(Default)]
+struct Index(Map<Part, [BTreeSet<u64>; 4]>);
+
+impl Index {
+    fn insert(&mut self, user: u64, uses: &Uses) {
+        for (part, mode) in &uses.0 {
+            self.0.entry(part.clone()).or_default()[*mode as usize].insert(user);
+        }
+    }
+
+    fn remove(&mut self, user: u64, uses: &Uses) {
+        for (part, mode) in &uses.0 {
+            let users = self.0.get_mut(part).expect("it was inserted");
+            users[*mode as usize].remove(&user);
+            if users.iter().all(BTreeSet::is_empty) {
+                self.0.remove(part);
+            }
+        }
+    }
+
+    fn rivals<'a>(&'a self, uses: &'a Uses) -> impl Iterator<Item = &'a BTreeSet<u64>> {
+        let of_use = |(part, mode): &'a (Part, Mode)| {
+            self.0.get(part).into_iter().flat_map(|users| mode.rivals().iter().map(|rival| &users[*rival as usize]))
+        };
+        uses.0.iter().flat_map(of_use)
+    }
+}
+
+/// What a turn needs to be free before it may end.
+pub struct Want {
+    pub uses: Uses,
+    /// The holders that do not count: its own handler, and those that wait for it.
+    pub friends: Vec<u64>,
+    /// It would make its handler's first claim, so it may not pass a waiter that it clashes with.
+    pub queues: bool,
+}
+
+struct Waiter {
+    handler: u64,
+    want: Want,
+    /// It keeps its place while it runs again.
+    is_woken: bool,
+}
+
+#[derive(Default)]
+pub struct Contest {
+    held: Index,
+    /// By all the holders together.
+    pub gained: Items,
+    /// By place in the line.
+    wanted: Index,
+    line: BTreeMap<u64, Waiter>,
+    places: Map<u64, u64>,
+    last_place: u64,
+    /// When the line last moved, and how long a move has lately taken.
+    moved_us: u64,
+    move_us: u64,
+}
+
+impl Contest {
+    pub fn is_over(&self) -> bool {
+        self.held.0.is_empty() && self.line.is_empty()
+    }
+
+    pub fn hold(&mut self, holder: u64, uses: &Uses) {
+        self.held.insert(holder, uses);
+    }
+
+    pub fn release(&mut self, holder: u64, uses: &Uses) {
+        self.held.remove(holder, uses);
+    }
+
+    /// The holders that it clashes with, some of them more than once.
+    pub fn blockers<'a>(&'a self, want: &'a Want) -> impl Iterator<Item = u64> {
+        self.held.rivals(&want.uses).flatten().copied().filter(|holder| !want.friends.contains(holder))
+    }
+
+    pub fn is_blocked(&self, handler: u64, want: &Want) -> bool {
+        let is_behind_rival = || {
+            let place = self.places.get(&handler).unwrap_or(&u64::MAX);
+            self.wanted.rivals(&want.uses).any(|places| places.first().is_some_and(|first| first < place))
+        };
+        self.blockers(want).next().is_some() || (want.queues && is_behind_rival())
+    }
+
+    /// Whether one of its blockers waits for this handler's claim, however indirectly.
+    pub fn would_deadlock(&self, handler: u64, want: &Want) -> bool {
+        let (mut seen, mut next) = (Set::default(), vec![want]);
+        while let Some(want) = next.pop() {
+            for blocker in self.blockers(want) {
+                if blocker == handler {
+                    return true;
+                }
+                let waiter = self.places.get(&blocker).map(|place| &self.line[place]);
+                next.extend(waiter.filter(|it| !it.is_woken && seen.insert(blocker)).map(|it| &it.want));
+            }
+        }
+        false
+    }
+
+    pub fn is_in_line(&self, handler: u64) -> bool {
+        self.places.contains_key(&handler)
+    }
+
+    /// For one that joins the line now.
+    pub fn expected_wait_us(&self) -> u64 {
+        self.move_us * self.line.len() as u64
+    }
+
+    /// A handler that is in the line already keeps its place.
+    pub fn wait(&mut self, handler: u64, want: Want, now: u64) {
+        if self.line.is_empty() {
+            self.moved_us = now;
+        }
+        self.last_place += 1;
+        let place = *self.places.entry(handler).or_insert(self.last_place);
+        if let Some(earlier) = self.line.get(&place) {
+            self.wanted.remove(place, &earlier.want.uses);
+        }
+        self.wanted.insert(place, &want.uses);
+        self.line.insert(place, Waiter { handler, want, is_woken: false });
+    }
+
+    /// Says whether the handler was in the line.
+    pub fn leave(&mut self, handler: u64, now: u64) -> bool {
+        let Some(place) = self.places.remove(&handler) else { return false };
+        let waiter = self.line.remove(&place).expect("a place has its waiter");
+        self.wanted.remove(place, &waiter.want.uses);
+        if waiter.is_woken {
+            self.move_us = (7 * self.move_us + now - std::mem::replace(&mut self.moved_us, now)) / 8;
+        }
+        true
+    }
+
+    /// Wakes the first waiter that is free, and counts those that it looked at. Each wakes the next when it has run, so a
+    /// long line is neither run nor searched for each of its members.
+    pub fn wake_next(&mut self) -> (Option<u64>, usize) {
+        let mut looks = 0;
+        let is_free = |waiter: &Waiter| !waiter.is_woken && !self.is_blocked(waiter.handler, &waiter.want);
+        let found = self.line.iter().inspect(|_| looks += 1).find(|(_, waiter)| is_free(waiter));
+        let waiter = found.map(|(place, _)| *place).and_then(|place| self.line.get_mut(&place));
+        let handler = waiter.map(|waiter| {
+            waiter.is_woken = true;
+            waiter.handler
+        });
+        (handler, looks)
+    }
+
+    /// Says whether a woken waiter is still free. If not, it waits again.
+    pub fn confirm(&mut self, handler: u64) -> bool {
+        let place = self.places[&handler];
+        let Waiter { want, .. } = &self.line[&place];
+        // If waiting again would deadlock, its turn must run to find that out.
+        let is_free = !self.is_blocked(handler, want) || self.would_deadlock(handler, want);
+        self.line.get_mut(&place).expect("just seen").is_woken = is_free;
+        is_free
+    }
+}
