@@ -14,11 +14,27 @@ fn is_like_vector_key(key: &str) -> bool {
     key.starts_with('$') && key.trim_start_matches('$') == &VECTOR_KEY[1..]
 }
 
-/// The vector that this JSON stands for, if any.
+/// The vector that this JSON stands for, if any. It has NaNs for what is malformed, and so fails [`Packed::check`].
 pub fn vector_in(json: &Json) -> Option<[f32; 3]> {
     let parts = json.as_object().filter(|fields| fields.len() == 1)?.get(VECTOR_KEY)?;
-    let [x, y, z] = &parts.as_array()?[..] else { return None };
-    Some([x.as_f64()?, y.as_f64()?, z.as_f64()?].map(|part| part as f32))
+    Some(match parts.as_array().map(Vec::as_slice) {
+        Some([x, y, z]) => [x, y, z].map(|part| part.as_f64().map_or(f32::NAN, |part| part as f32)),
+        _ => [f32::NAN; 3],
+    })
+}
+
+/// For JSON from before there were vectors, whose tables must all stay tables.
+pub fn escape_vector_keys(json: &mut Json) {
+    match json {
+        Json::Array(elements) => elements.iter_mut().for_each(escape_vector_keys),
+        Json::Object(fields) => {
+            fields.values_mut().for_each(escape_vector_keys);
+            if fields.len() == 1 && fields.keys().all(|key| is_like_vector_key(key)) {
+                *fields = std::mem::take(fields).into_iter().map(|(key, value)| (format!("${key}"), value)).collect();
+            }
+        }
+        _ => {}
+    }
 }
 
 impl Packed {
@@ -71,6 +87,7 @@ impl Serialize for Value<'_> {
         match *self {
             Value::Nil => serializer.serialize_unit(),
             Value::Bool(value) => serializer.serialize_bool(value),
+            Value::Number(number) if number == 0.0 && number.is_sign_negative() => serializer.serialize_f64(number),
             Value::Number(number) if number.fract() == 0.0 && number.abs() <= COUNT_END as f64 => {
                 serializer.serialize_i64(number as i64)
             }

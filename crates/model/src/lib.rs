@@ -11,6 +11,7 @@ pub mod limits;
 mod map;
 mod name;
 pub mod packed;
+mod privacy;
 pub mod protocol;
 mod routes;
 pub mod source;
@@ -24,10 +25,11 @@ pub use hashing::{Map, Seeded, Set, repeat_hashes_from};
 pub use id::*;
 pub use incidents::Incidents;
 pub use items::{Items, Offer};
-pub use json::{VECTOR_KEY, vector_in};
+pub use json::{VECTOR_KEY, escape_vector_keys, vector_in};
 pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
 pub use name::Name;
 pub use packed::{Packed, Value};
+pub use privacy::is_private;
 pub use routes::{Route, Routes};
 
 /// A reading of one machine's monotonic clock, or a span of it, in microseconds.

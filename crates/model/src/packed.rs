@@ -121,6 +121,11 @@ impl<'a> Value<'a> {
         Self::try_read(bytes).unwrap_or(Value::Nil)
     }
 
+    #[inline(always)]
+    pub fn is_table(bytes: &[u8]) -> bool {
+        matches!(bytes, [LIST | MAP, ..])
+    }
+
     #[inline]
     fn try_read(bytes: &'a [u8]) -> Option<Value<'a>> {
         let Some((&tag, mut body)) = bytes.split_first() else { return Some(Value::Nil) };
@@ -178,7 +183,8 @@ impl Writer {
     #[inline]
     pub fn number(&mut self, value: f64) {
         let whole = value as i64;
-        if whole as f64 == value && whole.unsigned_abs() <= limits::COUNT_END {
+        // Comparing bits makes -0 a float, which keeps its sign.
+        if (whole as f64).to_bits() == value.to_bits() && whole.unsigned_abs() <= limits::COUNT_END {
             self.0.push(INTEGER);
             put_varint(&mut self.0, ((whole << 1) ^ (whole >> 63)) as u64);
         } else {
@@ -189,8 +195,7 @@ impl Writer {
 
     pub fn vector(&mut self, value: [f32; 3]) {
         self.0.push(VECTOR);
-        // Adding zero turns -0 into 0, so that equal vectors have equal bytes.
-        self.0.extend(value.iter().flat_map(|part| (part + 0.0).to_le_bytes()));
+        self.0.extend(value.iter().flat_map(|part| part.to_le_bytes()));
     }
 
     pub fn too_large(&mut self, digits: &str) {
@@ -411,20 +416,6 @@ impl Packed {
         self.merge(patch, |_, _, new, writer| writer.0.extend_from_slice(new))
     }
 
-    /// This map without its private fields.
-    pub fn public(&self) -> Packed {
-        if !self.fields().any(|(key, _)| key.starts_with(b"_")) {
-            return self.clone();
-        }
-        Packed::build(|writer| {
-            writer.map();
-            for (key, value) in self.fields().filter(|(key, _)| !key.starts_with(b"_")) {
-                writer.chunk(key);
-                writer.chunk(value);
-            }
-        })
-    }
-
     /// Checks that untrusted bytes are a value within the limits. `what` names it in the message.
     #[inline]
     pub fn check(&self, what: &str) -> Result<(), Error> {
@@ -455,7 +446,11 @@ fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
         None => false,
         Some(Value::Nil | Value::Bool(_)) => true,
         Some(Value::Number(number)) => number.is_finite(),
-        Some(Value::Vector(parts)) => parts.iter().all(|part| part.is_finite()),
+        Some(Value::Vector(parts)) if parts.iter().all(|part| part.is_finite()) => true,
+        Some(Value::Vector(_)) => {
+            let form = r#"a vector needs three finite 32-bit numbers, as in {"$vector": [1, 2.5, 0]}"#;
+            return Err(Code::Invalid.because(format!("{what}: {form}")));
+        }
         Some(Value::Text(text)) => str::from_utf8(text).is_ok(),
         Some(Value::List(mut elements)) => {
             elements.try_for_each(|element| check_value(element, depth + 1, what))?;

@@ -4,10 +4,10 @@
 //! copies nothing on the core, and a later change copies only its own path.
 
 use crate::limits::{KEY_BYTES, LIST_PAGE, STORE_PAGE_BYTES};
-use crate::{Code, Error, Name, Packed, Value};
+use crate::{Code, Error, Name, Packed, Value, is_private};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 /// About the memory of a store's first nodes.
 pub const EMPTY_STORE_BYTES: usize = 2_048;
@@ -36,10 +36,15 @@ pub enum Found {
     Entries(Vec<Entry>),
 }
 
+/// Whether a key is private, the rank of its value, and the key.
+type Ranked = (bool, u64, Name);
+
 #[derive(Clone, Default)]
 pub struct Store {
     values: OrdMap<Name, Packed>,
-    ranks: OrdSet<(u64, Name)>,
+    /// Private keys come after all public ones, so that a public top never has to pass them.
+    ranks: OrdSet<Ranked>,
+    private_keys: usize,
     entry_bytes: usize,
 }
 
@@ -116,14 +121,18 @@ impl Store {
     /// Nil removes the key.
     pub fn set(&mut self, key: Name, value: Packed) {
         let (rank, bytes) = (rank_of(&value), entry_bytes(&key, &value));
+        let (is_private, keys_before) = (is_private(key.as_bytes()), self.len());
         let old = if value.is_nil() { self.values.remove(&key) } else { self.values.insert(key.clone(), value) };
         let old = old.unwrap_or_default();
         self.entry_bytes = self.entry_bytes + bytes - entry_bytes(&key, &old);
+        if is_private {
+            self.private_keys = self.private_keys + self.len() - keys_before;
+        }
         if let Some(old_rank) = rank_of(&old) {
-            self.ranks.remove(&(old_rank, key.clone()));
+            self.ranks.remove(&(is_private, old_rank, key.clone()));
         }
         if let Some(rank) = rank {
-            self.ranks.insert((rank, key));
+            self.ranks.insert((is_private, rank, key));
         }
     }
 
@@ -138,7 +147,40 @@ impl Store {
             StoreQuery::Count => Found::Value(Packed::number(self.len() as f64)),
             StoreQuery::Page { after, limit } => Found::Entries(self.entries_after(after).take(*limit).collect()),
             StoreQuery::Top(limit) => {
-                Found::Entries(self.ranks.iter().take(*limit).map(|(_, key)| (key.clone(), self.get(key))).collect())
+                let mut top: Vec<_> = self.top(false).take(*limit).chain(self.top(true).take(*limit)).collect();
+                top.sort_by_key(|(_, rank, key)| (rank, key));
+                Found::Entries(top.iter().take(*limit).map(|(.., key)| (key.clone(), self.get(key))).collect())
+            }
+        }
+    }
+
+    fn top(&self, of_private: bool) -> impl Iterator<Item = &Ranked> {
+        let from = self.ranks.range((of_private, 0, Name::default())..);
+        from.take_while(move |(is_private, ..)| *is_private == of_private)
+    }
+
+    pub fn public_len(&self) -> usize {
+        self.len() - self.private_keys
+    }
+
+    /// Answers another creator, as if the store had no private keys and its values no private fields.
+    pub fn answer_publicly(&self, query: &StoreQuery) -> Found {
+        let public = |(key, value): Entry| (key, value.public());
+        match query {
+            StoreQuery::Get(key) if is_private(key.as_bytes()) => Found::Value(Packed::NIL),
+            StoreQuery::Get(key) => Found::Value(self.get(key).public()),
+            StoreQuery::Count => Found::Value(Packed::number(self.public_len() as f64)),
+            StoreQuery::Page { after, limit } => {
+                // The private keys lie together, between these two.
+                let (first_private, past_private) = (Name::new("_"), Name::new("`"));
+                let before = self.entries_after(after).take_while(|(key, _)| *key < first_private);
+                let start = if *after < past_private { Included(&past_private) } else { Excluded(after) };
+                let past = self.values.range::<_, Name>((start, Unbounded));
+                let entries = before.chain(past.map(|(key, value)| (key.clone(), value.clone())));
+                Found::Entries(entries.take(*limit).map(public).collect())
+            }
+            StoreQuery::Top(limit) => {
+                Found::Entries(self.top(false).take(*limit).map(|(.., key)| (key.clone(), self.get(key))).collect())
             }
         }
     }
@@ -154,11 +196,17 @@ impl<'de> Deserialize<'de> for Store {
     /// Trees fill several times faster in order, and a shard may be waiting for its owner.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Store, D::Error> {
         let entries = Vec::<Entry>::deserialize(deserializer)?;
-        let mut ranks: Vec<_> =
-            entries.iter().filter_map(|(key, value)| Some((rank_of(value)?, key.clone()))).collect();
-        ranks.sort_by_key(|(rank, _)| *rank);
+        let ranked = |(key, value): &Entry| Some((is_private(key.as_bytes()), rank_of(value)?, key.clone()));
+        let mut ranks: Vec<_> = entries.iter().filter_map(ranked).collect();
+        ranks.sort_by_key(|(is_private, rank, _)| (*is_private, *rank));
+        let private_keys = entries.iter().filter(|(key, _)| is_private(key.as_bytes())).count();
         let entry_bytes = entries.iter().map(|(key, value)| entry_bytes(key, value)).sum();
-        Ok(Store { values: entries.into_iter().collect(), ranks: ranks.into_iter().collect(), entry_bytes })
+        Ok(Store {
+            values: entries.into_iter().collect(),
+            ranks: ranks.into_iter().collect(),
+            private_keys,
+            entry_bytes,
+        })
     }
 }
 
@@ -176,6 +224,15 @@ mod tests {
         assert_eq!(store.answer(&StoreQuery::Top(usize::MAX)), Found::Entries(top));
         let rest = StoreQuery::Page { after: all[0].0.clone(), limit: usize::MAX };
         assert_eq!(store.answer(&rest), Found::Entries(all[1..].to_vec()));
+        let mut public = Store::default();
+        all.iter()
+            .filter(|(key, _)| !key.starts_with('_'))
+            .for_each(|(key, value)| public.set(key.clone(), value.clone()));
+        let pages = ["", "K5", "_", "_5", "`", "k5"].map(|after| StoreQuery::Page { after: after.into(), limit: 400 });
+        let keys = all.iter().map(|(key, _)| StoreQuery::Get(key.clone()));
+        for query in [StoreQuery::Count, StoreQuery::Top(50)].into_iter().chain(pages).chain(keys) {
+            assert_eq!(store.answer_publicly(&query), public.answer(&query), "{query:?}");
+        }
         assert_eq!(store.bytes(), EMPTY_STORE_BYTES + Found::Entries(all).bytes());
     }
 
@@ -184,7 +241,7 @@ mod tests {
         let (mut store, mut model, mut rng) = (Store::default(), BTreeMap::new(), fastrand::Rng::with_seed(1));
         let mut clones = Vec::new();
         for round in 1..=40_000 {
-            let key = format_name!("k{}", rng.u32(..2_000));
+            let key = format_name!("{}{}", ["K", "_", "`", "k"][rng.usize(..4)], rng.u32(..500));
             let value = match rng.u8(..8) {
                 0..3 => Packed::NIL,
                 3 => Packed::text("unranked"),

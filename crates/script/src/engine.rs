@@ -219,6 +219,7 @@ impl Engine {
         heap.vm.meter().begin_slice(run.usage, module.bytes, if is_live { Mode::Live } else { Mode::Replay });
 
         heap.vm.main().set_lenient(run.notes.has_first_rules);
+        heap.vm.main().set_older_rules(run.notes.has_older_rules);
         heap.vm.records().swap_lent(&mut run.records);
         let mut context = Context { run, host: host.filter(|_| is_live).map(|host| host as &mut dyn Host) };
         let begun = event.map_or(Ok(()), |event| context.run.begin(heap, event, module.needs));

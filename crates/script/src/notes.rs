@@ -17,7 +17,9 @@ use lanternfall_model::{Packed, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use std::mem;
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
+/// Release 76422ca wrote these. It gave copies of a store's tables, dropped the sign of zero, and refused less.
+const SECOND_FORMAT: u8 = 3;
 /// Version 0.1 wrote these. Every wait ended a turn then, and nothing else did.
 const FIRST_FORMAT: u8 = 2;
 const HELD_NOTES: usize = 8;
@@ -59,6 +61,8 @@ pub struct Notes {
     position: usize,
     /// A handler ends under the rules that it began with.
     pub has_first_rules: bool,
+    /// Those of the first format or the second.
+    pub has_older_rules: bool,
 }
 
 fn append(notes: &mut Vec<u8>, tag: Tag, value: &impl Serialize) {
@@ -70,16 +74,16 @@ impl Notes {
     pub fn begin(&mut self) {
         self.fresh.clear();
         self.fresh.push(FORMAT);
-        (self.whole_bytes, self.earlier_bytes, self.has_first_rules) = (0, 0, false);
+        (self.whole_bytes, self.earlier_bytes, self.has_first_rules, self.has_older_rules) = (0, 0, false, false);
     }
 
     pub fn begin_replay(&mut self, tape: &[u8]) -> Result<(), Stop> {
-        if tape.len() < 2 || !matches!(tape[0], FORMAT | FIRST_FORMAT) {
+        if tape.len() < 2 || !matches!(tape[0], FIRST_FORMAT..=FORMAT) {
             return Err(Stop::Diverged);
         }
         self.fresh.clear();
         (self.whole_bytes, self.earlier_bytes) = (0, tape.len());
-        self.has_first_rules = tape[0] == FIRST_FORMAT;
+        (self.has_first_rules, self.has_older_rules) = (tape[0] == FIRST_FORMAT, tape[0] <= SECOND_FORMAT);
         (self.tape, self.position) = (tape.to_vec(), 1);
         Ok(())
     }

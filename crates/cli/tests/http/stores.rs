@@ -32,6 +32,7 @@ fn a_leaderboard_is_read_over_http_after_a_crash_and_after_a_restore() {
         assert_eq!(read("/%C3%A9%2F%3F").ok()["value"], "no number");
         assert_eq!(read("/nobody").ok()["value"], Value::Null);
         assert_eq!(read("?top=2&after=a").failure(), (400, "invalid"));
+        assert_eq!(read("?prefix=p").failure(), (400, "invalid"));
         assert_eq!(read("?top=1001").failure().1, "limit");
         assert_eq!(visitor.send("GET /v1/objects/nothing/stores/best", "").failure(), (404, "not_found"));
     }

@@ -1,4 +1,4 @@
-use crate::cluster::lanternfall;
+use crate::cluster::{lanternfall, wait_for};
 use crate::world::{self, Visitor};
 use serde_json::{Value, json};
 
@@ -45,4 +45,49 @@ fn a_whole_number_that_cannot_be_held_is_invalid_wherever_it_enters() {
     operator.send("PATCH /v1/objects/x:new", json!({ "add": { "n": 1 } })).ok();
     assert_eq!(operator.send("PATCH /v1/objects/x:new", json!({ "add": { "n": 1 } })).failure(), (400, "invalid"));
     assert_eq!(operator.get("/v1/objects/x:new")["state"]["n"], 1_u64 << 53);
+}
+
+#[test]
+fn a_malformed_vector_is_invalid_wherever_it_enters() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    for parts in [json!([1, null, 3]), json!([1, 2]), json!([1, 2, 3, 4]), json!([1e39, 0, 0]), json!("1,2,3")] {
+        let at = json!({ "at": [{ "$vector": parts }] });
+        for (line, body) in [
+            ("PUT /v1/objects/x:new", json!({ "state": at })),
+            ("PATCH /v1/objects/ann", json!({ "set": at })),
+            ("POST /v1/objects/town:door/events/touch", json!({ "args": at })),
+        ] {
+            let answer = operator.send(line, body);
+            let is_explained = answer.message().contains("three finite 32-bit numbers");
+            assert!(answer.failure() == (400, "invalid") && is_explained, "{line} with {parts}: {answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_private_name_is_hidden_at_any_depth_on_every_way_out() {
+    let cluster = world::start();
+    let state = json!({ "seats": [{ "name": "ann", "_hand": ["ace"] }], "deck": { "_order": [1], "left": 1 } });
+    let public = json!({ "seats": [{ "name": "ann" }], "deck": { "left": 1 } });
+    cluster.ok(1, "PUT", "/v1/objects/inn:table", json!({ "creator": "cleo", "state": state }));
+    let source = "local spy = {}
+        function spy.look() return { world.read('inn:table').state, world.read_all({ 'inn:table' })[1].state } end
+        function spy._init() world.watch('inn:table', '_saw') end
+        function spy._saw(self, event) self.state.saw = event.view.state end
+        return spy";
+    cluster.ok(1, "PUT", "/v1/scripts/spy", source);
+    for (name, seen) in [("cleo", &state), ("dan", &public)] {
+        let visitor = Visitor::holding(&cluster, 2, &world::token(&cluster, "creator", name));
+        assert_eq!(visitor.get("/v1/objects/inn:table")["state"], *seen);
+        assert_eq!(visitor.get("/v1/objects/inn:table?max_age_ms=1000")["state"], *seen);
+        assert_eq!(visitor.watch("/v1/objects/inn:table/watch").next("view")["state"], *seen);
+        let spy = format!("/v1/objects/{name}:spy");
+        cluster.ok(1, "PUT", &spy, json!({ "creator": name, "script": "spy" }));
+        assert_eq!(cluster.ok(1, "POST", &format!("{spy}/events/look"), "{}")["result"], json!([seen, seen]));
+        let saw = || Some(cluster.ok(1, "GET", &spy, "")["state"]["saw"].take()).filter(|saw| !saw.is_null());
+        assert_eq!(wait_for("the watch", saw), *seen);
+    }
+    let game = Visitor::holding(&cluster, 1, &world::token(&cluster, "game", "lobby"));
+    assert_eq!(game.send("PATCH /v1/objects/ann", json!({ "set": { "bag": { "_gems": 9 } } })).failure().1, "denied");
 }

@@ -73,4 +73,5 @@ struct Shared {
     yielded: Cell<Resumed>,
     keys: keys::Keys,
     is_lenient: Cell<bool>,
+    has_older_rules: Cell<bool>,
 }

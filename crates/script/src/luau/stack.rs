@@ -85,6 +85,17 @@ impl<'a> Stack<'a> {
         self.shared.is_lenient.set(is_lenient);
     }
 
+    /// Whether the running handler was begun by an earlier release, and must replay as it ran there.
+    #[inline]
+    pub fn has_older_rules(self) -> bool {
+        self.shared.has_older_rules.get()
+    }
+
+    #[inline]
+    pub fn set_older_rules(self, has_older_rules: bool) {
+        self.shared.has_older_rules.set(has_older_rules);
+    }
+
     pub fn records(self) -> &'a Records {
         &self.shared.records
     }

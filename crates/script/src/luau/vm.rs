@@ -218,6 +218,7 @@ impl Vm {
             yielded,
             keys: Default::default(),
             is_lenient: false.into(),
+            has_older_rules: false.into(),
         }));
         unsafe {
             let main = ffi::lua_newstate(allocate, shared.cast());

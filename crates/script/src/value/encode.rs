@@ -159,6 +159,8 @@ impl<'a> Encoder<'a, '_> {
             return Err(Cause::Deep.into());
         }
         if let Some(number) = value.number() {
+            // Adding zero makes -0 into 0.
+            let number = if self.stack.has_older_rules() { number + 0.0 } else { number };
             self.writer.number(Some(number).filter(|number| number.is_finite()).ok_or(Cause::NotFinite)?);
             return Ok(());
         }
@@ -167,9 +169,10 @@ impl<'a> Encoder<'a, '_> {
             (Kind::Nil, _) => {}
             (Kind::Bool, _) => self.writer.bool(value.is_true()),
             (Kind::Text, _) => self.writer.text(value.utf8().ok_or(Cause::NotUtf8)?.as_bytes()),
-            _ if let Some(parts) = value.vector() => self
-                .writer
-                .vector(Some(parts).filter(|it| it.iter().all(|part| part.is_finite())).ok_or(Cause::NotFinite)?),
+            _ if let Some(parts) = value.vector() => {
+                let parts = if self.stack.has_older_rules() { parts.map(|part| part + 0.0) } else { parts };
+                self.writer.vector(Some(parts).filter(|it| it.iter().all(|it| it.is_finite())).ok_or(Cause::NotFinite)?)
+            }
             _ => return Err(Cause::Type(self.stack.type_name_of(value)).into()),
         }
         Ok(())

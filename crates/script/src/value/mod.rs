@@ -101,7 +101,7 @@ pub fn excerpt(text: &[u8]) -> impl Display {
 pub fn look_alike(one: &[u8], other: &[u8]) -> bool {
     match (Value::read(one), Value::read(other)) {
         (Value::Bool(one), Value::Bool(other)) => one == other,
-        (Value::Number(one), Value::Number(other)) => one == other,
+        (Value::Number(one), Value::Number(other)) => one.to_bits() == other.to_bits(),
         values => one == other || tables_look_alike(values),
     }
 }

@@ -4,6 +4,9 @@ use lanternfall_model::{Code, Error, Items, Name, Packed};
 use lanternfall_script::*;
 use serde_json::{Value as Json, json};
 
+/// The first byte of the notes that release 76422ca wrote.
+pub const SECOND_FORMAT: u8 = 3;
+
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)
 }

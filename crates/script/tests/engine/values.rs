@@ -122,12 +122,38 @@ fn vectors_are_stored_and_sent() {
     let at = |x: f64, y: i32, z: i32| json!({ "$vector": [x, y, z] });
     let mut rig = Rig::new(body, json!({"at": at(1.5, 2, 3), "still": at(0.1, 0, 0)}));
     rig.event.args = packed(json!({"step": at(1.0, 1, 1)}));
-    assert_eq!(rig.run().unwrap(), json!(["vector", 3, { "$vector": [0.1, 0, 1e30] }]));
+    assert_eq!(rig.run().unwrap(), json!(["vector", 3, { "$vector": [0.1, -0.0, 1e30] }]));
     assert_eq!(rig.patches, [json!({"at": at(2.5, 3, 4), "path": [at(2.5, 3, 4)]})]);
 
     assert_fails("self.state.at = vector.one / 0", Code::Invalid, "self.state.at is not a finite");
     let mut rig = Rig::new("return { (next(event.args)), event.args, { ['$$vector'] = 1 } }", json!({}));
     rig.event.args = packed(json!({ "$$vector": [1, 2, 3] }));
     assert_eq!(rig.run().unwrap(), json!(["$vector", { "$$vector": [1, 2, 3] }, { "$$$vector": 1 }]));
-    assert!(packed(json!({ "$vector": [1e39, 0, 0] })).check("args").is_err());
+}
+
+#[test]
+fn zero_keeps_its_sign() {
+    let body = "local zero = -event.args; self.state.top = zero; self.state.inner.y = zero
+        local echo = world.call('a', 'f', { zero, vector.create(zero, 0, 0) })
+        local function sign(zero) return math.sign(1 / zero) end
+        return { sign(self.state.top), sign(self.state.inner.y), sign(echo[1]), sign(echo[2].x), sign(echo[2].y) }";
+    let mut rig = Rig::new(body, json!({"top": 0, "inner": {"y": 0}}));
+    for (args, sign) in [("0", -1), ("-0", 1)] {
+        rig.event.args = packed(serde_json::from_str(args).unwrap());
+        assert_eq!(rig.run().unwrap(), json!([sign, sign, sign, sign, 1]));
+        assert_eq!(rig.state()["top"].to_string(), if sign < 0 { "-0.0" } else { "0" });
+    }
+}
+
+#[test]
+fn a_handler_from_before_zero_had_a_sign_still_replays() {
+    let source = |sign| handler(&format!("self.state.y = {sign}0; world.call('a', 'f', {sign}vector.zero); return 1"));
+    let mut rig = Rig::module(&source(""), json!({}));
+    let mut waiting = rig.start().waits();
+    rig.engine.take_notes(&mut waiting, &mut rig.notes);
+    let (negative, mut notes) = (lanternfall_script::compile("s", &source("-")).unwrap(), rig.notes.clone());
+    assert!(rig.replay(&negative, &notes).is_err());
+    notes[0] = SECOND_FORMAT;
+    let replayed = rig.replay(&negative, &notes).unwrap();
+    assert_eq!(rig.resume(replayed, 0).outcome(), Ok(json!(1)));
 }

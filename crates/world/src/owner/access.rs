@@ -2,7 +2,9 @@
 
 use super::queue::Caller;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, limits};
+use lanternfall_model::{
+    Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, is_private, limits,
+};
 use lanternfall_model::{SCRIPT_PREFIX, region_of, script_object_id};
 
 fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
@@ -132,11 +134,11 @@ pub fn check_object(caller: &Caller, id: &str, op: &Op, creator: &str) -> Result
         (Caller::Script { sender, .. }, Op::Event { name, .. }) if name.starts_with('_') => {
             allow(sender.creator == creator, "only the object itself can raise a `_` handler")
         }
-        (_, Op::Store(read)) if !read.0.starts_with('_') => Ok(()),
+        (_, Op::Store(read)) if !is_private(read.0.as_bytes()) => Ok(()),
         (Caller::Script { .. }, _) | (_, Op::Get { .. } | Op::Stores) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Event { .. }) => Ok(()),
         (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) => {
-            let is_private = write.set.fields().chain(write.add.fields()).any(|(field, _)| field.starts_with(b"_"));
+            let is_private = write.set.has_private_field() || write.add.has_private_field();
             allow(
                 is_bare(id) && creator == OPERATOR && !is_private,
                 "a game server can only write avatars' public fields",

@@ -3,6 +3,7 @@
 use anyhow::{Context, bail};
 use lanternfall_model::backup::{self, Body, LetterId};
 use lanternfall_model::{Name, Packed, tokens::TokenRecord};
+use lanternfall_model::{VECTOR_KEY, escape_vector_keys};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -177,11 +178,21 @@ impl Writer {
     }
 }
 
+/// The oldest format had no vectors, so what looks like one is a plain table.
+fn parse_without_vectors(text: &str) -> serde_json::Result<Line> {
+    if !text.contains(VECTOR_KEY) {
+        return serde_json::from_str(text);
+    }
+    let mut json = serde_json::from_str(text)?;
+    escape_vector_keys(&mut json);
+    serde_json::from_value(json)
+}
+
 /// The file's lines. The last is its `End`, or an error.
 pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + use<>> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut texts = (1..).zip(BufReader::new(file).lines());
-    let (mut hash, mut has_begun, mut has_ended) = (Xxh3::new(), false, false);
+    let (mut hash, mut has_begun, mut has_ended, mut has_vectors) = (Xxh3::new(), false, false, true);
     let mut next = move || loop {
         let Some((number, text)) = texts.next() else {
             return if has_ended { Ok(None) } else { bail!("the backup is cut short: it has no end line") };
@@ -191,10 +202,12 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
         if text.is_empty() {
             continue;
         }
-        let line = serde_json::from_str(text);
+        let line = if has_vectors { serde_json::from_str(text) } else { parse_without_vectors(text) };
         match (&line, std::mem::replace(&mut has_begun, true)) {
             _ if has_ended => bail!("line {number} comes after the backup's end"),
-            (Ok(Line::LanternfallBackup { format: OLDEST_FORMAT..=FORMAT, .. }), false) => {}
+            (Ok(Line::LanternfallBackup { format: format @ OLDEST_FORMAT..=FORMAT, .. }), false) => {
+                has_vectors = *format > OLDEST_FORMAT;
+            }
             (Ok(Line::LanternfallBackup { format, .. }), false) => {
                 bail!("the backup has format {format}, and this version reads formats {OLDEST_FORMAT} to {FORMAT}")
             }
@@ -214,6 +227,16 @@ pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<L
 mod tests {
     use super::*;
     use lanternfall_model::Items;
+
+    #[test]
+    fn a_table_from_before_vectors_stays_a_table() {
+        let state = r#"{"a": {"$vector": [1, 2]}, "b": [{"$$vector": 1}]}"#;
+        let contents =
+            format!(r#"{{"creator": "alice", "script": null, "state": {state}, "items": {{}}, "version": 1}}"#);
+        let line = parse_without_vectors(&format!(r#"{{"object": {{"id": "a", "contents": {contents}}}}}"#));
+        let Ok(Line::Object { contents, .. }) = line else { panic!("it is an object") };
+        assert_eq!(contents.state.to_json(), serde_json::json!({"a": {"$$vector": [1, 2]}, "b": [{"$$$vector": 1}]}));
+    }
 
     #[test]
     fn no_change_to_a_byte_before_the_end_line_goes_unnoticed() {
