@@ -17,6 +17,9 @@ pub struct Listing {
     after: Option<Name>,
     limit: Option<u32>,
     top: Option<u32>,
+    /// Any request may have it, and `Caller` reads it.
+    #[serde(rename = "timeout_ms")]
+    _timeout_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -54,7 +57,7 @@ pub async fn names(caller: Caller, Path(id): Path<Id>) -> Answer<Json<Value>> {
 pub async fn list(
     caller: Caller,
     Path((id, store)): Path<(Id, Name)>,
-    Query(Listing { after, limit, top }): Query<Listing>,
+    Query(Listing { after, limit, top, .. }): Query<Listing>,
 ) -> Answer<Json<Entries>> {
     if top.is_some() && (after.is_some() || limit.is_some()) {
         Err(Code::Invalid.because("top cannot go with after or limit"))?;
