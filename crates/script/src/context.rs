@@ -69,7 +69,7 @@ impl Context<'_> {
         meter.work(CALL_COST)?;
         self.run.next_ticket += 1;
         if self.run.notes.replaying() {
-            return self.replay_call(stack, ticket, fingerprint);
+            return self.replay_call(stack, (ticket, call), fingerprint);
         }
         let answer = self.host.as_deref_mut().ok_or_else(outside_handler)?.call(ticket, call);
         let answer_bytes = answer.as_ref().map_or(Ok(0), check_size).map_err(|stop| meter.stop(stop))?;
@@ -104,10 +104,20 @@ impl Context<'_> {
     }
 
     #[cold]
-    fn replay_call(&mut self, stack: Stack, ticket: Ticket, fingerprint: [u8; 4]) -> Result<Flow, Error> {
+    fn replay_call(
+        &mut self,
+        stack: Stack,
+        (ticket, call): (Ticket, Call),
+        fingerprint: [u8; 4],
+    ) -> Result<Flow, Error> {
         match self.run.notes.replay::<([u8; 4], Option<Answer>)>(Tag::Call) {
             Ok((noted, Some(answer))) if noted == fingerprint => self.push_own_answer(stack, answer?).map(Flow::Return),
-            Ok((noted, None)) if noted == fingerprint => Ok(self.run.wait_for(ticket)),
+            Ok((noted, None)) if noted == fingerprint => {
+                if let Some(calls) = &mut self.run.replayed_calls {
+                    calls.push((ticket, call));
+                }
+                Ok(self.run.wait_for(ticket))
+            }
             _ => Err(stack.meter().stop(Stop::Diverged).into()),
         }
     }

@@ -7,7 +7,7 @@ use crate::meter::{Mode, Stop, Usage};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
-use crate::{Ahead, Answer, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
+use crate::{Ahead, Answer, Call, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::stores::StoreQuery;
 use lanternfall_model::{Error, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -62,6 +62,11 @@ impl Handler {
     /// Whether version 0.1 began it. Its host must then end a turn at every wait, and nowhere else.
     pub fn has_first_rules(&self) -> bool {
         self.0.run.notes.has_first_rules
+    }
+
+    /// The calls that have waited in the replay of an `_init` or an `_upgrade`, which makes failed ones again.
+    pub fn take_replayed_calls(&mut self) -> Vec<(Ticket, Call)> {
+        self.0.run.replayed_calls.take().unwrap_or_default()
     }
 
     /// Whether it waits inside `world.all`.
@@ -146,6 +151,7 @@ impl Engine {
         let begun = self.new_handler(script, event).and_then(|mut handler| {
             let run = &mut handler.0.run;
             run.notes.begin_replay(notes)?;
+            run.replayed_calls = matches!(&*event.name, "_init" | "_upgrade").then(Vec::new);
             run.trace = (is_traced || run.notes.end_traced()).then(|| Box::new(Trace::new()));
             Ok(handler)
         });
@@ -174,6 +180,11 @@ impl Engine {
     pub fn ahead(&self, handler: &Handler, _state: &Packed) -> Ahead {
         let module = &self.store.modules[handler.0.module];
         module.ahead.of(handler.0.run.frames(&self.store.heaps[module.heap]))
+    }
+
+    /// Whether a suspended handler would catch an error in answer to this call.
+    pub fn catches(&self, handler: &Handler, ticket: Ticket) -> bool {
+        handler.0.run.catches(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
     }
 
     pub fn discard(&mut self, handler: Handler) {

@@ -12,7 +12,9 @@ use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
 use crate::state::State;
 use crate::trace::Trace;
-use crate::{Answer, Answered, Host, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world};
+use crate::{
+    Answer, Answered, Call, Host, Invocation, Needs, Ticket, budget, failure, parameters, records, value, world,
+};
 use lanternfall_model::{Code, Error, Name, Packed, handler_of};
 
 const TURN_COST: usize = 150;
@@ -57,6 +59,8 @@ pub struct Run {
     pub records: records::Lent,
     /// An answer that has come, and starts the next turn.
     pub arrived: Option<(Ticket, Answer)>,
+    /// The calls that its replay has waited for, if the host may want to make one again.
+    pub replayed_calls: Option<Vec<(Ticket, Call)>>,
     branches: Vec<Branch>,
     current: usize,
     /// The next branch to run is the last.
@@ -118,6 +122,13 @@ impl Run {
         self.branches.iter().flat_map(|branch| &branch.thread).flat_map(|thread| heap.vm.stack(thread).frames())
     }
 
+    /// Whether a `pcall` would catch an error in answer to this call.
+    pub fn catches(&self, heap: &Heap, ticket: Ticket) -> bool {
+        let waiting = self.waiting.iter().find(|(waited, _)| *waited == ticket).map(|(_, branch)| *branch);
+        let mut branches = std::iter::successors(waiting, |branch| Some(self.branches[*branch].parent?.0));
+        branches.any(|branch| self.stack(heap, branch).is_protected())
+    }
+
     /// Readies the first branch to call the event's handler.
     #[inline]
     pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, needs: Needs) -> Result<(), Error> {
@@ -155,7 +166,7 @@ impl Run {
         }
         self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
         self.state.clear(heap.vm.main());
-        self.stores = None;
+        (self.stores, self.replayed_calls) = (None, None);
         self.trace.take().into_iter().for_each(|trace| trace.release(heap.vm.main()));
         self.notes.drop_held();
         self.ready.clear();
