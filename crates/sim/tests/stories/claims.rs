@@ -125,7 +125,6 @@ fn a_change_in_mid_handler_is_hidden_from_handlers_and_not_from_plain_requests()
 }
 
 #[test]
-#[ignore = "needs the code ahead"]
 fn keys_are_claimed_one_by_one() {
     let mut shop = Shop::new(&[]);
     let began = shop.cluster.now();
@@ -144,7 +143,6 @@ fn a_handler_that_will_destroy_its_object_pays_once() {
 }
 
 #[test]
-#[ignore = "needs the code ahead"]
 fn handlers_that_only_read_before_a_call_or_do_nothing_after_it_run_side_by_side() {
     for name in ["toll", "greet"] {
         let mut shop = Shop::new(&[]);
@@ -156,7 +154,6 @@ fn handlers_that_only_read_before_a_call_or_do_nothing_after_it_run_side_by_side
 }
 
 #[test]
-#[ignore = "needs the code ahead"]
 fn a_stream_of_readers_does_not_starve_a_writer() {
     let mut shop = Shop::new(&[]);
     let mut raise = None;
@@ -229,7 +226,6 @@ fn of_two_mutual_calls_one_gives_up_and_never_applies() {
 }
 
 #[test]
-#[ignore = "needs the code ahead"]
 fn the_last_to_wait_in_a_circle_of_keys_fails_at_once() {
     let mut shop = Shop::new(&[]);
     let (began, sent) = (shop.cluster.now(), shop.crowd("swap", [json!(["a", "b"]), json!(["b", "a"])]));

@@ -51,8 +51,8 @@ pub fn add_own_waits<'a>(ahead: &mut Ahead, handler: &Handler, mut letters: impl
     let own = &handler.start.event.object;
     for wait in &handler.progress.waits {
         match &wait.on {
-            Awaited::Read { query: Query::State(id), .. } => ahead.reads_computed_field |= id == own,
-            Awaited::Read { query: Query::States(ids), .. } => ahead.reads_computed_field |= ids.contains(own),
+            Awaited::Read { query: Query::State(id), .. } => ahead.reads_any_field |= id == own,
+            Awaited::Read { query: Query::States(ids), .. } => ahead.reads_any_field |= ids.contains(own),
             Awaited::Read { query: Query::Count(id, _) | Query::Items(id), .. } => ahead.counts_items |= id == own,
             _ => {}
         }
@@ -66,7 +66,7 @@ pub fn foreseen(ahead: &Ahead, used: &Uses) -> Uses {
     ahead.read.iter().for_each(|field| uses.add(Part::Field(field.clone()), Mode::Reads));
     ahead.changed.iter().for_each(|field| uses.add(Part::Field(field.clone()), Mode::Changes));
     let wholes = [
-        (ahead.reads_computed_field, Part::State, Mode::Reads),
+        (ahead.reads_any_field, Part::State, Mode::Reads),
         (ahead.changes_computed_field, Part::State, Mode::ChangesSome),
         (ahead.changes_any_field, Part::State, Mode::Changes),
         (ahead.counts_items, Part::Items, Mode::Reads),
@@ -79,7 +79,7 @@ pub fn foreseen(ahead: &Ahead, used: &Uses) -> Uses {
             Part::Field(_) => [ahead.changes_computed_field.then_some(Mode::Changes), None],
             Part::Key(..) => [ahead.changes_store.then_some(Mode::Changes), None],
             Part::Store(_) => {
-                [ahead.changes_store.then_some(Mode::ChangesSome), ahead.reads_store.then_some(Mode::Reads)]
+                [ahead.changes_store.then_some(Mode::ChangesSome), ahead.lists_store.then_some(Mode::Reads)]
             }
             Part::Item(_) => [ahead.trades.then_some(Mode::ChangesSome), None],
             _ => [None; 2],
