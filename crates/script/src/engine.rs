@@ -176,8 +176,8 @@ impl Engine {
         (handler, cost)
     }
 
-    /// What a handler whose turn has ended in a wait may still do to its object, which has this state.
-    pub fn ahead(&self, handler: &Handler, _state: &Packed) -> Ahead {
+    /// What a handler whose turn has ended in a wait may still do to its object.
+    pub fn ahead(&self, handler: &Handler) -> Ahead {
         let module = &self.store.modules[handler.0.module];
         module.ahead.of(handler.0.run.frames(&self.store.heaps[module.heap]))
     }

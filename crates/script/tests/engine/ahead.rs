@@ -29,7 +29,7 @@ fn at_first_wait(mut rig: Rig) -> String {
     rig.host.cold = true;
     rig.event.avatar = Some("ada".into());
     let handler = rig.start().waits();
-    shown(&rig.engine.ahead(&handler, &rig.host.state))
+    shown(&rig.engine.ahead(&handler))
 }
 
 fn ahead_in(source: &str) -> String {
@@ -122,6 +122,6 @@ fn a_script_that_is_too_tangled_to_follow_is_unsure_and_loads_at_a_bounded_cost(
     let body = "if event.args then t[1](self, t) end; world.call('a', 'f'); world.destroy()";
     let mut rig = Rig::module(&format!("local t = {{}}\n{links}{}", handler(body)), json!({}));
     let Step::Waits(handler) = rig.start() else { panic!("it calls") };
-    assert_eq!(shown(&rig.engine.ahead(&handler, &rig.host.state)), "*= destroys");
+    assert_eq!(shown(&rig.engine.ahead(&handler)), "*= destroys");
     assert!(rig.slice_costs[0] < 10_000_000, "{:?}", rig.slice_costs);
 }

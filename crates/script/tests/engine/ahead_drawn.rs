@@ -249,7 +249,7 @@ fn check(engine: &mut Engine, seed: u64) -> (Vec<Ahead>, bool) {
         }
         host.0.state = host.0.state.patched(&patch);
         let Some(handler) = handler else { return (aheads, has_returned) };
-        aheads.push(engine.ahead(&handler, &host.0.state));
+        aheads.push(engine.ahead(&handler));
         earlier = if is_paused { earlier } else { aheads.len() };
         host.0.pauses = rng.u8(..4) == 0;
         let (ticket, call) = host.0.waiting.remove(rng.usize(..host.0.waiting.len()));

@@ -143,7 +143,7 @@ impl Owner {
     ) -> Ruling {
         let (looks, patch, ahead) = match (end, looks) {
             (TurnEnd::Suspended { handler: frame, patch }, _) => {
-                let ahead = self.ahead_of(handler, frame, patch, actions, engine);
+                let ahead = self.ahead_of(handler, frame, actions, engine);
                 let has_more = !ahead.is_empty() || handler.open_trades(actions).next().is_some();
                 if !has_more && !self.handlers.claims.are_on(&handler.start) {
                     return Ruling::Stands(None);
@@ -157,19 +157,11 @@ impl Owner {
         self.rule_on_uses(handler, (looks, patch), ahead, actions, cx)
     }
 
-    fn ahead_of(
-        &self,
-        handler: &Handler,
-        frame: &script::Handler,
-        patch: &Packed,
-        actions: &Actions,
-        engine: &Engine,
-    ) -> Ahead {
+    fn ahead_of(&self, handler: &Handler, frame: &script::Handler, actions: &Actions, engine: &Engine) -> Ahead {
         if handler.rests(actions) {
             return Ahead::default();
         }
-        let patched = patch.has_fields().then(|| actions.state.patched(patch));
-        let mut ahead = engine.ahead(frame, patched.as_ref().unwrap_or(&actions.state));
+        let mut ahead = engine.ahead(frame);
         let posted = handler.progress.waits.iter().filter_map(|wait| self.store.outbox.get(&wait.letter?));
         let new = actions.calls.iter().filter_map(|(_, call)| match call {
             Call::Write { id, .. } | Call::Call { id, .. } => Some(id),
