@@ -7,7 +7,7 @@
 use super::Verdict;
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
-use crate::workload::{Action, Bound, Part, Plan, Step, Tag};
+use crate::workload::{Action, Bound, Part, Step};
 use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
@@ -33,9 +33,7 @@ pub fn check(history: &History) -> Verdict {
             continue;
         }
         require!(
-            !never_queues(&step.action)
-                || own_sends_end_at(history, attempt).is_some_and(|at| attempt.ended <= at + unhindered)
-                || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
+            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,
@@ -64,8 +62,8 @@ fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unh
     attempt.ended <= first_in_line_at(history, attempt) + unhindered && history.all_attempts().any(shows_failover)
 }
 
-/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts, and
-/// handlers that wait with changes in hand. A keyed request is answered with its earlier copies, so it shares their places.
+/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts.
+/// A keyed request is answered with its earlier copies, so it shares their places.
 pub fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
     let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
     let copies = copies.filter(|copy| matches!(copy.by, Party::Client(_)));
@@ -78,49 +76,16 @@ fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
         let step = &history.plan.steps[earlier.tag];
         (&earlier.by, &step.host) == (&attempt.by, host)
             && earlier.began <= attempt.began
-            && (matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
-                || may_wait_with_changes(history.plan, earlier.tag))
+            && matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
     };
     // One that its client gave up on still waits, until the failover at the latest.
     let ends_at = |earlier: &Attempt| {
         let action = history.plan.action(earlier.tag);
         let victim =
             history.victim.as_ref().filter(|it| earlier.is_in_doubt() && needs_victim(history, it, action, host));
-        // A handler may wait for longer, and its marks say until when.
-        let diary = history.diaries.get(host).into_iter().flatten();
-        let marks = diary.filter(|it| earlier.is_in_doubt() && history.plan.handler_of(it.tag) == Some(earlier.tag));
-        marks.map(|mark| mark.at).chain(victim.map(|victim| victim.since + SECOND)).fold(earlier.ended, Micros::max)
+        victim.map_or(earlier.ended, |victim| earlier.ended.max(victim.since + SECOND))
     };
     history.all_attempts().filter(is_ahead).map(ends_at).max()
-}
-
-/// A script's write keeps its place behind its object's sends. The sender's diary says which of them were made by then,
-/// and the receiver's how long their handlers went on.
-fn own_sends_end_at(history: &History, write: &Attempt) -> Option<Micros> {
-    let plan = history.plan;
-    let (Action::Write { id, .. }, Party::Object(sender)) = (plan.action(write.tag), &write.by) else { return None };
-    let diary = |object: &Name| history.diaries.get(object).into_iter().flatten();
-    let ahead: Vec<Tag> = diary(sender)
-        .filter_map(|entry| match plan.action(entry.tag) {
-            Action::Send { handler } if entry.at <= write.began => Some(*handler),
-            _ => None,
-        })
-        .filter(|handler| may_wait_with_changes(plan, *handler))
-        .collect();
-    diary(id).filter(|mark| plan.handler_of(mark.tag).is_some_and(|it| ahead.contains(&it))).map(|mark| mark.at).max()
-}
-
-/// Whether the handler changes something, and then reads or trades.
-fn may_wait_with_changes(plan: &Plan, handler: Tag) -> bool {
-    let own = plan.inside(handler).skip(1).filter(|tag| plan.handler_of(*tag) == Some(handler));
-    let is_change = |tag: &Tag| plan.marked_object(*tag) == Some(&plan.steps[handler].host);
-    let is_wait = |tag: &Tag| {
-        matches!(plan.action(*tag), Action::Read { .. } | Action::Trade { .. } | Action::Write { guarded: true, .. })
-    };
-    let own: Vec<_> = own.collect();
-    let is_forked = own.iter().any(|tag| matches!(plan.action(*tag), Action::All { .. }));
-    let first_change = own.iter().position(is_change).map(|at| if is_forked { 0 } else { at });
-    first_change.is_some_and(|at| own[at..].iter().any(is_wait))
 }
 
 /// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as

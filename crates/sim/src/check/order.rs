@@ -2,7 +2,7 @@
 
 use super::Verdict;
 use crate::history::{History, Party, Sight};
-use crate::workload::{Action, Bound, Tag};
+use crate::workload::{Action, Bound, Sending, Step, Tag};
 use lanternfall_model::{Map, Name};
 use std::collections::BTreeMap;
 
@@ -75,33 +75,73 @@ fn opening(history: &History, request: Tag) -> Option<Tag> {
     }
 }
 
+/// Whether the request may have had to wait after it started: for an answer of its own, or for another handler of its
+/// object that was waiting for one. Only then may its client's later requests pass it, and never its avatar's events.
+fn may_have_waited(history: &History, request: Tag) -> bool {
+    let plan = history.plan;
+    if plan.handler(request).is_none() {
+        return false;
+    }
+    let [attempt] = &history.attempts[request][..] else { return true };
+    let waits = plan.tags().filter(|tag| {
+        let Step { host, parent, action, .. } = &plan.steps[*tag];
+        let is_wait =
+            matches!(action, Action::Read { .. } | Action::Trade { .. } | Action::Write { .. } | Action::Call { .. });
+        is_wait && parent.is_some() && *host == plan.steps[request].host
+    });
+    let overlaps = |handler: Tag| {
+        let root = plan.ancestors(handler).last().unwrap_or(handler);
+        let (tries, sent) = (&history.attempts[handler], &history.attempts[root]);
+        let had_ended = root == handler && tries.iter().all(|it| !it.is_in_doubt() && it.ended < attempt.began);
+        let came_later = !attempt.is_in_doubt() && sent.iter().all(|it| it.began > attempt.ended);
+        !had_ended && !came_later
+    };
+    waits.filter_map(|tag| plan.handler_of(tag)).any(overlaps)
+}
+
 fn check_sessions(history: &History, timeline: &Timeline) -> Verdict {
+    // By client and object: the latest request that nothing may pass, and each avatar's latest event.
     let mut latest: Map<_, Tag> = Map::default();
     for sending in history.plan.sendings.iter().filter(|sending| !history.plan.steps[sending.tag].keyed) {
         let object = &history.plan.steps[sending.tag].host;
         let opening = opening(history, sending.tag).filter(|tag| history.happened[*tag]);
-        let earlier = latest.get(&(sending.client, object)).copied();
-        latest.extend(opening.map(|tag| ((sending.client, object), tag)));
-        let Some(earlier) = earlier else { continue };
-        let overtook = || {
-            format!("in client {}, {} overtook {}", sending.client, history.name(sending.tag), history.name(earlier))
-        };
-        if let Some(later) = opening {
-            let (with, without) = (timeline[&(object, later)].first_with, timeline[&(object, earlier)].last_without);
-            require!(with.zip(without).is_none_or(|(with, without)| without.version < with.version), "{}", overtook());
-            let place = |tag| history.diaries[object].iter().position(|entry| entry.tag == tag);
-            require!(place(earlier).zip(place(later)).is_none_or(|(earlier, later)| earlier < later), "{}", overtook());
-            let version = |tag| history.success(tag).filter(|it| matches!(it.by, Party::Client(_)))?.versions.first();
-            require!(
-                version(earlier).zip(version(later)).is_none_or(|(earlier, later)| earlier.1 < later.1),
-                "{}",
-                overtook()
-            );
+        for avatar in [None].into_iter().chain(history.plan.avatar_of(sending.tag).map(Some)) {
+            let keeps_place = |_: &Tag| avatar.is_some() || !may_have_waited(history, sending.tag);
+            let line = (sending.client, object, avatar.clone());
+            if let Some(earlier) = latest.get(&line) {
+                check_pair(history, timeline, *earlier, sending, opening)?;
+            }
+            latest.extend(opening.filter(keeps_place).map(|tag| (line, tag)));
         }
-        if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
-            let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);
-            require!(sight.is_none_or(|sight| !sight.lacks.contains(&earlier)), "{}", overtook());
-        }
+    }
+    Ok(())
+}
+
+fn check_pair(
+    history: &History,
+    timeline: &Timeline,
+    earlier: Tag,
+    sending: &Sending,
+    opening: Option<Tag>,
+) -> Verdict {
+    let object = &history.plan.steps[sending.tag].host;
+    let overtook =
+        || format!("in client {}, {} overtook {}", sending.client, history.name(sending.tag), history.name(earlier));
+    if let Some(later) = opening {
+        let (with, without) = (timeline[&(object, later)].first_with, timeline[&(object, earlier)].last_without);
+        require!(with.zip(without).is_none_or(|(with, without)| without.version < with.version), "{}", overtook());
+        let place = |tag| history.diaries[object].iter().position(|entry| entry.tag == tag);
+        require!(place(earlier).zip(place(later)).is_none_or(|(earlier, later)| earlier < later), "{}", overtook());
+        let version = |tag| history.success(tag).filter(|it| matches!(it.by, Party::Client(_)))?.versions.first();
+        require!(
+            version(earlier).zip(version(later)).is_none_or(|(earlier, later)| earlier.1 < later.1),
+            "{}",
+            overtook()
+        );
+    }
+    if matches!(history.plan.action(sending.tag), Action::Read { bound: Bound::Fresh, .. }) {
+        let sight = history.sights.iter().find(|sight| sight.tag == sending.tag);
+        require!(sight.is_none_or(|sight| !sight.lacks.contains(&earlier)), "{}", overtook());
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use super::{Action, Bound, COINS, GEMS, Part, Plan, SECRET, Tag};
 use crate::cluster::event_op;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Create, Key, Op, Supply, Transfer, Write};
-use lanternfall_model::{Items, Name, Packed};
+use lanternfall_model::{Items, Name, Packed, Role, format_name};
 use serde_json::{Value as Json, json};
 
 /// Longer than any storm, so that most requests learn their outcome.
@@ -37,13 +37,23 @@ impl Plan {
         Op::Create(Box::new(Create { script, state, items: items.clone(), creator }))
     }
 
+    /// Whom a client's event speaks for. Two in three that have no buyer go to one of two visitors, if their client may.
+    pub fn avatar_of(&self, tag: Tag) -> Option<Name> {
+        if let Some((buyer, _)) = &self.handler(tag)?.offer {
+            return Some(buyer.clone());
+        }
+        let mut senders = self.sendings.iter().filter(|sending| sending.tag == tag);
+        let has_visitor = !tag.is_multiple_of(3) && senders.all(|it| self.holders[it.client].role != Role::Creator);
+        has_visitor.then(|| format_name!("visitor{}", tag % 3))
+    }
+
     /// The call that a client makes for a step with no parent. Peeks and announcements are not calls.
     pub fn call(&self, tag: Tag) -> Call {
         let step = &self.steps[tag];
         let op = match &step.action {
             Action::Handler(handler) => {
-                let (avatar, offer) = handler.offer.clone().unzip();
-                event_op("run", self.table(tag), avatar.as_deref(), offer)
+                let offer = handler.offer.clone().map(|(_, offer)| offer);
+                event_op("run", self.table(tag), self.avatar_of(tag).as_deref(), offer)
             }
             Action::Read { part, .. } => Op::Get { items: *part == Part::Whole },
             Action::Write { bumps, coins, .. } => {

@@ -8,6 +8,7 @@ mod failover;
 mod fuzz;
 mod grid;
 mod growth;
+mod lines;
 mod order;
 mod overload;
 mod quiet;

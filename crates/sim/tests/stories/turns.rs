@@ -6,7 +6,7 @@ use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Fate, Packet, RequestId};
+use lanternfall_sim::cluster::{Crash, Fate, Packet, RequestId, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 use std::{cell::Cell, rc::Rc};
@@ -265,7 +265,7 @@ fn cold_reads_side_by_side_are_like_warm_ones() {
 }
 
 #[test]
-fn a_handler_with_changes_keeps_its_place_before_its_senders_later_requests() {
+fn a_handler_with_changes_keeps_its_place_before_later_ones_of_its_avatar_or_sender() {
     for is_relayed in [false, true] {
         let mut shop = Shop::new(1);
         let other = shop.buyers(1).remove(0);
@@ -273,8 +273,8 @@ fn a_handler_with_changes_keeps_its_place_before_its_senders_later_requests() {
         if is_relayed {
             shop.cluster.begin_event(&shop.id, "relay", json!({ "to": shop.id, "read": other }));
         } else {
-            shop.cluster.begin_event(&shop.id, "note_and_read", json!(other));
-            shop.cluster.begin_event(&shop.id, "note", json!("second"));
+            shop.cluster.begin(&shop.id, event_op("note_and_read", json!(other), Some("ada"), None));
+            shop.cluster.begin(&shop.id, event_op("note", json!("second"), Some("ada"), None));
         }
         shop.cluster.await_held();
         shop.cluster.call_as_another(&shop.id, event("note", json!("bystander"))).unwrap();

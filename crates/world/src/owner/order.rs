@@ -93,7 +93,7 @@ impl Owner {
     /// Returns the line, which the handler must leave.
     pub(super) fn open_line_behind(&mut self, Handler { session, start, .. }: &Handler) -> Option<Name> {
         let line = match (session, &start.event.from) {
-            (Some(session), _) => line_of_client(*session, &start.event.object),
+            (Some(session), _) => line_of_avatar(*session, &start.event.object, start.event.avatar.as_ref()?),
             (None, Some(from)) if start.origin.is_none() => line_of_sends(&from.0, &start.event.object),
             _ => return None,
         };

@@ -1,0 +1,40 @@
+local door = {}
+
+function door.touch(self, event)
+    self.state.touches += 1
+    world.read(event.args.read, { fresh = true, timeout_ms = event.args.timeout_ms })
+    self.state.trail ..= event.args.note or ""
+end
+
+function door.note(self, event)
+    self.state.trail ..= event.args
+end
+
+function door.forward(_, event)
+    world.send(event.args.to, "touch", event.args)
+end
+
+function door.paint(_, event)
+    world.write(event.args, { set = { colour = "red" } })
+    world.call(event.args, "note", "painted")
+end
+
+function door.buy(self, event)
+    if event.args then
+        world.lock(event.args)
+    end
+    world.trade({ with = event.avatar, take = { coins = 1 } }, { timeout_ms = 30000 })
+    self.state.touches += 1
+end
+
+function door.hold(_, event)
+    world.lock("till")
+    world.sleep(event.args)
+end
+
+function door.later(self, event)
+    world.sleep(event.args)
+    self.state.trail ..= "woke"
+end
+
+return door
