@@ -120,6 +120,18 @@ function shop.sit(self: any)
     self.state.chair = "taken"
 end
 
+function shop.impatient(self: any)
+    self.state.n += 1
+    pcall(world.call, self.id, "dawdle", nil, { timeout_ms = 20 })
+    return self.state.n
+end
+
+function shop.dawdle(self: any)
+    self.state.n += 5
+    ask(self.state.far)
+    self.state.n += 5
+end
+
 function shop.gift(self: any, event: any)
     local gold = self.state.gold
     world.call(event.args, "receive")

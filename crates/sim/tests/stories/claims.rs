@@ -211,6 +211,12 @@ fn what_a_call_back_changes_stays_hidden_until_its_caller_ends() {
 }
 
 #[test]
+fn a_call_back_that_outlasts_its_call_still_ends_inside_its_caller() {
+    let mut shop = Shop::new(&[]);
+    assert_eq!(shop.cluster.event(&shop.id, "impatient", json!(null)), Ok(json!(11)));
+}
+
+#[test]
 fn of_two_mutual_calls_one_gives_up_and_never_applies() {
     let mut shop = Shop::new(&[]);
     let (id, far) = (shop.id.clone(), shop.far.clone());

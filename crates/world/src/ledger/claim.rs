@@ -79,6 +79,8 @@ pub struct Claim {
     /// Names it in the handler's calls. Unlike the handler's id, it outlasts a restore.
     pub token: u64,
     pub uses: Uses,
+    /// What the code ahead may use. It is not claimed, but must be free whenever the claim grows.
+    pub foreseen: Uses,
     /// What the handler's trades have brought in and not given out again. Others may not count on it yet.
     pub gained: Items,
 }

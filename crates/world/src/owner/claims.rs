@@ -17,7 +17,7 @@ use super::turn::Actions;
 use super::uses;
 use super::waits::{NO_TICKET, RUN_AGAIN};
 use crate::context::Context;
-use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses};
+use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses, Wait};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Code, Error, Items, MS, Map, Name, Packed, limits};
 use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Ticket, TurnEnd};
@@ -188,21 +188,24 @@ impl Owner {
             uses::add_changes(&mut used, patch, actions);
             gained = self.add_trades(&mut used, handler, actions, &object.items, gained);
         }
-        let (callers, mut wanted) = (self.waiting_callers(handler), used.clone());
+        let (callers, mut wanted) = (self.enclosing(handler), used.clone());
         let claim = ahead.map(|ahead| {
             let mut all = held.as_ref().map_or_else(Uses::default, |claim| claim.uses.clone());
             let is_more = !used.0.is_subset(&all.0);
             all.join(&used);
+            let foreseen = uses::foreseen(&ahead, &all);
             if is_more {
-                wanted.join(&uses::foreseen(&ahead, &all));
+                wanted.join(&foreseen);
             }
             // With only an open trade left, the handler has taken its place in the order, and needs just those items.
             if ahead.is_empty() {
                 all.0.retain(|(part, _)| matches!(part, Part::Object | Part::Items | Part::Item(_)));
             }
             let token = held.as_ref().map_or_else(|| cx.link.random.u64(..limits::COUNT_END), |claim| claim.token);
-            Arc::new(Claim { token, uses: all, gained })
+            Arc::new(Claim { token, uses: all, foreseen, gained })
         });
+        let inherited = callers.iter().flat_map(|caller| &self.handlers.by_id[caller].progress.claim);
+        inherited.filter(|claim| !used.0.is_subset(&claim.uses.0)).for_each(|claim| wanted.join(&claim.foreseen));
         self.queues.charge(LOOK_COST * (wanted.0.len() + claim.as_ref().map_or(0, |claim| claim.uses.0.len())));
         let want = handler.want(wanted, claim.is_some(), &callers);
         if self.contest(handler).is_some_and(|contest| contest.is_blocked(handler.id, &want)) {
@@ -241,15 +244,20 @@ impl Owner {
         self.handlers.claims.contests.get(&key(&handler.start))
     }
 
-    /// The handlers of its own object that hold claims and still wait for this one.
-    fn waiting_callers(&self, handler: &Handler) -> Vec<u64> {
-        let waits = |&(token, ticket): &(u64, Ticket)| {
-            let caller = self.handlers.by_id.get(self.handlers.claims.holders.get(&token)?)?;
-            let is_open =
-                caller.progress.waits.iter().any(|it| it.ticket == ticket && matches!(it.on, Awaited::Receipt));
-            (is_open && key(&caller.start) == key(&handler.start)).then_some(caller.id)
-        };
-        handler.progress.callers.iter().flat_map(|callers| &callers.claims).filter_map(waits).collect()
+    /// The handlers of its own object that it runs inside. A caller that has stopped waiting is forgotten, unless this
+    /// handler has a claim by then: the caller must then wait for it to finish, and not the other way round.
+    fn enclosing(&self, handler: &mut Handler) -> Vec<u64> {
+        let (mut enclosing, has_claim) = (Vec::new(), handler.progress.claim.is_some());
+        let Some(callers) = &mut handler.progress.callers else { return enclosing };
+        Arc::make_mut(callers).claims.retain(|(token, ticket)| {
+            let caller = self.handlers.claims.holders.get(token).and_then(|id| self.handlers.by_id.get(id));
+            let Some(caller) = caller.filter(|caller| key(&caller.start) == key(&handler.start)) else { return true };
+            let is_open = |wait: &Wait| wait.ticket == *ticket && matches!(wait.on, Awaited::Receipt);
+            let encloses = has_claim || caller.progress.waits.iter().any(is_open);
+            enclosing.extend(encloses.then_some(caller.id));
+            encloses
+        });
+        enclosing
     }
 
     /// A call back runs inside its caller, so what it has used stays claimed for as long as the caller's own uses.
@@ -387,7 +395,8 @@ impl Owner {
     ) -> Lived {
         if let Some(mut uses) = handler.draft.as_ref().and_then(|draft| draft.standing.precedence.clone()) {
             uses.add(Part::Precedence, Mode::Changes);
-            let want = handler.want(uses, true, &self.waiting_callers(handler));
+            let callers = self.enclosing(handler);
+            let want = handler.want(uses, true, &callers);
             let contest = self.handlers.claims.contests.entry(key(&handler.start)).or_default();
             if contest.is_blocked(handler.id, &want) {
                 self.drop_spare_trades(&mut handler.recall, cx);
