@@ -122,7 +122,7 @@ end
 
 function shop.impatient(self: any)
     self.state.n += 1
-    pcall(world.call, self.id, "dawdle", nil, { timeout_ms = 20 })
+    pcall(world.call, self.id, "dawdle", nil, { timeout_ms = 70 })
     return self.state.n
 end
 
