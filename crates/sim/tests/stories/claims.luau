@@ -96,6 +96,14 @@ function shop.escrow(self: any, event: any)
     world.trade({ with = event.avatar, give = { coins = 10 } })
 end
 
+function shop.pair(self: any)
+    local far = self.state.far
+    world.trade({ with = far, give = { pearl = 1 } })
+    ask(far)
+    local _, problem = pcall(world.trade, { with = far, give = { pearl = 1 } })
+    return problem.code
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

@@ -181,6 +181,14 @@ fn goods_in_escrow_are_neither_counted_nor_spent_by_others() {
 }
 
 #[test]
+fn of_two_handlers_that_split_the_last_goods_one_hears_of_the_other() {
+    let mut shop = Shop::new(&[("pearl", 2)]);
+    let sent = shop.crowd("pair", vec![json!(null); 2]);
+    let results = shop.results(sent);
+    assert_eq!((count_of(&results, "conflict"), count_of(&results, "insufficient")), (1, 1));
+}
+
+#[test]
 fn a_call_back_runs_inside_its_caller() {
     for crash_after_ms in [None, Some(60), Some(110), Some(170)] {
         let mut shop = Shop::new(&[]);

@@ -68,10 +68,6 @@ impl Uses {
     pub fn join(&mut self, other: &Uses) {
         self.0.extend(other.0.iter().cloned());
     }
-
-    pub fn has(&self, part: Part, mode: Mode) -> bool {
-        self.0.contains(&(part, mode))
-    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,8 @@
 //! holder might as well have run whole at its last turn. Claims are logged with the handler's progress.
 //!
 //! A turn that adds to a claim also waits for what its code ahead may use. It can then only be held up by claims that
-//! came later, so no circle forms, except over keys that could not be foreseen. The last to wait in one fails.
+//! came later, so no circle forms, except over keys that could not be foreseen. The last to wait in one fails,
+//! or only its trade does, if the circle is over items that both are short of.
 //!
 //! A call carries the claims of the handlers that wait for it, and ignores them. Circles that span objects cannot be seen
 //! here, so such a call gives up early. A draft that keeps being outdated takes a claim too, which *lapses*.
@@ -222,11 +223,7 @@ impl Owner {
     fn add_trades(&self, used: &mut Uses, handler: &Handler, actions: &Actions, items: &Items, gained: Items) -> Items {
         let others = self.contest(handler).map_or(Items::NONE, |contest| contest.gained.minus(&gained));
         let (mut sure, mut gained) = (items.minus(&others), gained);
-        // Whether a trade that needs another's gains goes through depends on that handler, as a count would. But two
-        // that have both traded the item could only wait for each other.
-        let has_traded = |part: &Part| {
-            handler.progress.claim.as_ref().is_some_and(|claim| claim.uses.has(part.clone(), Mode::ChangesSome))
-        };
+        // Whether a trade that needs another's gains goes through depends on that handler, as a count would.
         let mut add = |sure: &Items, give: &Items, take: &Items| {
             uses::add_trade(used, give, take);
             uses::shortfall(sure, give).for_each(|part| used.add(part, Mode::Reads));
@@ -236,7 +233,6 @@ impl Owner {
             (sure, gained) = (sure.minus(&give).plus(&take), gained.plus(&take).minus(&give));
         }
         handler.open_trades(actions).for_each(|(give, take)| add(&sure, give, take));
-        used.0.retain(|(part, mode)| !(matches!((part, mode), (Part::Item(_), Mode::Reads)) && has_traded(part)));
         gained
     }
 
@@ -301,6 +297,10 @@ impl Owner {
     /// Puts a handler whose turn is undone in its object's line, or fails it.
     pub(super) fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
         self.let_lapse(handler);
+        if self.is_in_circle(handler, &want) && handler.recall.dispute(&want.uses) {
+            self.reopen(handler, cx);
+            return (true, 0);
+        }
         let patience_ms = self.patience_ms(handler, cx);
         if let Err(error) = self.may_suspend(handler).and_then(|()| self.may_wait(handler, &want, patience_ms)) {
             self.end_waiter(handler, error, cx);
@@ -338,9 +338,13 @@ impl Owner {
         (!handler.progress.had_effect).then(patience_ms)
     }
 
+    fn is_in_circle(&self, handler: &Handler, want: &Want) -> bool {
+        handler.progress.claim.is_some() && self.contest(handler).is_some_and(|it| it.would_deadlock(handler.id, want))
+    }
+
     fn may_wait(&self, handler: &Handler, want: &Want, patience_ms: Option<u64>) -> Result<(), Error> {
         let (id, Some(contest)) = (&handler.start.event.object, self.contest(handler)) else { return Ok(()) };
-        if handler.progress.claim.is_some() && contest.would_deadlock(handler.id, want) {
+        if self.is_in_circle(handler, want) {
             let advice = "read each key before the first call, write or trade, or use world.lock";
             return Err(Code::Conflict.because(format!("two handlers of {id} each need what the other has; {advice}")));
         }

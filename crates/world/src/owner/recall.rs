@@ -8,8 +8,8 @@ use super::handlers::{Frame, Handler};
 use super::turn::Actions;
 use super::waits::NO_TICKET;
 use crate::context::Context;
-use crate::ledger::{Awaited, Wait};
-use lanternfall_model::{Code, Error, limits};
+use crate::ledger::{Awaited, Mode, Part, Uses, Wait};
+use lanternfall_model::{Code, Error, Name, limits};
 use lanternfall_script::Query;
 
 const REHEARSALS: u8 = 2;
@@ -52,6 +52,8 @@ pub struct Recall {
     /// How many runs have been undone because their branches overtook each other. It outlasts a turn, since running
     /// one again may mean starting the whole handler again.
     pub rehearsals: u8,
+    /// Items that this turn may not trade, since it would have to wait for a handler that waits for it.
+    pub disputed: Vec<Name>,
     /// This run's, in order.
     asked: Vec<Asked>,
     /// Earlier runs', the next one last.
@@ -96,6 +98,19 @@ impl Recall {
         self.opening.iter_mut().for_each(|opening| opening.is_old |= is_old(&opening.wait.on));
     }
 
+    /// Gives up the items that the turn was short of, and says whether there were any more.
+    pub fn dispute(&mut self, wanted: &Uses) -> bool {
+        let before = self.disputed.len();
+        for (part, mode) in &wanted.0 {
+            if let (Part::Item(item), Mode::Reads) = (part, mode)
+                && !self.disputed.contains(item)
+            {
+                self.disputed.push(item.clone());
+            }
+        }
+        self.disputed.len() > before
+    }
+
     /// Whether a branch that waits for a read holds up the others. That is slow, but needs no further run.
     pub fn reads_in_order(&self) -> bool {
         self.rehearsals >= REHEARSALS
@@ -107,7 +122,7 @@ impl Recall {
 
     #[inline]
     pub fn forget(&mut self) {
-        (self.asked, self.spare, self.opening) = (Vec::new(), Vec::new(), None);
+        (self.asked, self.spare, self.disputed, self.opening) = Default::default();
     }
 }
 
