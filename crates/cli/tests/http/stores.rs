@@ -51,3 +51,26 @@ fn a_private_store_is_listed_only_for_its_creator() {
         assert_eq!(visitor.get(&format!("{BOARD}/stores"))["stores"], stores);
     }
 }
+
+#[test]
+fn a_public_store_shows_other_creators_no_private_key_or_field() {
+    let cluster = world::start();
+    let source = "local open = world.store('open')
+        return { go = function() open:set('_best', 9); open:set('a', 1); open:set('b', { { _pin = 1, n = 2 } }) end }";
+    cluster.ok(1, "PUT", "/v1/scripts/safe", source);
+    cluster.ok(1, "PUT", BOARD, json!({ "script": "safe", "creator": "cleo" }));
+    cluster.ok(1, "POST", &format!("{BOARD}/events/go"), "{}");
+    let entry = |key: &str, value: &Value| json!({ "key": key, "value": value });
+    let (best, a, secret, public) = (json!(9), json!(1), json!([{ "_pin": 1, "n": 2 }]), json!([{ "n": 2 }]));
+    for (name, best, b, all) in [
+        ("cleo", &best, &secret, vec![entry("_best", &best), entry("a", &a), entry("b", &secret)]),
+        ("dan", &Value::Null, &public, vec![entry("a", &a), entry("b", &public)]),
+    ] {
+        let visitor = Visitor::holding(&cluster, 1, &world::token(&cluster, "creator", name));
+        let read = |rest: &str| visitor.get(&format!("{BOARD}/stores{rest}"));
+        assert_eq!((&read("/open/_best")["value"], &read("/open/b")["value"]), (best, b));
+        assert_eq!((&read("/open")["entries"], &read("/open")["count"]), (&json!(all), &json!(all.len())));
+        assert_eq!(read("/open?top=1")["entries"], json!([all[0]]));
+        assert_eq!(read("")["stores"], json!([{ "name": "open", "count": all.len() }]));
+    }
+}

@@ -12,7 +12,7 @@ use crate::ledger::Effect;
 use lanternfall_model::limits::{CREATOR_STORE_BYTES, STORES_PER_OBJECT};
 use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::stores::{EMPTY_STORE_BYTES, Found, Store, StoreQuery, entry_bytes};
-use lanternfall_model::{Code, Error, Name, OPERATOR, Packed};
+use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, is_private};
 use lanternfall_script::{Call, StoreRead, budget::STRETCH_COST};
 
 /// In a large store, in the engine's units.
@@ -84,20 +84,33 @@ impl Owner {
         reads.iter().any(|StoreRead { store, query, found }| self.store.read_store(id, store, query) != *found)
     }
 
-    pub(super) fn list_stores(&self, id: &Name, caller: &Caller) -> Outcome {
+    /// The object's version, and whether the caller may see what is private in it.
+    fn open_stores(&self, id: &Name, caller: &Caller) -> Result<(u64, bool), Error> {
         let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
-        let is_own =
-            matches!(caller, Caller::Client(holder, _) if holder.controls(&self.store.kind_of(object).creator));
-        let stores =
-            self.store.stores.get(id).into_iter().flatten().filter(|(name, _)| is_own || !name.starts_with('_'));
-        let sizes: Vec<_> = stores.map(|(name, store)| (name.clone(), Packed::number(store.len() as f64))).collect();
-        Ok(Reply::Stored { count: sizes.len() as u64, found: Box::new(Found::Entries(sizes)), version: object.version })
+        let creator = &self.store.kind_of(object).creator;
+        Ok((object.version, matches!(caller, Caller::Client(holder, _) if holder.controls(creator))))
     }
 
-    pub(super) fn show_store(&mut self, id: &Name, name: &Name, query: &StoreQuery) -> Outcome {
-        let version = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.version;
-        let (found, count) =
-            (self.store.read_store(id, name, query), self.store.store_of(id, name).map_or(0, Store::len));
+    pub(super) fn list_stores(&self, id: &Name, caller: &Caller) -> Outcome {
+        let (version, is_own) = self.open_stores(id, caller)?;
+        let stores = self.store.stores.get(id).into_iter().flatten();
+        let stores = stores.filter(|(name, _)| is_own || !is_private(name.as_bytes()));
+        let sizes = stores.map(|(name, store)| (name, if is_own { store.len() } else { store.public_len() }));
+        let sizes: Vec<_> = sizes
+            .filter(|(_, size)| *size > 0)
+            .map(|(name, size)| (name.clone(), Packed::number(size as f64)))
+            .collect();
+        Ok(Reply::Stored { count: sizes.len() as u64, found: Box::new(Found::Entries(sizes)), version })
+    }
+
+    pub(super) fn show_store(&mut self, id: &Name, name: &Name, query: &StoreQuery, caller: &Caller) -> Outcome {
+        let ((version, is_own), empty) = (self.open_stores(id, caller)?, Store::default());
+        let store = self.store.store_of(id, name).unwrap_or(&empty);
+        let (found, count) = if is_own {
+            (store.answer(query), store.len())
+        } else {
+            (store.answer_publicly(query), store.public_len())
+        };
         self.queues.charge(SEARCH_COST + 2 * found.bytes());
         found.check_size().map(|()| Reply::Stored { found: Box::new(found), count: count as u64, version })
     }

@@ -243,7 +243,7 @@ impl Owner {
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
             Op::Stores => self.list_stores(id, &job.caller),
-            Op::Store(read) => self.show_store(id, &read.0, &read.1),
+            Op::Store(read) => self.show_store(id, &read.0, &read.1, &job.caller),
             Op::Admin(admin) => self.administer(admin, cx),
             Op::Event { .. } | Op::List { .. } | Op::Transfers { .. } => unreachable!("`execute` does these"),
         };
