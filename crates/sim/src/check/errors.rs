@@ -1,6 +1,6 @@
 //! Every error is one that its step could rightly get. Whether a refusal had a cause is for `service` and `isolation`.
 
-use super::{Verdict, access, offers};
+use super::{Verdict, access, claims, offers};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Plan, Tag};
@@ -47,6 +47,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
+        (Code::Conflict, Action::Call { .. }) => claims::gave_up(history, attempt),
         (Code::Conflict, Action::Handler(_)) if !on_ghost => {
             steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. }))
         }

@@ -16,6 +16,7 @@ macro_rules! require {
 mod access;
 mod age;
 mod backups;
+mod claims;
 mod emits;
 mod errors;
 mod follows;

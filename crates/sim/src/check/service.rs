@@ -1,8 +1,8 @@
 //! When nothing is wrong, work gets done. In a calm run, a step fails for lack of service only after waiting its whole
 //! time for something that the plan put in its way, or because it asks for a view fresher than the network allows.
 
-use super::Verdict;
 use super::isolation::{first_in_line_at, lost_to_rivals, never_queues};
+use super::{Verdict, claims};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
@@ -29,12 +29,17 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     if attempt.code() == Some(Code::Stale) {
         return is_demanding || waited_for_verdicts(history, attempt);
     }
+    // A line refuses early those whom it would not serve in time.
+    if attempt.code() == Some(Code::Overloaded) {
+        let has_little_time = step.timeout_ms.is_some() || matches!(step.action, Action::Call { .. });
+        return has_little_time && claims::holds_up(history, attempt);
+    }
     let is_hurried = step.timeout_ms.is_some_and(|ms| u64::from(ms) * MS < unhindered || !never_queues(&step.action));
     let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
     let has_cause = is_hurried || is_in_line || is_demanding || is_slow || lost_to_rivals(history, attempt);
-    has_cause && history.ran_out_of_time(attempt)
+    (has_cause || claims::holds_up(history, attempt)) && history.ran_out_of_time(attempt)
 }
 
 /// A read of items may wait for the verdicts of their object's trades, until its view is past its bound.
