@@ -40,7 +40,7 @@ pub trait Disk {
 pub enum Lane {
     Commit,
     Bulk,
-    /// A shard is waiting for each of these. They only read, so they may also run side by side.
+    /// A shard is waiting for each of these, or soon may be. They only read, so they may also run side by side.
     Load,
 }
 

@@ -5,6 +5,7 @@ use crate::{
     disk::{Rest, Wal},
     links::Links,
     message::Health,
+    patience::Patience,
     returns::Returns,
     timing::{DISK_SLOW, PAUSE, PROMISE},
 };
@@ -26,6 +27,7 @@ pub struct Context {
     /// Holds back the snapshots that only shorten the log.
     pub rest: Rest,
     pub returns: Returns,
+    pub patience: Patience,
     pub deposed: VecDeque<ShardId>,
     pub notes: VecDeque<String>,
     pub incidents: Incidents,
@@ -46,6 +48,7 @@ impl Context {
             wal,
             rest: Rest::default(),
             returns: Returns::default(),
+            patience: Patience::default(),
             deposed: VecDeque::new(),
             notes: VecDeque::new(),
             incidents: Incidents::default(),
@@ -59,6 +62,12 @@ impl Context {
             self.wal.excuse(gap);
         }
         self.now += gap;
+        self.patience.note_gap(gap, self.now);
+    }
+
+    /// How much longer than usual this peer may be silent.
+    pub fn patience_with(&self, peer: NodeId) -> Micros {
+        self.patience.own(self.now).max(self.links.patience(peer))
     }
 
     pub fn since(&self, then: Micros) -> Micros {

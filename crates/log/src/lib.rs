@@ -26,6 +26,7 @@ mod links;
 mod membership;
 mod message;
 mod node;
+mod patience;
 mod returns;
 mod timing;
 mod transfer;

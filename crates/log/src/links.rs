@@ -7,8 +7,9 @@
 use crate::{
     membership::DiskId,
     message::{Health, Item, Message},
+    timing::PATIENCE_MAX,
 };
-use lanternfall_model::{Map, NodeId};
+use lanternfall_model::{Map, Micros, NodeId};
 use std::collections::VecDeque;
 
 /// A message is closed once it carries this much.
@@ -20,6 +21,7 @@ struct Link {
     meetings: u32,
     their_challenge: u64,
     health: Health,
+    patience: Micros,
     /// A challenge from a boot that has not been accepted, which the next message answers.
     stranger: Option<u64>,
     items: Vec<Item>,
@@ -52,13 +54,13 @@ impl Links {
         let answered = message.answer.wrapping_sub(self.boot);
         if link.boot == Some(message.boot) && answered <= link.meetings.into() {
             link.their_challenge = challenge;
-            link.health = message.health;
+            (link.health, link.patience) = (message.health, message.patience);
             Verdict::Current
         } else if answered == u64::from(link.meetings) {
             link.boot = Some(message.boot);
             link.meetings += 1;
             link.their_challenge = challenge;
-            link.health = message.health;
+            (link.health, link.patience) = (message.health, message.patience);
             link.items.clear();
             link.bulk_items.clear();
             self.queue(from);
@@ -97,18 +99,23 @@ impl Links {
         self.links.get(&node).map_or(Health::Unfit, |link| link.health)
     }
 
+    pub fn patience(&self, node: NodeId) -> Micros {
+        self.links.get(&node).map_or(0, |link| link.patience.min(PATIENCE_MAX))
+    }
+
     pub fn has_unsealed(&self) -> bool {
         !self.queued.is_empty()
     }
 
     /// Packs what was sent since the last call.
-    pub fn seal(&mut self, disk: DiskId, health: Health) {
+    pub fn seal(&mut self, disk: DiskId, health: Health, patience: Micros) {
         for to in self.queued.drain(..) {
             let link = self.links.get_mut(&to).expect("a queued link exists");
             link.is_queued = false;
             let (boot, meetings) = (self.boot, link.meetings);
-            let mut pack =
-                |answer, items| self.sealed.push_back((to, Message { boot, meetings, answer, disk, health, items }));
+            let mut pack = |answer, items| {
+                self.sealed.push_back((to, Message { boot, meetings, answer, disk, health, patience, items }))
+            };
             if let Some(challenge) = link.stranger.take() {
                 pack(challenge, Vec::new());
             } else if link.items.is_empty() && link.bulk_items.is_empty() {

@@ -15,6 +15,8 @@ pub struct Message {
     pub(crate) answer: u64,
     pub(crate) disk: DiskId,
     pub(crate) health: Health,
+    /// How much longer than usual the sender may be silent, because of its load.
+    pub(crate) patience: Micros,
     pub(crate) items: Vec<Item>,
 }
 

@@ -21,6 +21,9 @@ pub const STAGGER: Micros = 80 * MS;
 pub const OWNER_MISSED: Micros = 200 * MS;
 /// An owner that has not heard a quorum for this long steps down.
 pub const QUORUM_MISSED: Micros = 400 * MS;
+/// Input that is no later than this shows no strain. More adds to the waits for an election and a quorum, up to a limit.
+pub const USUAL_LATENESS: Micros = 20 * MS;
+pub const PATIENCE_MAX: Micros = 3 * SECOND;
 /// An owner that has not heard a member for this long does not count on it.
 pub const MEMBER_MISSED: Micros = 300 * MS;
 /// After this long, the status calls the member silent.

@@ -1,7 +1,7 @@
 //! The data folder: who may use it, and the real `Disk` on it.
 
 use crate::mailbox::{Mail, Mailer};
-use crate::spawn_essential;
+use crate::{loads, spawn_essential};
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_log::{Disk, Lane};
 use lanternfall_world::DiskJob;
@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::{io, thread, time::Duration};
 
 /// An empty file whose name says whose folder this is. Damage to files' contents cannot change a name.
@@ -22,6 +22,7 @@ pub struct Folder {
     path: PathBuf,
     handle: Arc<File>,
     open_files: Arc<Mutex<HashMap<String, Arc<File>>>>,
+    loan: Option<Weak<()>>,
 }
 
 impl Folder {
@@ -34,9 +35,15 @@ impl Folder {
                 Err(TryLockError::WouldBlock) => bail!("a running node is using it"),
                 outcome => outcome?,
             }
-            Ok(Folder { path: path.canonicalize()?, handle: handle.into(), open_files: Arc::default() })
+            Ok(Folder { path: path.canonicalize()?, handle: handle.into(), open_files: Arc::default(), loan: None })
         };
         open().with_context(|| format!("data folder {}", path.display()))
+    }
+
+    /// A clone whose reads fail once the second value is dropped, which stops a job that is no longer wanted.
+    pub fn lend(&self) -> (Folder, Arc<()>) {
+        let loan = Arc::new(());
+        (Folder { loan: Some(Arc::downgrade(&loan)), ..self.clone() }, loan)
     }
 
     pub fn owner(&self) -> io::Result<Option<String>> {
@@ -128,6 +135,9 @@ impl Disk for Folder {
     }
 
     fn read_spans(&mut self, file: &str, spans: &[(u64, usize)]) -> io::Result<Vec<u8>> {
+        if self.loan.as_ref().is_some_and(|loan| loan.strong_count() == 0) {
+            return Err(io::Error::other("the job has been given up"));
+        }
         let read = |open: File| {
             let mut bytes = vec![0; spans.iter().map(|(_, len)| len).sum()];
             let mut rest = bytes.as_mut_slice();
@@ -199,8 +209,8 @@ impl Lanes {
             Lane::Bulk => &self.bulk,
             // A thread that ends also leaves the ledger's memory to the core's own heap.
             Lane::Load => {
-                let (mut folder, mailer) = (self.folder.clone(), self.mailer.clone());
-                let load = move || mailer.send(Mail::Disk(job.run(&mut folder)));
+                let (folder, mailer) = (self.folder.clone(), self.mailer.clone());
+                let load = move || mailer.send(Mail::Disk(loads::run(job, folder)));
                 return spawn_essential("disk-load", load).expect("a node can start a thread");
             }
         };

@@ -13,6 +13,7 @@ mod door;
 mod event_loop;
 pub mod files;
 pub mod hosts;
+mod loads;
 mod mailbox;
 mod membership;
 mod net;

@@ -9,6 +9,10 @@ use crate::{
 use bytes::Bytes;
 use lanternfall_model::ShardId;
 use std::io;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 /// Large files are synced in pieces, so that a commit never queues behind much dirty data.
 const PIECE_BYTES: usize = 1 << 20;
@@ -65,7 +69,8 @@ pub enum Job<M> {
     },
     Load {
         shard: ShardId,
-        recipe: Recipe,
+        recipe: Arc<Recipe>,
+        is_urgent: Arc<AtomicBool>,
     },
     Discard(M),
 }
@@ -114,6 +119,17 @@ impl<M: Machine> DiskJob<M> {
         }
     }
 
+    /// False for a load that no shard waits for yet. That can change while it runs.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(&self.0, Job::Load { is_urgent, .. } if !is_urgent.load(Ordering::Relaxed))
+    }
+
+    /// A load only reads, so it can be begun twice. The log must get only one of the results.
+    pub fn twin(&self) -> Option<DiskJob<M>> {
+        let Job::Load { shard, recipe, is_urgent } = &self.0 else { return None };
+        Some(DiskJob(Job::Load { shard: *shard, recipe: recipe.clone(), is_urgent: is_urgent.clone() }))
+    }
+
     /// Runs beside the core. The result, failures included, goes to `Log::disk_done`.
     pub fn run(self, disk: &mut dyn Disk) -> DiskDone<M> {
         DiskDone(match self.0 {
@@ -156,7 +172,7 @@ impl<M: Machine> DiskJob<M> {
                     Done::Installed { shard, seat, result }
                 }
             }
-            Job::Load { shard, recipe } => Done::Loaded { shard, result: recipe.follow(disk) },
+            Job::Load { shard, recipe, .. } => Done::Loaded { shard, result: recipe.follow(disk) },
             Job::Discard(machine) => {
                 drop(machine);
                 Done::Removed

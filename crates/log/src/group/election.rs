@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     membership::{Membership, Replica},
     message::{Ballot, Body, COUNTER_MAX, Canvass, Health, Round},
-    timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PRELOAD, PROMISE, STAGGER},
+    timing::{DISK_STALLED, ELECTION, OWNER_MISSED, PRELOAD, PROMISE, STAGGER, TICK},
 };
 use lanternfall_model::{MS, Micros};
 use raft::{
@@ -38,6 +38,8 @@ pub struct Election {
     trials: u64,
     elections: u64,
     yields: u32,
+    /// Another member has lost patience with the owner too.
+    is_seconded: bool,
     /// A new group's first owner retries quickly until then, while the other members get their copies.
     eager_until: Micros,
     /// The term and last index of an owner that has asked this member to take over.
@@ -89,6 +91,13 @@ impl Group {
         self.election.due_at = cx.now + ELECTION + rank * STAGGER;
         self.loading.due_at = if rank == 0 { cx.now + PRELOAD } else { Micros::MAX };
         (self.election.trials, self.election.elections, self.election.yields) = (0, 0, 0);
+        self.election.is_seconded = false;
+    }
+
+    /// How much longer than usual the owner may be silent, since it or this node is behind with its work.
+    pub(super) fn patience_with_owner(&self, cx: &Context) -> Micros {
+        let doubted = self.election.last_owner.filter(|_| !self.election.is_seconded && self.election.trials == 0);
+        doubted.map_or(0, |(owner, _)| cx.patience_with(owner.node))
     }
 
     pub(super) fn promise(&mut self, cx: &Context, owner: Replica) {
@@ -152,6 +161,13 @@ impl Group {
             self.election.due_at = self.promised_until(cx);
             return;
         }
+        if let (patience @ 1.., Some((_, heard_at))) = (self.patience_with_owner(cx), self.election.last_owner) {
+            let patient_until = heard_at + ELECTION + self.rank() * STAGGER + patience;
+            if cx.now < patient_until {
+                self.election.due_at = patient_until.min(cx.now + TICK);
+                return;
+            }
+        }
         // A candidate's requests leave only once its own vote is saved.
         let is_waiting_for_disk = self.raft.state == StateRole::Candidate && !self.held.is_empty();
         if is_waiting_for_disk {
@@ -199,6 +215,7 @@ impl Group {
         {
             return;
         }
+        self.election.is_seconded = true;
         let their_log = (last.term, last.index).cmp(&(self.raft.raft_log.last_term(), self.last_index()));
         let is_better = their_log.is_gt() || self.membership.preference(from) < self.membership.preference(self.me);
         let message = eraftpb::Message {

@@ -47,7 +47,7 @@ impl Group {
                 None if cx.since(owner.since) > HANDOVER => self.abdicate(cx, cause),
                 None => {}
             }
-        } else if stall >= DISK_STALLED {
+        } else if stall >= DISK_STALLED + cx.patience.for_load() {
             // If the other disks have been slow too, they probably share the cause, and moving would not help.
             let others_can_elect = owner
                 .peers

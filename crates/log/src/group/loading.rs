@@ -2,6 +2,9 @@
 //!
 //! The next in line starts to load before its election is due, and any other member once it stands. Elections do not
 //! wait for the load, but the reign does. An owner that is in no hurry has its successor load before it hands over.
+//!
+//! Until a member stands, its load is only a precaution against an owner that may merely be late. Such loads go one at a
+//! time, and give way to live work.
 
 use super::Group;
 use crate::{
@@ -16,6 +19,12 @@ use raft::StateRole;
 
 /// A load that is slower than this, after `LOAD_STUCK`, is taken for a stuck disk.
 const LOADED_BYTES_PER_MICRO_MIN: u64 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    Ahead,
+    Urgent,
+}
 
 #[derive(Default)]
 pub struct Loading {
@@ -43,16 +52,19 @@ pub struct Preparation {
 
 impl Group {
     #[inline]
-    pub fn wants_machine(&self, cx: &Context) -> bool {
-        match &self.owner {
-            Some(owner) => !owner.is_reigning && owner.handover.is_none(),
-            None => {
-                let is_asked = self.loading.asked.is_some_and(|(_, at)| cx.since(at) < PREPARED);
-                (cx.now >= self.loading.due_at || is_asked || self.raft.state == StateRole::Candidate)
-                    && self.ending.is_none()
-                    && self.can_campaign(cx)
-            }
+    pub fn need_for_machine(&self, cx: &Context) -> Option<Need> {
+        if let Some(owner) = &self.owner {
+            return (!owner.is_reigning && owner.handover.is_none()).then_some(Need::Urgent);
         }
+        let is_asked = self.loading.asked.is_some_and(|(_, at)| cx.since(at) < PREPARED);
+        let need = if is_asked || self.raft.state == StateRole::Candidate {
+            Need::Urgent
+        } else if cx.now >= self.loading.due_at && cx.since(self.loading.due_at) >= self.patience_with_owner(cx) {
+            Need::Ahead
+        } else {
+            return None;
+        };
+        (self.ending.is_none() && self.can_campaign(cx)).then_some(need)
     }
 
     pub fn set_loading(&mut self, began_at: Option<Micros>) {
@@ -113,7 +125,7 @@ impl Group {
 
     pub(super) fn give_up_stuck_load(&mut self, cx: &mut Context) {
         if self.owner.as_ref().is_some_and(|owner| owner.is_opened && cx.since(owner.since) > self.load_patience())
-            && self.wants_machine(cx)
+            && self.need_for_machine(cx).is_some()
         {
             self.stand_aside(cx);
         }

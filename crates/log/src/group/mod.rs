@@ -23,6 +23,7 @@ pub use compaction::Plan;
 use election::Election;
 use lanternfall_model::{Micros, NodeId, ShardId};
 use loading::Loading;
+pub use loading::Need;
 use owner::Owner;
 use raft::{
     CAMPAIGN_TRANSFER, Raft, StateRole,

@@ -269,8 +269,9 @@ impl Group {
     pub(super) fn run_owner(&mut self, cx: &mut Context, is_tick: bool) {
         self.run_handover(cx);
         let Some(owner) = self.owner.as_ref().filter(|_| is_tick) else { return };
-        if cx.since(self.quorum_of_peers(owner, Peer::last_sign)) > QUORUM_MISSED {
-            let missed = owner.peers.iter().filter(|peer| cx.since(peer.last_sign()) > QUORUM_MISSED);
+        let missed_at = |peer: &Peer| peer.last_sign() + QUORUM_MISSED + cx.patience_with(peer.replica.node);
+        if cx.now > self.quorum_of_peers(owner, missed_at) {
+            let missed = owner.peers.iter().filter(|peer| cx.now > missed_at(peer));
             let missed = Vec::from_iter(missed.map(|peer| peer.replica.node));
             // Followers that still hear this node would otherwise wait out their promises.
             self.abdicate(cx, &format!("this node has not heard nodes {missed:?} for {} ms", QUORUM_MISSED / MS));

@@ -214,7 +214,7 @@ impl<M: Machine> Log<M> {
     pub fn seal(&mut self) {
         if self.cx.links.has_unsealed() {
             let health = self.cx.health();
-            self.cx.links.seal(self.cx.wal.disk(), health);
+            self.cx.links.seal(self.cx.wal.disk(), health, self.cx.patience.for_load());
         }
     }
 
@@ -234,12 +234,12 @@ impl<M: Machine> Log<M> {
             group.flush(&mut self.cx);
             has_ending |= group.ending.is_some();
             self.next_timer = self.next_timer.min(group.deadline(self.cx.now));
-            wanting.extend(group.wants_machine(&self.cx).then_some(shard));
+            wanting.extend(group.need_for_machine(&self.cx).map(|need| (shard, need)));
             if group.can_deliver() && !self.deliverable.contains(&shard) {
                 self.deliverable.push_back(shard);
             }
         }
-        wanting.into_iter().for_each(|shard| self.keep_standby(shard));
+        wanting.into_iter().for_each(|(shard, need)| self.keep_standby(shard, need));
         if has_ending {
             self.drop_ended();
         }
@@ -250,6 +250,7 @@ impl<M: Machine> Log<M> {
         let is_tick = now >= self.next_tick;
         if is_tick {
             self.next_tick = now + TICK;
+            self.cx.patience.tick();
             self.may_need_snapshot = true;
             self.receiving.keys().copied().collect::<Vec<_>>().into_iter().for_each(|shard| self.save_received(shard));
             self.receiving.retain(|shard, receiving| self.installing.contains(shard) || !receiving.is_abandoned(now));
@@ -345,6 +346,12 @@ impl<M: Machine> Log<M> {
         if let Some(group) = self.groups.touch(shard) {
             group.set_target(&mut self.cx, members);
         }
+    }
+
+    /// Says how late most of this node's input is. That makes it slower to take silence for failure, and others its own.
+    #[inline]
+    pub fn note_lateness(&mut self, lateness: Micros) {
+        self.cx.patience.note_lateness(lateness);
     }
 
     /// While the node is busy, it takes only the shards whose owners fail or must go.

@@ -4,12 +4,17 @@ use super::Log;
 use crate::{
     Disk, Event, Machine,
     disk::{Job, Recipe},
+    group::Need,
     membership::Seat,
     message::{EntryKind, Position},
     timing::STANDBY,
 };
 use lanternfall_model::{Micros, ShardId};
 use std::io;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 /// What was delivered during a load is applied on the core, so a step takes only this much of it.
 pub const CATCH_UP_BYTES: usize = 128 << 10;
@@ -21,6 +26,8 @@ pub struct Standby<M> {
     /// The last entry that it holds.
     index: u64,
     wanted_at: Micros,
+    /// Shared with its load.
+    is_urgent: Arc<AtomicBool>,
 }
 
 impl<M: Machine> Log<M> {
@@ -41,12 +48,19 @@ impl<M: Machine> Log<M> {
     }
 
     /// The group wants its state.
-    pub(super) fn keep_standby(&mut self, shard: ShardId) {
+    pub(super) fn keep_standby(&mut self, shard: ShardId, need: Need) {
+        let may_load = need == Need::Urgent || self.standbys.values().all(|standby| standby.machine.is_some());
+        if may_load
+            && !self.standbys.contains_key(&shard)
+            && let Some(recipe) = self.recipe(shard, self.groups.all[&shard].applied())
+        {
+            self.add_standby(shard, None, recipe.through());
+            let is_urgent = self.standbys[&shard].is_urgent.clone();
+            self.jobs.push_back(Job::Load { shard, recipe: recipe.into(), is_urgent });
+        }
         if let Some(standby) = self.standbys.get_mut(&shard) {
             standby.wanted_at = self.cx.now;
-        } else if let Some(recipe) = self.recipe(shard, self.groups.all[&shard].applied()) {
-            self.add_standby(shard, None, recipe.through());
-            self.jobs.push_back(Job::Load { shard, recipe });
+            standby.is_urgent.fetch_or(need == Need::Urgent, Ordering::Relaxed);
         }
     }
 
@@ -54,7 +68,8 @@ impl<M: Machine> Log<M> {
         let group = self.groups.touch(shard).expect("the caller found it");
         group.standby_index = Some(index);
         group.set_loading(machine.is_none().then_some(self.cx.now));
-        self.standbys.insert(shard, Standby { seat: group.replica().seat, machine, index, wanted_at: self.cx.now });
+        let (seat, wanted_at) = (group.replica().seat, self.cx.now);
+        self.standbys.insert(shard, Standby { seat, machine, index, wanted_at, is_urgent: Arc::default() });
     }
 
     /// Spares the load of a group that the entry just delivered has forked. `machine` is what that entry split off.
@@ -71,6 +86,7 @@ impl<M: Machine> Log<M> {
 
     pub(super) fn loaded(&mut self, shard: ShardId, result: io::Result<M>) {
         self.groups.touch(shard).into_iter().for_each(|group| group.set_loading(None));
+        self.groups.touch_each(|group| group.need_for_machine(&self.cx).is_some());
         match result {
             Ok(machine) => self.standbys.get_mut(&shard).expect("it stays while it loads").machine = Some(machine),
             Err(error) => self.fail_standby(shard, &error),
@@ -103,7 +119,8 @@ impl<M: Machine> Log<M> {
     }
 
     fn catch_up(&mut self, shard: ShardId) -> io::Result<Option<Event<M>>> {
-        let Standby { seat, machine, index, wanted_at } = self.standbys.get_mut(&shard).expect("the caller found it");
+        let Standby { seat, machine, index, wanted_at, .. } =
+            self.standbys.get_mut(&shard).expect("the caller found it");
         let is_wanted = self.cx.since(*wanted_at) < STANDBY;
         let group = self.groups.all.get_mut(&shard);
         let Some(group) = group.filter(|it| is_wanted && it.replica().seat == *seat && it.remembers_after(*index))

@@ -1,7 +1,7 @@
 //! Followers that store only bytes: when they load, where their snapshots come from, and what damage does.
 
 use crate::sim::{SPLIT, Setup, Sim};
-use lanternfall_log::Disk;
+use lanternfall_log::{Disk, Lane};
 use lanternfall_model::{MS, NodeId, SECOND};
 
 fn slow_loads() -> Sim {
@@ -121,4 +121,21 @@ fn a_member_without_which_nothing_commits_is_sent_a_snapshot() {
     let acknowledged = sim.histories[&0].acknowledged;
     sim.start(3);
     sim.wait(SECOND, MS, |sim| sim.histories[&0].acknowledged > acknowledged);
+}
+
+#[test]
+fn loads_go_one_at_a_time_until_a_takeover_needs_them() {
+    let mut sim = Sim::settled(1, Setup { nodes: 4, shards: 3, ..Setup::default() });
+    (1..3).for_each(|shard| sim.process(shard).log.set_members(shard, vec![0, 1, 2, 3]));
+    sim.wait(10 * SECOND, MS, |sim| (0..3).all(|shard| sim.owner(shard) == Some(0)));
+    sim.run_for(3 * SECOND);
+    let urgencies = |sim: &mut Sim| {
+        Vec::from_iter(sim.process(1).lanes[Lane::Load as usize].iter().map(|(_, job)| job.is_urgent()))
+    };
+    sim.node(1).load_delay = 300 * MS;
+    sim.kill(0);
+    sim.run_for(260 * MS);
+    assert_eq!(urgencies(&mut sim), [false]);
+    sim.run_for(60 * MS);
+    assert_eq!(urgencies(&mut sim), [true; 3]);
 }

@@ -5,5 +5,6 @@ mod guards;
 mod loading;
 mod members;
 mod owners;
+mod patience;
 mod random;
 mod sim;

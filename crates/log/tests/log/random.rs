@@ -49,6 +49,10 @@ impl Storm {
         let until = sim.now + sim.random.below(span);
         let fault = sim.random.below(24);
         sim.say(format_args!("fault {fault} on {id} and {other}, shard {shard}"));
+        if any == other {
+            let lateness = (until - sim.now) / 10;
+            sim.node(id).process.iter_mut().for_each(|process| process.log.note_lateness(lateness));
+        }
         match fault {
             0 => sim.kill(id),
             1 => sim.cut_power(id),
