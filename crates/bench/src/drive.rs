@@ -25,6 +25,8 @@ pub struct Schedule {
     /// The least time between two sendings, so that requests share frames.
     pub batch_ms: f64,
     pub timeout_ms: u32,
+    /// What multiplies the rate in the middle third of the timed part.
+    pub surge: f64,
 }
 
 impl Schedule {
@@ -45,6 +47,11 @@ impl Schedule {
         }
     }
 
+    fn pace_at(&self, ms: f64) -> f64 {
+        let thirds = 3.0 * (ms - self.warm_ms) / (self.end_ms - self.warm_ms);
+        if (1.0..2.0).contains(&thirds) { self.surge } else { 1.0 }
+    }
+
     fn is_timed(&self, ms: f64) -> bool {
         (self.warm_ms..self.end_ms).contains(&ms)
     }
@@ -54,6 +61,7 @@ struct Metronome {
     stream: usize,
     due_ms: f64,
     gap_ms: f64,
+    surges: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -134,7 +142,8 @@ fn metronomes(lane: &Lane) -> Vec<Metronome> {
         };
         // Lanes and streams start out of step, so that their requests do not fall due together.
         let phase = (place.lane as f64 + (stream as f64 + 0.5) / streams.len() as f64) / place.lanes as f64;
-        (per_s > 0.0).then(|| Metronome { stream, due_ms: phase * 1000.0 / per_s, gap_ms: 1000.0 / per_s })
+        let surges = matches!(pace, Pace::Share(_));
+        (per_s > 0.0).then(|| Metronome { stream, due_ms: phase * 1000.0 / per_s, gap_ms: 1000.0 / per_s, surges })
     };
     streams.iter().map(|stream| stream.pace).enumerate().filter_map(metronome).collect()
 }
@@ -150,7 +159,8 @@ impl Drive<'_> {
                 break Some(metronome.due_ms);
             }
             let request = Sent { stream: metronome.stream, due_ms: metronome.due_ms, stands_by: false };
-            metronome.due_ms += metronome.gap_ms;
+            metronome.due_ms +=
+                metronome.gap_ms / if metronome.surges { self.schedule.pace_at(request.due_ms) } else { 1.0 };
             if self.schedule.is_timed(request.due_ms) {
                 self.tally.lag_ms = self.tally.lag_ms.max(now_ms - request.due_ms);
             }

@@ -5,8 +5,9 @@ use crate::run::Part;
 use anyhow::{Context, Result};
 use lanternfall_client::Client;
 use lanternfall_model::protocol::{Create, Write};
-use lanternfall_model::{Code, Packed, Value, limits};
-use std::{collections::BTreeMap, time::Duration};
+use lanternfall_model::{Code, Error, Packed, Value, limits};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 pub type Sums = BTreeMap<String, f64>;
 
@@ -53,25 +54,25 @@ impl Meeting {
 
     /// The first part clears the lobby of earlier runs, and answers each guest's random ticket with its negative.
     async fn host(&self, lobby: &str) -> Result<u32> {
-        allow(Code::NotFound, self.client.delete(lobby).await)?;
-        self.client.create(lobby, Create::default()).await?;
+        allow(Code::NotFound, insist(|| self.client.delete(lobby)).await)?;
+        insist(|| self.client.create(lobby, Create::default())).await?;
         let tickets = self.wait_for(lobby, |state| state.len() == self.part.count - 1).await?;
         let mut answers: Sums = tickets.into_iter().map(|(guest, ticket)| (guest, -ticket)).collect();
         answers.insert("run".into(), self.run.into());
-        self.client.write(lobby, Write { set: fields(&answers), ..Write::default() }).await?;
+        insist(|| self.client.write(lobby, Write { set: fields(&answers), ..Write::default() })).await?;
         Ok(self.run)
     }
 
     async fn enter(&self, lobby: &str) -> Result<u32> {
         let (guest, ticket) = (format!("part-{}", self.part.index + 1), f64::from(self.run));
         loop {
-            if let Some(found) = allow(Code::NotFound, self.client.get(lobby).await)? {
+            if let Some(found) = allow(Code::NotFound, insist(|| self.client.get(lobby)).await)? {
                 let shown = number(&found.state, &guest);
                 if shown == Some(-ticket) {
                     return Ok(number(&found.state, "run").context("the lobby names no run")? as u32);
                 } else if shown != Some(ticket) {
                     let write = Write { set: fields(&[(guest.clone(), ticket)].into()), ..Write::default() };
-                    allow(Code::NotFound, self.client.write(lobby, write).await)?;
+                    allow(Code::NotFound, insist(|| self.client.write(lobby, write.clone())).await)?;
                 }
             }
             self.pause().await;
@@ -85,8 +86,8 @@ impl Meeting {
         }
         let id = format!("bench-{}:{step}", self.run);
         numbers.insert("parts".into(), 1.0);
-        allow(Code::Exists, self.client.create(&id, Create::default()).await)?;
-        self.client.write(&id, Write { add: fields(&numbers), ..Write::default() }).await?;
+        allow(Code::Exists, insist(|| self.client.create(&id, Create::default())).await)?;
+        insist(|| self.client.write(&id, Write { add: fields(&numbers), ..Write::default() })).await?;
         let all_came = self.wait_for(&id, |sums| sums["parts"] == self.part.count as f64);
         let late = || format!("another part did not reach the step {step:?} within {PATIENCE_TO_CATCH_UP:?}");
         let sums = tokio::time::timeout(PATIENCE_TO_CATCH_UP, all_came).await.with_context(late)??;
@@ -100,7 +101,7 @@ impl Meeting {
 
     async fn wait_for(&self, id: &str, is_ready: impl Fn(&Sums) -> bool) -> Result<Sums> {
         loop {
-            let state = self.client.get(id).await?.state;
+            let state = insist(|| self.client.get(id)).await?.state;
             let sums = if state.has_fields() { serde_json::from_value(state.to_json())? } else { Sums::new() };
             if is_ready(&sums) {
                 return Ok(sums);
@@ -110,7 +111,20 @@ impl Meeting {
     }
 }
 
-fn allow<T>(code: Code, outcome: Result<T, lanternfall_model::Error>) -> Result<Option<T>> {
+/// The parts meet just after their load, while the cluster may still be refusing.
+async fn insist<T, F: IntoFuture<Output = Result<T, Error>>>(call: impl Fn() -> F) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match call().await {
+            Err(error) if error.code == Code::Overloaded && began.elapsed() < PATIENCE_TO_ARRIVE => {
+                tokio::time::sleep(POLL).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn allow<T>(code: Code, outcome: Result<T, Error>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.code == code => Ok(None),
         outcome => Ok(Some(outcome?)),

@@ -56,6 +56,7 @@ pub struct Settings {
     pub objects: Option<u64>,
     /// Of all parts together.
     pub rate: f64,
+    pub surge: f64,
     pub seconds: f64,
     pub warm_up_s: Option<f64>,
     pub seed: u64,
@@ -70,7 +71,7 @@ pub struct Settings {
 impl Settings {
     fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let needed = (self.rate / self.part.count as f64 / RATE_PER_LANE).ceil() as usize;
+        let needed = (self.rate * self.surge / self.part.count as f64 / RATE_PER_LANE).ceil() as usize;
         self.threads.unwrap_or(needed.clamp(1, cores))
     }
 
@@ -78,7 +79,7 @@ impl Settings {
         let warm_ms = self.warm_up_s.or(outline.warm_up_s).unwrap_or(DEFAULT_WARM_UP_S) * 1000.0;
         let batch_ms = self.batch_ms.unwrap_or(BUSY_BATCH_MS * (self.rate / BUSY_RATE).min(1.0));
         let end_ms = warm_ms + self.seconds * 1000.0;
-        Schedule { start: Instant::now(), warm_ms, end_ms, batch_ms, timeout_ms: self.timeout_ms }
+        Schedule { start: Instant::now(), warm_ms, end_ms, batch_ms, timeout_ms: self.timeout_ms, surge: self.surge }
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Args {
     /// Requests a second, from all parts together
     #[arg(long, value_name = "R", default_value_t = 10_000.0, value_parser = between(0.0, 1e9))]
     rate: f64,
+    /// Multiply the rate by this in the middle third of the timed part
+    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = between(1.0, 1e3))]
+    surge: f64,
     /// How long to measure
     #[arg(long, value_name = "S", default_value_t = 10.0, value_parser = between(0.1, 1e6))]
     seconds: f64,
@@ -85,6 +88,7 @@ pub fn run(args: Args) -> Result<()> {
             variant: args.variant,
             objects: args.objects,
             rate: args.rate,
+            surge: args.surge,
             seconds: args.seconds,
             warm_up_s: args.warm_up,
             seed: args.seed,
