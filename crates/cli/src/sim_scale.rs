@@ -1,4 +1,4 @@
-//! `lanternfall sim-scale`: one fault-free run of a large simulated cluster, reported as one line of JSON.
+//! `lanternfall sim-scale`: one run of a large simulated cluster, reported as one line of JSON.
 
 use crate::operator::settings::Pacing;
 use anyhow::ensure;
@@ -28,21 +28,35 @@ pub struct Args {
     /// Simulated seconds to count for, after two of warming up
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Then revoke a token, join a node, drain one and cut the director's power, and report the cost of each
+    #[arg(long)]
+    changes: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
     pacing: Pacing,
 }
 
-pub fn run(Args { nodes, machines, pacing, mix, concert, idle, cell_size, seconds, seed }: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { nodes, machines, pacing, mix, concert, idle, cell_size, seconds, changes: has_changes, seed } = args;
     let load = mix.map(Load::Mix).or(concert.map(Load::Concert)).or(idle.map(Load::Idle)).expect("clap requires one");
     let machines = machines.unwrap_or(nodes);
     ensure!(machines <= nodes, "--machines cannot be more than --nodes");
     let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);
     let rtt_ms = pacing.round_trip() / lanternfall_model::MS;
-    let figures =
-        measure(Settings { nodes, machines, cell_size, grid: pacing.settings(), rtt_ms, seconds, seed, load });
+    let figures = measure(Settings {
+        nodes,
+        machines,
+        cell_size,
+        grid: pacing.settings(),
+        rtt_ms,
+        seconds,
+        seed,
+        load,
+        has_changes,
+    });
     println!("{}", serde_json::to_string(&figures)?);
-    ensure!(figures.wrong == 0, "{} answers were wrong", figures.wrong);
+    let wrong = figures.wrong + figures.changes.iter().map(|change| change.wrong as u64).sum::<u64>();
+    ensure!(wrong == 0, "{wrong} answers were wrong");
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! Virtual time has no CPU in it. So this says how many packets a machine must handle and how old replicas are from the
 //! network alone, and nothing of whether a core can keep up.
 
+mod changes;
 mod loads;
 mod traffic;
 
@@ -41,6 +42,9 @@ pub struct Settings {
     pub seconds: u64,
     pub seed: u64,
     pub load: Load,
+    /// Whether to go on, and measure what changes of the directory cost.
+    #[serde(skip)]
+    pub has_changes: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -62,6 +66,8 @@ pub struct Figures {
     pub aim_p99_ms: Option<f64>,
     /// Views that the performer's owner streams.
     pub owner_updates_per_s: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<changes::Cost>,
 }
 
 fn p99_ms(mut spans: Vec<Micros>) -> Option<f64> {
@@ -130,5 +136,6 @@ pub fn measure(settings: Settings) -> Figures {
         age_p99_ms: (0..ages.len()).find(|bucket| 100 * older_than(*bucket) < all_ages).map(|bucket| 10 * (bucket + 1)),
         aim_p99_ms: p99_ms(loads::aims_since(&cluster, began)),
         owner_updates_per_s: owner.map(|at| (after[at].updates_sent - before[at].updates_sent) / settings.seconds),
+        changes: if settings.has_changes { changes::measure(&mut cluster, &mut driver) } else { Vec::new() },
     }
 }

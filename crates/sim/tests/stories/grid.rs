@@ -53,7 +53,17 @@ fn an_idle_nodes_traffic_does_not_grow_with_the_cluster() {
     let [small, large] = [9, 49].map(|machines: u32| {
         let (nodes, cell_size, grid) = (2 * machines, machines.isqrt(), Default::default());
         let load = Load::Idle(0);
-        scale::measure(scale::Settings { nodes, machines, cell_size, grid, rtt_ms: 0, seconds: 2, seed: 1, load })
+        scale::measure(scale::Settings {
+            has_changes: false,
+            nodes,
+            machines,
+            cell_size,
+            grid,
+            rtt_ms: 0,
+            seconds: 2,
+            seed: 1,
+            load,
+        })
     });
     assert!(small.per_machine.packets.mean > 0);
     assert!(large.per_machine.packets.mean <= small.per_machine.packets.mean * 11 / 10, "{small:?} {large:?}");
