@@ -550,9 +550,22 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, shards, waiting, map_version]
+                required: [nodes, machines, shards, waiting, map_version]
                 properties:
                   nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+                  machines:
+                    type: array
+                    description: The slowest first, and last those that are down.
+                    items:
+                      type: object
+                      required: [address, nodes, nodes_up, delay_ms, owned, homed]
+                      properties:
+                        address: { type: string, description: Its switch's. }
+                        nodes: { type: integer }
+                        nodes_up: { type: integer }
+                        delay_ms: { type: [number, "null"], description: That of its middle node. }
+                        owned: { type: integer, description: Shards. }
+                        homed: { type: integer, description: How many it owns when it is up and keeps pace. }
                   shards: { type: integer }
                   waiting:
                     type: array
@@ -707,6 +720,7 @@ components:
         cell: { type: integer }
         ready: { type: boolean }
         owned: { type: integer, description: Shards. }
+        delay_ms: { type: number, description: How long work has lately waited for a core. }
         objects: { type: integer }
         requests: { type: integer }
         overloaded: { type: integer }

@@ -264,7 +264,10 @@ fn exit_codes_tell_a_refusal_from_an_unknown_outcome() {
         assert_eq!(code(&cluster, line), expected, "{line}");
     }
     assert_eq!(succeed(&mut command(&cluster, &format!("status --token {}", token.trim()))), "no script has run yet\n");
+    assert!(succeed(&mut command(&cluster, "status")).contains("slowest machine: 127.0.0.1:"));
     cluster.kill(1);
     assert!(refusal(&mut command(&cluster, "status")).contains("no answer from node 1"));
+    let shown = String::from_utf8(command(&cluster, "status").output().unwrap().stdout).unwrap();
+    assert!(shown.contains(&format!("machine {} is down", cluster.file.nodes[0].address)), "{shown}");
     assert_eq!(answer(&cluster, "get a")["script"], "s");
 }

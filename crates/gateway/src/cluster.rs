@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::gather::{NODES_ASKED_DIRECTLY, Question};
-use crate::{Gateway, Shared, metrics};
+use crate::{Gateway, Shared, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
@@ -22,7 +22,9 @@ pub struct NodeLoad {
     id: NodeId,
     ready: bool,
     /// How many shards it owns.
-    owned: usize,
+    pub owned: usize,
+    /// How long work has lately waited for a core.
+    pub delay_ms: f64,
     objects: u64,
     requests: u64,
     overloaded: u64,
@@ -44,6 +46,7 @@ impl NodeLoad {
             id: status.node,
             ready: status.ready,
             owned: status.owned.len(),
+            delay_ms: status.strain.delay as f64 / 1e3,
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
             requests: counters.requests,
             overloaded: counters.overloaded,
@@ -101,8 +104,10 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
         }
         node
     });
-    let (nodes, shards) = (Vec::from_iter(nodes), map.shards.len());
-    Ok(json!({ "nodes": nodes, "shards": shards, "waiting": waiting, "map_version": map.version }))
+    let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
+    Ok(
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "map_version": map.version }),
+    )
 }
 
 /// Where else to ask. Any client of the binary protocol learns as much from the map.

@@ -13,6 +13,7 @@ mod latency;
 mod listen;
 mod log_ring;
 mod logs;
+mod machines;
 mod metrics;
 mod objects;
 mod register;
@@ -29,6 +30,7 @@ mod watch;
 
 pub use gather::Inquiry;
 pub use log_ring::LogRing;
+pub use machines::MachineLoad;
 pub use metrics::note_sync;
 pub use switch::{ProcessUse, SwitchGauges, SwitchStatus};
 pub use tokens::{Grant, Tokens, claims_of};

@@ -25,7 +25,7 @@ fn checked(holder: TokenHolder) -> Result<TokenHolder, Error> {
     Ok(holder)
 }
 
-/// This node refuses revoked tokens at once, and the others as soon as the new map reaches them.
+/// This node refuses revoked tokens at once, and the others as soon as the director's bulletin reaches them.
 async fn amend(caller: &Caller, request: TokenRequest) -> Answer {
     let tokens = &caller.gateway.config.tokens;
     let show = |reply| {

@@ -1,7 +1,8 @@
 //! What passes between a node and its switch: one batch each way for each turn.
 
 use crate::{Class, StationId};
-use lanternfall_model::{Error, Micros, NodeId, ShardMap, wire};
+use lanternfall_model::directory::Bulletin;
+use lanternfall_model::{Error, Micros, NodeId, wire};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -27,15 +28,16 @@ pub(crate) enum Command<'a> {
         frame: &'a [u8],
     },
     CloseClient(StationId),
-    /// Encoded, since a switch gets each map from every one of its nodes and reads it once.
+    /// Encoded, since a switch gets each change from every one of its nodes and reads it once.
     Map {
         version: u64,
         #[serde(with = "serde_bytes")]
-        map: &'a [u8],
+        news: &'a [u8],
     },
+    Revoke(Cow<'a, [u64]>),
 }
 
-/// One turn's output of a node. Its first batch after attaching must start with its map.
+/// One turn's output of a node. Its first batch after attaching must start with its whole directory.
 #[derive(Default)]
 pub struct Commands {
     batch: Vec<u8>,
@@ -72,8 +74,11 @@ impl Commands {
         self.put(Command::CloseClient(client));
     }
 
-    pub fn set_map(&mut self, map: &ShardMap) {
-        self.put(Command::Map { version: map.version, map: &wire::encode(map) });
+    pub fn inform(&mut self, bulletin: &Bulletin) {
+        match bulletin {
+            Bulletin::Map(news) => self.put(Command::Map { version: news.version(), news: &wire::encode(news) }),
+            Bulletin::Revoked(numbers) => self.put(Command::Revoke(numbers.into())),
+        }
     }
 
     /// For `Switch::handle_commands`.

@@ -7,6 +7,7 @@ use crate::router::Group;
 use crate::station::Station;
 use crate::topology::Topology;
 use crate::{Class, Counters, LinkId, NodeWires, Opening, Settings, StationId, Wires, is_client, machine_id};
+use lanternfall_model::directory::MapNews;
 use lanternfall_model::{Error, Micros, NodeId, SECOND, ShardMap, wire};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -19,6 +20,7 @@ pub struct Switch {
     station: Station,
     ports: Ports,
     map: Arc<ShardMap>,
+    revoked: Vec<u64>,
     next_client_check: Micros,
     audience: Vec<(StationId, NodeId)>,
     /// Receiver, sender and class of frames that were dropped because no map had yet named the receiver.
@@ -32,6 +34,7 @@ impl Switch {
             station: Station::new(machine_id(address), seed, &settings),
             ports: Ports::new(settings.gather),
             map: Arc::default(),
+            revoked: Vec::new(),
             next_client_check: 0,
             audience: Vec::new(),
             unplaced: BTreeSet::new(),
@@ -45,6 +48,11 @@ impl Switch {
     /// The newest that any of its nodes has had. Its version is 0 until the first.
     pub fn map(&self) -> &Arc<ShardMap> {
         &self.map
+    }
+
+    /// The revoked tokens that its nodes have told it of since the last call.
+    pub fn take_revoked(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.revoked)
     }
 
     pub fn counters(&self) -> Counters {
@@ -145,7 +153,13 @@ impl Switch {
                     self.send_notices(now);
                 }
                 Command::Map { version, .. } if version <= self.map.version => {}
-                Command::Map { map, .. } => self.set_map(now, wire::decode(map)?),
+                Command::Map { news, .. } => {
+                    wire::decode::<MapNews>(news)?
+                        .applied_to(&self.map)
+                        .into_iter()
+                        .for_each(|map| self.set_map(now, map));
+                }
+                Command::Revoke(numbers) => self.revoked.extend(numbers.iter()),
             }
         }
         Ok(())

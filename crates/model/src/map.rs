@@ -37,8 +37,6 @@ pub struct ShardMap {
     /// In order of first slot. The first starts at 0.
     pub shards: Vec<ShardInfo>,
     pub plan: Plan,
-    /// The ids of revoked tokens, in order. They are here because every node gets every map.
-    pub revoked: Vec<u64>,
 }
 
 /// What the directory is working towards. With an empty ring it changes nothing.
@@ -84,7 +82,7 @@ impl ShardMap {
             shards_per_node: shards_per_node as u32,
             ..Plan::default()
         };
-        ShardMap { version: 1, nodes, shards, plan, revoked: Vec::new() }
+        ShardMap { version: 1, nodes, shards, plan }
     }
 
     fn position(&self, slot: Slot) -> usize {

@@ -12,10 +12,10 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
+use crate::directory::MapNews;
 use crate::stores::{Found, StoreQuery};
-use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, ShardMap, Slot, backup};
+use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, Slot, backup};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
@@ -24,7 +24,10 @@ pub enum ToNode {
     Locate {
         shard: ShardId,
     },
-    WantMap,
+    /// Asks for what has changed since this version of the map.
+    WantMap {
+        held: u64,
+    },
     /// Asks an owner for the objects' views, now and as they change, and for their emits. Following ends with the
     /// reign or the connection. The answer is a `View` for each, or as for `Locate` if the reign is wrong.
     Follow {
@@ -82,7 +85,7 @@ pub enum ToClient {
         shard: ShardId,
         reign: Reign,
     },
-    Map(Arc<ShardMap>),
+    Map(MapNews),
     /// `object` is `None` if there is no such object as of `version`.
     View {
         id: Name,

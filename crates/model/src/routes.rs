@@ -44,24 +44,25 @@ impl Routes {
         &self.map
     }
 
-    /// Takes `map` if it is newer, and says whether it was.
-    pub fn set_map(&mut self, map: Arc<ShardMap>) -> bool {
-        if map.version <= self.map.version {
-            return false;
-        }
-        for shard in &map.shards {
+    /// Takes a newer map, and returns the shards whose members or slots have changed.
+    pub fn set_map(&mut self, map: Arc<ShardMap>) -> Vec<ShardId> {
+        let mut changed = Vec::new();
+        for (at, shard) in map.shards.iter().enumerate() {
             if self.by_shard.len() <= shard.id as usize {
                 self.by_shard.resize_with(shard.id as usize + 1, Route::default);
             }
             let route = &mut self.by_shard[shard.id as usize];
-            route.members.clone_from(&shard.members);
-            route.last_slot = map.last_slot(shard.first_slot);
-            if route.reign == 0 {
-                route.node = shard.members[0];
+            let last_slot = map.shards.get(at + 1).map_or(Slot::MAX, |next| next.first_slot - 1);
+            if route.members != shard.members || route.last_slot != last_slot {
+                (route.members, route.last_slot) = (shard.members.clone(), last_slot);
+                if route.reign == 0 {
+                    route.node = shard.members[0];
+                }
+                changed.push(shard.id);
             }
         }
         self.map = map;
-        true
+        changed
     }
 
     pub fn shard_of(&self, id: &str) -> ShardId {

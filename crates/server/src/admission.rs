@@ -1,9 +1,9 @@
-//! The clients that a node has open. The switch that let one in may be another machine's, with an older map, and each
+//! The clients that a node has open. The switch that let one in may be another machine's, and have missed a revocation, and each
 //! machine has its own limits, so the node checks every token and counts every creator again.
 
 use lanternfall_gateway::{Grant, Tokens};
 use lanternfall_grid::{Delivery, StationId};
-use lanternfall_model::{Code, Error, Map, Role, ShardMap};
+use lanternfall_model::{Code, Error, Map, Role};
 use lanternfall_world::Node;
 use std::sync::Arc;
 
@@ -62,8 +62,8 @@ impl Admission {
         Some(displaced)
     }
 
-    pub fn revoke(&mut self, map: &ShardMap, core: &mut Node) {
-        self.tokens.revoke(map.revoked.iter().copied());
+    pub fn revoke(&mut self, numbers: &[u64], core: &mut Node) {
+        self.tokens.revoke(numbers.iter().copied());
         let revoked = self.open.extract_if(|_, (_, grant)| self.tokens.is_revoked(grant.id));
         revoked.for_each(|(client, _)| core.close_client(client));
     }

@@ -8,6 +8,7 @@ use crate::mailbox::{Mail, Mailer};
 use crate::net::wait_for_events;
 use crate::{clock, compiler::Compiler, disk::Lanes, pace::Pace, port::Port, switch::Turns};
 use lanternfall_gateway::{Inquiry, LogRing};
+use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap, protocol::ToClient, wire};
 use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
@@ -45,7 +46,7 @@ pub struct EventLoop {
     pub compiler: Compiler,
     pub logs: Arc<LogRing>,
     pub inquiries: tokio::sync::mpsc::Sender<Inquiry>,
-    pub map_keeper: mpsc::Sender<Arc<ShardMap>>,
+    pub map_keeper: mpsc::Sender<Bulletin>,
 }
 
 impl EventLoop {
@@ -79,7 +80,7 @@ impl EventLoop {
                 match mail {
                     Mail::Disk(done) => self.core.handle_disk_done(done),
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
-                    Mail::Attached(socket) => self.port.adopt(socket, self.core.map())?,
+                    Mail::Attached(socket) => self.port.adopt(socket, &self.core.directory())?,
                     Mail::ToClient(client, frame) => self.port.commands.send_to_client(client, &frame),
                     Mail::WantStatus(asker) => {
                         let mut status = self.status();
@@ -138,6 +139,8 @@ impl EventLoop {
                 Output::Inquiry { client, number, question } => self.inquire(client, number, question),
                 Output::Log(line) => self.logs.push(line),
                 Output::Note(note) => tracing::warn!("{note}"),
+                Output::Bulletin(Bulletin::Revoked(numbers)) => self.revoke(numbers),
+                Output::Bulletin(Bulletin::Map(_)) => {}
                 Output::Map(map) => self.adopt_map(map),
                 _ => unreachable!("frames have been passed on"),
             }
@@ -158,8 +161,12 @@ impl EventLoop {
             tracing::info!("this node has been drained");
             self.mailer.send(Mail::Retire);
         }
-        self.map_keeper.send(map.clone()).expect("the keeper outlives the core");
-        self.admission.revoke(&map, &mut self.core);
+        self.map_keeper.send(Bulletin::Map(MapNews::Whole(map))).expect("the keeper outlives the core");
+    }
+
+    fn revoke(&mut self, numbers: Vec<u64>) {
+        self.admission.revoke(&numbers, &mut self.core);
+        self.map_keeper.send(Bulletin::Revoked(numbers)).expect("the keeper outlives the core");
     }
 
     /// A joiner has no shards at first, and would otherwise be ready with no switch.

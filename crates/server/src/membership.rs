@@ -1,4 +1,4 @@
-//! How a node learns its id and the cluster's map, and how it remembers the map.
+//! How a node learns its id and the cluster's map, and how it remembers the map and the revoked tokens.
 //!
 //! A founder works both out from the hosts file. A joiner asks the directory once, and after that needs no seed: its id
 //! is in its folder's name tag and the map in a file, so a whole cluster can restart with the directory down. If the
@@ -9,7 +9,9 @@ use crate::spawn_essential;
 use anyhow::{Context, Result, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
+use lanternfall_model::directory::{Bulletin, Directory, Revocations};
 use lanternfall_model::protocol::{Admin, Op, Reply};
+use lanternfall_model::tokens::TokenRequest;
 use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
 use std::sync::{Arc, mpsc};
 use std::{io, thread, time::Duration};
@@ -39,7 +41,8 @@ pub struct Membership {
     pub node: NodeId,
     /// The founding map, or for a joiner the newest.
     pub first_map: Arc<ShardMap>,
-    pub newest_map: Arc<ShardMap>,
+    /// The newest that the node has had.
+    pub directory: Directory,
     /// A hash of what founders must agree on. It covers which nodes share an address but not the addresses, which can change.
     pub layout: Option<u64>,
 }
@@ -52,9 +55,10 @@ impl Membership {
         let places = founding.nodes.iter().map(|node| (*firsts.entry(&node.address).or_insert(node.id), node.cell));
         let layout = Some(xxh3_64(&wire::encode(&(&founding.shards, Vec::from_iter(places)))));
         let first_map = Arc::new(founding);
-        let newest_map = read_map(folder).unwrap_or_else(|| first_map.clone());
-        check_addresses(&first_map, &newest_map)?;
-        Ok(Membership { node, first_map, newest_map, layout })
+        let directory =
+            read_map(folder).unwrap_or_else(|| Directory { map: first_map.clone(), ..Directory::default() });
+        check_addresses(&first_map, &directory.map)?;
+        Ok(Membership { node, first_map, directory, layout })
     }
 
     pub fn of_joiner(place: &NodeInfo, seeds: &Seeds, cluster: &str, folder: &mut Folder) -> Result<Membership> {
@@ -67,13 +71,13 @@ impl Membership {
             None => seeds.join(place)?,
         };
         folder.claim(&format!("node-{node}{suffix}"))?;
-        let map = read_map(folder).map_or_else(|| seeds.map_since_joining(node), Ok)?;
-        if let Some(known) = map.node(node) {
+        let directory = read_map(folder).map_or_else(|| seeds.directory_since_joining(node), Ok)?;
+        if let Some(known) = directory.map.node(node) {
             let address = &known.address;
             ensure!(*address == place.address, "the data folder belongs to node {node}, at {address}: {OWN_LINES}");
         }
-        write_map(folder, &map)?;
-        Ok(Membership { node, first_map: map.clone(), newest_map: map, layout: None })
+        write_map(folder, &directory)?;
+        Ok(Membership { node, first_map: directory.map.clone(), directory, layout: None })
     }
 }
 
@@ -124,22 +128,37 @@ impl Seeds {
         })
     }
 
-    fn map_since_joining(&self, node: NodeId) -> Result<Arc<ShardMap>> {
-        self.ask(async |client| Ok(Some(client.map()).filter(|map| map.plan.last_node >= node)))
+    fn directory_since_joining(&self, node: NodeId) -> Result<Directory> {
+        self.ask(async |client| match client.map() {
+            map if map.plan.last_node >= node => Ok(Some(Directory { map, revoked: revocations(&client).await? })),
+            _ => Ok(None),
+        })
+    }
+}
+
+async fn revocations(client: &Client) -> Result<Revocations, Error> {
+    let mut revoked = Revocations::default();
+    loop {
+        let page = Admin::Tokens(TokenRequest::ListRevoked { from: revoked.numbers().len() });
+        match client.request(Call::new(MAP_OBJECT, Op::Admin(Box::new(page)))).await? {
+            Reply::Tokens(page) if page.revoked.is_empty() => return Ok(revoked),
+            Reply::Tokens(page) => drop(revoked.add(&page.revoked)),
+            other => return Err(Code::Invalid.because(format!("the directory answered {other:?}"))),
+        }
     }
 }
 
 /// A damaged map, or one in another version's encoding, is as good as none: the cluster has it too.
-fn read_map(folder: &mut Folder) -> Option<Arc<ShardMap>> {
+fn read_map(folder: &mut Folder) -> Option<Directory> {
     let bytes = folder.list().ok()?.contains(&MAP_FILE.into()).then(|| folder.read(MAP_FILE).ok())??;
     let (body, checksum) = bytes.split_last_chunk()?;
     let encoded = body.strip_prefix(&MAP_VERSION.to_le_bytes())?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?
 }
 
-fn write_map(folder: &mut Folder, map: &ShardMap) -> io::Result<()> {
+fn write_map(folder: &mut Folder, directory: &Directory) -> io::Result<()> {
     let mut bytes = MAP_VERSION.to_le_bytes().to_vec();
-    wire::put(&mut bytes, map);
+    wire::put(&mut bytes, directory);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     folder.remove(MAP_DRAFT)?;
     folder.write_at(MAP_DRAFT, 0, &bytes)?;
@@ -148,16 +167,17 @@ fn write_map(folder: &mut Folder, map: &ShardMap) -> io::Result<()> {
     folder.sync_folder()
 }
 
-/// Saves each map that it is sent, skipping to the newest when the disk is behind.
-pub fn start_map_keeper(mut folder: Folder) -> io::Result<mpsc::Sender<Arc<ShardMap>>> {
-    let (maps, queue) = mpsc::channel::<Arc<ShardMap>>();
+/// Saves the directory after each bulletin that it is sent, or after several when the disk is behind.
+pub fn start_map_keeper(mut folder: Folder, mut directory: Directory) -> io::Result<mpsc::Sender<Bulletin>> {
+    let (bulletins, queue) = mpsc::channel::<Bulletin>();
     let keep = move || {
-        while let Ok(map) = queue.recv() {
+        while let Ok(first) = queue.recv() {
+            [first].into_iter().chain(queue.try_iter()).for_each(|bulletin| directory.take(&bulletin));
             // The folder logs a failure, and an old map only slows the next start.
-            let _ = write_map(&mut folder, &queue.try_iter().last().unwrap_or(map));
+            let _ = write_map(&mut folder, &directory);
         }
     };
-    spawn_essential("map-keeper", keep).map(|()| maps)
+    spawn_essential("map-keeper", keep).map(|()| bulletins)
 }
 
 #[cfg(test)]
@@ -169,9 +189,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut folder = Folder::open(dir.path()).unwrap();
         assert_eq!(read_map(&mut folder), None);
-        let map = ShardMap { version: 7, revoked: vec![1, 2], ..ShardMap::default() };
+        let map = Directory { map: ShardMap { version: 7, ..ShardMap::default() }.into(), revoked: vec![1, 2].into() };
         write_map(&mut folder, &map).unwrap();
-        assert_eq!(read_map(&mut folder).as_deref(), Some(&map));
+        assert_eq!(read_map(&mut folder), Some(map));
         folder.write_at(MAP_FILE, 2, &[8]).unwrap();
         assert_eq!(read_map(&mut folder), None);
     }

@@ -55,8 +55,8 @@ pub fn run(config: Config) -> Result<()> {
         // A busy port must not leave a node in the map that never runs.
         drop(bind()?);
     }
-    let Membership { node, first_map, newest_map, layout } = find_membership(&config, &mut folder)?;
-    if newest_map.node(node).is_none() {
+    let Membership { node, first_map, directory, layout } = find_membership(&config, &mut folder)?;
+    if directory.map.node(node).is_none() {
         tracing::warn!(node, "this node has been drained; to use its machine again, join with an empty folder");
         return Ok(());
     }
@@ -78,7 +78,9 @@ pub fn run(config: Config) -> Result<()> {
     };
     let core = Node::open(core_config, &mut folder, started);
     let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
-    core.handle_map(newest_map);
+    directory.bulletins().into_iter().for_each(|bulletin| core.handle_bulletin(bulletin));
+    // The gateway starts before the core's first turn.
+    tokens.revoke(directory.revoked.numbers().iter().copied());
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, switch.credentials.cluster_id());
     tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, "started");
 
@@ -108,7 +110,7 @@ pub fn run(config: Config) -> Result<()> {
         mailer,
         logs,
         inquiries,
-        map_keeper: start_map_keeper(folder)?,
+        map_keeper: start_map_keeper(folder, directory)?,
     });
     Ok(event_loop.run()?)
 }

@@ -7,7 +7,7 @@ use crate::door::{Door, Purpose};
 use crate::mailbox::{Mail, Mailer};
 use crate::net::{READ_BYTES, Stream, TRUSTED_FRAME_BYTES};
 use lanternfall_grid::{Commands, Delivery, deliveries};
-use lanternfall_model::{NodeId, ShardMap};
+use lanternfall_model::{NodeId, directory::Directory};
 use mio::{Registry, Token, event::Event};
 use socket2::Socket;
 use std::sync::{Arc, mpsc};
@@ -48,9 +48,9 @@ impl Port {
         Ok(Port { commands, stream: None, is_readable: false, registry, token, attacher, scratch })
     }
 
-    pub fn adopt(&mut self, socket: Socket, map: &ShardMap) -> io::Result<()> {
+    pub fn adopt(&mut self, socket: Socket, directory: &Directory) -> io::Result<()> {
         self.stream = Some(Stream::new(socket, None, &self.registry, self.token)?);
-        self.commands.set_map(map);
+        directory.bulletins().iter().for_each(|bulletin| self.commands.inform(bulletin));
         Ok(())
     }
 

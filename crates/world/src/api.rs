@@ -3,8 +3,9 @@
 use crate::Ledger;
 use lanternfall_grid::{Class, Commands, StationId};
 use lanternfall_log::GroupStatus;
+use lanternfall_model::directory::Bulletin;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{Name, NodeId, ShardId, ShardMap};
+use lanternfall_model::{Micros, Name, NodeId, ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -61,7 +62,9 @@ pub enum Output {
     Log(LogLine),
     /// Something for the operator's log, such as damage found on the disk.
     Note(String),
-    /// The shard map has changed.
+    /// A change of the map or new revocations, for the switch and the driver.
+    Bulletin(Bulletin),
+    /// The map that the last bulletin has made.
     Map(Arc<ShardMap>),
 }
 
@@ -74,8 +77,8 @@ impl Output {
             Output::Peers { to, class, frame } => commands.multicast(to, *class, frame),
             Output::Client { to, frame } => commands.send_to_client(*to, frame),
             Output::CloseClient(client) => commands.close_client(*client),
-            Output::Map(map) => {
-                commands.set_map(map);
+            Output::Bulletin(bulletin) => {
+                commands.inform(bulletin);
                 return Some(self);
             }
             _ => return Some(self),
@@ -105,6 +108,7 @@ pub struct Status {
     pub owned: Vec<OwnedShard>,
     pub counters: Counters,
     pub gauges: Gauges,
+    pub strain: Strain,
     pub scripts: Vec<ScriptUse>,
 }
 
@@ -114,6 +118,17 @@ pub struct OwnedShard {
     pub objects: u64,
     /// Requests admitted in this reign.
     pub requests: u64,
+}
+
+/// How a node has coped in the last few seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Strain {
+    /// How long work has waited for a core.
+    pub delay: Micros,
+    /// In the engine's units, which do not depend on the machine's speed.
+    pub work_per_s: u64,
+    /// It has refused over a twentieth of its requests.
+    pub is_full: bool,
 }
 
 /// Totals since the node started.

@@ -3,10 +3,12 @@
 //! Messages of one class arrive in order, or both nodes get a reset. Those from before a reset may still arrive after
 //! it, even twice. `resends` says when one is repeated.
 
+use crate::Strain;
 use lanternfall_grid::Class;
 use lanternfall_model::backup::Callers;
+use lanternfall_model::directory::{Bulletin, Tally};
 use lanternfall_model::protocol::{Op, Outcome};
-use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, ShardMap, Slot, wire};
+use lanternfall_model::{Error, Items, Micros, Name, NodeId, Packed, Reign, ShardId, Slot, wire};
 use lanternfall_script::Ticket;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::sync::Arc;
@@ -38,16 +40,20 @@ pub enum PeerMessage {
         hint: Option<NodeId>,
         map_version: u64,
     },
-    WantMap {
-        newer_than: u64,
+    /// Names what the sender holds.
+    WantBulletins {
+        map_version: u64,
+        revoked: Tally,
     },
     /// An offer. Many nodes may notice that one is behind, and a large map must not come from them all.
     HasMap {
         version: u64,
     },
-    Map(Arc<ShardMap>),
+    Bulletin(Bulletin),
+    /// From the director to its own node, once this is saved.
+    Publish(Bulletin),
     /// To the director, who answers with `Owner` and `Reported`.
-    Report(Report),
+    Report(Box<Report>),
     Reported,
 
     Fetch(Fetch),
@@ -117,9 +123,11 @@ impl PeerMessage {
         match self {
             Log(message) if message.is_bulk() => Class::Bulk,
             Log(_) => Class::Log,
-            Map(_) => Class::Bulk,
+            Bulletin(bulletin) if !bulletin.is_brief() => Class::Bulk,
+            // The director must hear of a swamped machine, and that machine of the remedy.
+            Bulletin(_) | Publish(_) | Report(_) | Reported => Class::Streams,
             Locate { .. } | Owner { .. } | TookOver { .. } | Subscribe(_) | Feed(_) => Class::Streams,
-            NotOwner { .. } | WantMap { .. } | HasMap { .. } | Report(_) | Reported => Class::Requests,
+            NotOwner { .. } | WantBulletins { .. } | HasMap { .. } => Class::Requests,
             Fetch(_) | Fetched { .. } => Class::Requests,
             Letters(_) | Receipts { .. } | LetterGap { .. } | Remind { .. } | Retired { .. } => Class::Requests,
             Prepare(_) | Vote { .. } | Commit { .. } | Abort { .. } | Settled { .. } => Class::Requests,
@@ -170,8 +178,15 @@ pub struct Pace {
 pub struct Subscribe {
     /// The subscriber draws another after each reset. The owner then forgets what it asked for under the last.
     pub epoch: u64,
-    /// A subscription with no pace ends.
-    pub changes: Vec<(Name, Option<Pace>)>,
+    /// A subscription with no terms ends.
+    pub changes: Vec<(Name, Option<Terms>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub pace: Pace,
+    /// The revision of the subscriber's replica. After a failover most have not changed, and need not be sent again.
+    pub held: Option<u64>,
 }
 
 /// The shards whose leases a node holds.
@@ -201,6 +216,8 @@ pub enum Feed {
         shard: ShardId,
         reign: Reign,
         is_leased: bool,
+        /// The subscriber said that it holds this revision, so the view comes without its object.
+        is_held: bool,
         view: View,
     },
     Update {
@@ -323,10 +340,14 @@ pub enum Vote {
     },
 }
 
-/// How a node's own shards are.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// How a node and its own shards are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub shards: Vec<ShardReport>,
+    pub strain: Strain,
+    pub revoked: Tally,
+    /// It keeps no copy, and no group has asked it for one.
+    pub is_unneeded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! The grid delivers a message or reports a reset, and an owner that takes a message answers it unless its reign ends.
 //! So a sender only notes when it [`Sent`] something, and repeats it after a *loss*: a reset with the shard's owner, a
-//! new reign, or a new map.
+//! new reign, or a change of that shard in the map.
 //!
 //! Nothing tells of a dead owner whose successor's news went astray, nor of a message that a full owner dropped. So a
 //! shard that leaves one unanswered for long is probed, and when its owner answers the probe, all that has waited so
@@ -36,7 +36,7 @@ pub enum Fate {
 
 #[derive(Clone, Copy, Default)]
 struct ShardLosses {
-    new_reign: u64,
+    rerouted: u64,
     /// When the owner last answered a probe.
     confirmed_at: Micros,
 }
@@ -64,8 +64,9 @@ impl Resends {
         self.resets.insert(node, loss);
     }
 
-    pub fn note_new_reign(&mut self, shard: ShardId) {
-        self.by_shard.entry(shard).or_default().new_reign = self.next_loss();
+    /// The shard has a new reign, or new members or slots.
+    pub fn note_rerouted(&mut self, shard: ShardId) {
+        self.by_shard.entry(shard).or_default().rerouted = self.next_loss();
     }
 
     pub fn note_all_lost(&mut self) {
@@ -105,7 +106,7 @@ impl Resends {
         }
         let of_shard = self.by_shard.get(&shard).copied().unwrap_or_default();
         let was_reset = self.resets.get(&route.node).is_some_and(|reset| *reset > sent.losses);
-        if of_shard.new_reign.max(self.of_all) > sent.losses
+        if of_shard.rerouted.max(self.of_all) > sent.losses
             || (was_reset && now >= sent.at + RESET_INTERVAL)
             || of_shard.confirmed_at >= sent.at + SILENCE
         {

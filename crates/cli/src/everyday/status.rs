@@ -2,6 +2,7 @@
 
 use super::Common;
 use crate::terminal::{say, say_json, say_table};
+use lanternfall_gateway::MachineLoad;
 use lanternfall_model::Code;
 use lanternfall_world::ScriptUse;
 use serde::Deserialize;
@@ -49,7 +50,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
     let rows = if args.all { usize::MAX } else { TABLE_ROWS };
     if is_operator {
-        show_nodes(nodes, rows);
+        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, rows);
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
@@ -60,10 +61,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
 }
 
-fn show_nodes(mut nodes: Vec<Node>, rows: usize) {
+fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
-    say(format_args!("{up} of {} nodes up, with {objects} objects\n", nodes.len()));
+    say(format_args!("{up} of {} nodes up, with {objects} objects", nodes.len()));
+    show_machines(machines, rows);
+    say("");
     nodes.sort_by_key(|node| (node.up, node.ready, node.id));
     let heading =
         ["NODE", "STATE", "ADDRESS", "SHARDS", "OBJECTS", "REQUESTS", "HANDLERS", "TAKEOVERS", "CPU", "MEMORY"];
@@ -99,6 +102,27 @@ fn show_nodes(mut nodes: Vec<Node>, rows: usize) {
     };
     say_table(heading, nodes.iter().take(rows).map(row));
     mention_the_rest(nodes.len(), rows);
+}
+
+/// They come slowest first.
+fn show_machines(machines: &[MachineLoad], rows: usize) {
+    let delays = Vec::from_iter(machines.iter().filter_map(|machine| machine.delay_ms));
+    if let [slowest, _, ..] = delays[..] {
+        let (MachineLoad { address, owned, homed, .. }, usual) = (&machines[0], delays[delays.len() / 2]);
+        say(format_args!(
+            "slowest machine: {address}, where work waits {slowest:.1} ms (usual: {usual:.1}); it owns {owned} shards of a share of {homed}"
+        ));
+    }
+    let is_short = |machine: &&MachineLoad| machine.nodes_up < machine.nodes || 4 * machine.owned < 3 * machine.homed;
+    let short = Vec::from_iter(machines.iter().rev().filter(is_short));
+    for MachineLoad { address, nodes, nodes_up, owned, homed, .. } in short.iter().take(rows) {
+        match nodes_up {
+            0 => say(format_args!("machine {address} is down")),
+            _ if nodes_up < nodes => say(format_args!("machine {address} has {nodes_up} of {nodes} nodes up")),
+            _ => say(format_args!("machine {address} has been slow or away, and owns {owned} of its {homed} shards")),
+        }
+    }
+    mention_the_rest(short.len(), rows);
 }
 
 fn show_scripts(mut scripts: Vec<ScriptUse>, rows: usize) {

@@ -329,7 +329,7 @@ impl Session {
     fn want_map(&mut self, now: Micros, node: NodeId, interval: Micros) {
         if now >= self.next_want_map {
             self.next_want_map = now + interval;
-            self.outbox.put(node, &ToNode::WantMap);
+            self.outbox.put(node, &ToNode::WantMap { held: self.routes.map().version });
         }
     }
 

@@ -3,9 +3,9 @@
 use super::lane::Lane;
 use super::reads::Wanted;
 use super::{Event, Session, WANT_MAP_INTERVAL};
+use lanternfall_model::directory::MapNews;
 use lanternfall_model::protocol::{ObjectView, Outcome, ToClient, ToNode};
-use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, ShardMap, wire};
-use std::sync::Arc;
+use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, wire};
 
 impl Session {
     /// After an error, the rest of the frame is lost.
@@ -62,7 +62,7 @@ impl Session {
             }
             ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
             ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
-            ToClient::Map(map) => self.handle_map(now, map),
+            ToClient::Map(news) => self.handle_map(now, news),
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
                 // Emits from a deposed owner, or from before a reset, have been reported as missed.
@@ -145,8 +145,11 @@ impl Session {
     }
 
     /// Takes a newer map, and moves requests and follows to the shards that now hold their objects.
-    fn handle_map(&mut self, now: Micros, map: Arc<ShardMap>) {
-        if !self.routes.set_map(map) {
+    fn handle_map(&mut self, now: Micros, news: MapNews) {
+        let Some(map) = news.applied_to(self.map()) else { return };
+        let has_split = map.shards.len() != self.map().shards.len();
+        self.routes.set_map(map);
+        if !has_split {
             return;
         }
         self.add_lanes();

@@ -2,6 +2,7 @@
 
 use lanternfall_client::session::{Event, Options};
 use lanternfall_client::{Call, Session};
+use lanternfall_model::directory::MapNews;
 use lanternfall_model::protocol::*;
 use lanternfall_model::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -179,7 +180,7 @@ impl Stage {
         for message in messages(frame) {
             let answer = match message {
                 ToNode::Locate { shard } => self.locate(node, shard),
-                ToNode::WantMap => ToClient::Map(self.map.clone()),
+                ToNode::WantMap { .. } => ToClient::Map(MapNews::Whole(self.map.clone())),
                 ToNode::Batch(batch) => self.take_batch(node, batch),
                 _ => continue,
             };

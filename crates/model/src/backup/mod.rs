@@ -19,6 +19,7 @@ mod restoring;
 
 pub use restoring::{Mail, Round, history_rounds, pieces_of};
 
+use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
 use crate::{Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
@@ -69,8 +70,8 @@ pub struct Captured {
     /// The letters that have an outcome here.
     pub received: Vec<LetterId>,
     pub objects: u64,
-    /// From the directory's shard. A client's own map may lack the latest revocation.
-    pub map: Option<ShardMap>,
+    /// From the directory's shard, for its revocations.
+    pub directory: Option<Directory>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

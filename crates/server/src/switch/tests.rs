@@ -6,6 +6,7 @@ use crate::door::{Knock, Purpose, Side};
 use lanternfall_client::transport::{Hello, Welcome, crypto, decode_opening, encode_opening, put_frame, take_frame};
 use lanternfall_gateway::Tokens;
 use lanternfall_grid::{CLIENT_PACKET_BYTES, Class, Commands, Delivery, deliveries, machine_id};
+use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{Error, MS, NodeId, NodeInfo, SECOND, ShardMap};
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -83,7 +84,7 @@ impl Machine {
     }
 
     fn set_map(&mut self, map: &ShardMap) {
-        self.command(|commands| commands.set_map(map));
+        self.command(|commands| commands.inform(&Bulletin::Map(MapNews::Whole(map.clone().into()))));
         self.run_until(|machine| machine.turns.grid.map().version == map.version);
     }
 
@@ -297,7 +298,7 @@ fn a_revoked_token_loses_its_idle_link() {
     let (token, id) = (tokens.root(), tokens.signer());
     let _caller = switch.call(&client(token.clone()));
     switch.run_until(|switch| switch.clients() == 1);
-    switch.set_map(&ShardMap { version: 2, revoked: vec![id], ..map_of(&[&switch.config.address]) });
+    switch.command(|commands| commands.inform(&Bulletin::Revoked(vec![id])));
     switch.run_until(|switch| switch.clients() == 0);
     assert!(switch.refusal(&client(token)).contains("revoked"));
 }

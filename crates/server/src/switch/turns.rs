@@ -78,8 +78,6 @@ pub struct Turns {
     housing: Housing,
     timer: Timer,
     scratch: Vec<u8>,
-    /// The version of the map whose revoked tokens have been dealt with.
-    reviewed: u64,
 }
 
 impl Turns {
@@ -100,7 +98,7 @@ impl Turns {
             Connections { machines: Machines::new(config), clients: Clients::new(config), nodes: Nodes::default() };
         let (lobby, timer) = (Lobby::new(listeners, registry, LISTENERS)?, Timer::new(registry, TIMER)?);
         let scratch = vec![0; READ_BYTES];
-        Ok(Turns { grid, connections, lobby, context, housing, timer, scratch, reviewed: 0 })
+        Ok(Turns { grid, connections, lobby, context, housing, timer, scratch })
     }
 
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
@@ -150,9 +148,9 @@ impl Turns {
     /// `now` must have been read after the input was. Says whether any node was given a batch.
     pub fn turn(&mut self, now: Micros) -> bool {
         self.connections.nodes.deliver(now, &mut self.grid);
-        if self.reviewed != self.grid.map().version {
-            self.reviewed = self.grid.map().version;
-            self.context.tokens.revoke(self.grid.map().revoked.iter().copied());
+        let revoked = self.grid.take_revoked();
+        if !revoked.is_empty() {
+            self.context.tokens.revoke(revoked);
             self.connections.clients.close_revoked(&self.context.tokens);
         }
         for (stream, caller) in self.lobby.admit(now, &self.context) {
@@ -196,7 +194,7 @@ impl Turns {
             Caller::Node(_, Purpose::Attach { layout, .. }) => self.context.check_layout(*layout),
             Caller::Node(..) => Ok(()),
             // Only its nodes tell it of new machines and revoked tokens.
-            _ if self.reviewed == 0 || self.connections.nodes.count() == 0 => {
+            _ if self.grid.map().version == 0 || self.connections.nodes.count() == 0 => {
                 Err(Code::Refused.because("no node is attached to this switch"))
             }
             Caller::Machine(_) => Ok(()),

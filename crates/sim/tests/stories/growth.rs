@@ -165,7 +165,9 @@ fn a_client_that_hears_of_a_split_before_the_owner_makes_it_is_still_served() {
     // The owner of shard 0 gets no map, so only the client knows.
     assert_ne!(cluster.owner_of(MAP_OBJECT), Some(1));
     cluster.intercept(|packet| match packet.peer_message() {
-        Some(PeerMessage::Feed(_) | PeerMessage::Map(_) | PeerMessage::Fetched { .. }) if packet.to == 1.into() => {
+        Some(PeerMessage::Feed(_) | PeerMessage::Bulletin(_) | PeerMessage::Fetched { .. })
+            if packet.to == 1.into() =>
+        {
             Fate::Drop
         }
         _ => Fate::Pass,
@@ -204,7 +206,7 @@ fn a_node_with_an_old_map_does_not_take_its_own_shard_for_the_directory() {
             if is_for_home && packet.messages().iter().any(is_lost) { Fate::Drop } else { Fate::Pass }
         });
     };
-    lose(&mut cluster, |message| matches!(message, PeerMessage::Map(_)));
+    lose(&mut cluster, |message| matches!(message, PeerMessage::Bulletin(_)));
     cluster.start(home);
     let owns_first = |cluster: &Cluster| cluster.host(home).status().unwrap().owned.iter().any(|it| it.shard == first);
     assert!(cluster.poll_until(20 * SECOND, owns_first));

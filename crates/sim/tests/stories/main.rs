@@ -17,6 +17,7 @@ mod remade;
 mod replicas;
 mod resends;
 mod restore;
+mod returning;
 mod shares;
 mod stores;
 mod strangers;

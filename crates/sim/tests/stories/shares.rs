@@ -84,7 +84,7 @@ fn a_small_frame_cannot_ask_for_a_mountain_of_answers_at_once() {
             "follows",
             wire::encode(&ToNode::Follow { shard: batch.shard, reign: batch.reign, ids: vec![id.clone(); 500] }),
         ),
-        ("maps", wire::encode(&ToNode::WantMap).repeat(500_000)),
+        ("maps", wire::encode(&ToNode::WantMap { held: 0 }).repeat(500_000)),
     ];
     let heard = plaza.listen();
     let bursts = frames.map(|(name, frame)| {

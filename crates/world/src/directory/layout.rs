@@ -70,16 +70,19 @@ fn place_in_ring(map: &ShardMap, node: &NodeInfo, sibling: Option<&NodeInfo>) ->
 
 /// Gives nodes the addresses that they have in `known`. Founders' come from the hosts file, which may have changed since
 /// the directory copied them. Addresses say which nodes share a machine, so the rows come with them.
-pub fn relocate(map: &mut Arc<ShardMap>, known: &ShardMap) {
+/// Says whether anything changed.
+pub fn relocate(map: &mut Arc<ShardMap>, known: &ShardMap) -> bool {
     let pairs = || map.nodes.iter().filter_map(|node| Some((node, known.node(node.id)?)));
     let has_moved = pairs().any(|(node, known)| node.address != known.address);
-    if has_moved || pairs().any(|(node, known)| node.http != known.http) {
+    let differs = has_moved || pairs().any(|(node, known)| node.http != known.http);
+    if differs {
         for node in &mut Arc::make_mut(map).nodes {
             let Some(known) = known.node(node.id) else { continue };
             (node.address, node.http) = (known.address.clone(), known.http.clone());
             node.cell = if has_moved { known.cell } else { node.cell };
         }
     }
+    differs
 }
 
 /// Has a node's copies moved elsewhere. It leaves the map when it keeps none.

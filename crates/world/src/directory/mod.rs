@@ -1,22 +1,26 @@
 //! The directory: who is in the cluster, and where each shard should be.
 //!
-//! Its state is the shard map, kept as the object [`MAP_ID`] and spread like any replica. Whoever owns that object is
+//! Its state is the shard map, kept as the object [`MAP_ID`] with the revoked tokens. Whoever owns that object is
 //! the director. The map says only what *should* be: each shard's owner splits it or changes its voters to match, and
 //! reports what is. No event and no failover waits for any of this, so with the directory down only changes stall.
 
 mod layout;
 mod planner;
 mod register;
+mod relief;
 mod rows;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 pub use layout::{drain, join, relocate};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
+pub use stored::{Change, decode, encode};
 
-use crate::{Report, ShardReport};
-use lanternfall_model::{Map, Micros, Name, NodeId, Packed, SECOND, ShardId, ShardMap, Value, wire};
+use crate::{Report, ShardReport, Strain};
+use lanternfall_model::directory::Directory;
+use lanternfall_model::{Map, Micros, Name, NodeId, SECOND, ShardId, ShardMap};
 
 pub const MAP_ID: Name = Name::new_static(lanternfall_model::MAP_OBJECT);
 
@@ -25,41 +29,46 @@ pub fn report_interval(map: &ShardMap) -> Micros {
     (map.nodes.len() as u64 * SECOND / 100).max(2 * SECOND)
 }
 
-pub fn encode(map: &ShardMap) -> Packed {
-    Packed::build(|writer| writer.text(&wire::encode(map)))
-}
-
-pub fn decode(state: &Packed) -> ShardMap {
-    let Value::Text(bytes) = state.value() else { unreachable!("the map's object holds the encoded map") };
-    wire::decode(bytes).expect("the director encoded this map")
-}
-
 struct Observed {
     report: ShardReport,
     by: NodeId,
     at: Micros,
     /// Requests a second, smoothed.
     load: f64,
+    /// The nodes that the shard may count on. It is not known until the shard has been seen settled.
+    involved: Option<Vec<NodeId>>,
+}
+
+struct Heard {
+    at: Micros,
+    strain: Strain,
+    is_unneeded: bool,
 }
 
 /// What the director has heard in this reign.
 #[derive(Default)]
 pub struct Director {
+    /// As its object has it. It is read when first needed.
+    pub directory: Option<Directory>,
     shards: Map<ShardId, Observed>,
-    heard: Map<NodeId, Micros>,
-    next_plan: Micros,
+    heard: Map<NodeId, Heard>,
+    /// The shards that their homes have lent, with those homes, and the machines that have been slow.
+    lent: Map<ShardId, NodeId>,
+    reliefs: Map<String, relief::Relief>,
+    next_plan: Option<Micros>,
     next_load_move: Option<Micros>,
 }
 
 impl Director {
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: Micros) {
-        self.heard.insert(from, now);
+        self.heard.insert(from, Heard { at: now, strain: report.strain, is_unneeded: report.is_unneeded });
         for report in report.shards {
-            let old = self.shards.get(&report.shard);
-            if old.is_none_or(|old| old.report.reign <= report.reign) {
+            let old = self.shards.get_mut(&report.shard);
+            if old.as_ref().is_none_or(|old| old.report.reign <= report.reign) {
                 let new = f64::from(report.requests_per_s);
-                let load = old.map_or(new, |old| (3.0 * old.load + new) / 4.0);
-                self.shards.insert(report.shard, Observed { report, by: from, at: now, load });
+                let (load, involved) =
+                    old.map_or((new, None), |old| ((3.0 * old.load + new) / 4.0, old.involved.take()));
+                self.shards.insert(report.shard, Observed { report, by: from, at: now, load, involved });
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The director's next step towards an even cluster. Each step is small, and waits for the last to be reported done.
 
 use super::{Director, layout, report_interval, rows};
-use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardInfo, ShardMap, VOTERS};
+use lanternfall_model::{Incidents, MS, Map, Micros, NodeId, SECOND, Set, ShardId, ShardInfo, ShardMap, VOTERS};
 
 const PLAN_INTERVAL: Micros = 250 * MS;
 /// How many shards one node may be receiving at once.
@@ -12,32 +12,74 @@ const HOT: f64 = 1.5;
 const HOT_LOAD: f64 = 2_000.0;
 
 impl Director {
-    /// A changed map, if it is time and there is anything to change.
-    pub fn plan(&mut self, old: &ShardMap, now: Micros) -> Option<ShardMap> {
-        if now < self.next_plan || old.plan.ring.is_empty() {
+    pub fn is_due(&self, now: Micros) -> bool {
+        self.next_plan.is_none_or(|due| now >= due)
+    }
+
+    /// A changed map, if there is anything to change.
+    pub fn plan(&mut self, old: &ShardMap, now: Micros, incidents: &mut Incidents) -> Option<ShardMap> {
+        // Planning takes a few milliseconds in a large cluster.
+        let is_first = self.next_plan.replace(now + PLAN_INTERVAL.max(report_interval(old) / 20)).is_none();
+        if old.plan.ring.is_empty() {
             return None;
+        } else if is_first {
+            self.recall_loans(old, &voters_by_home(old), now);
         }
-        // Every node gets each new map, so a large cluster changes it less often.
-        self.next_plan = now + PLAN_INTERVAL.max(report_interval(old) / 8);
+        self.note_involved(old);
         let mut map = old.clone();
-        self.find_down(&mut map, now);
+        self.find_down(&mut map, now, incidents);
         let active: Vec<NodeId> = layout::active(&map).iter().map(|node| node.id).collect();
         if active.len() >= VOTERS {
             let has_split = self.split(&mut map, active.len());
             rehome(&mut map, &active);
+            self.lent.retain(|shard, home| map.plan.homes[*shard as usize] == *home);
             if !has_split {
                 self.move_members(&mut map);
-            }
-            if map == *old && (0..map.shards.len()).all(|at| self.is_settled(&map, at)) {
+                self.relieve(old, &mut map, now, incidents);
                 self.spread_load(&mut map, &active, now);
-                remove_drained(&mut map);
             }
+            self.remove_drained(&mut map);
         }
         (map != *old).then_some(map)
     }
 
+    /// Keeps track of who each shard may count on: its members when it was last settled, and all named since.
+    fn note_involved(&mut self, map: &ShardMap) {
+        for (at, shard) in map.shards.iter().enumerate() {
+            let is_settled = self.is_settled(map, at);
+            let Some(observed) = self.shards.get_mut(&shard.id) else { continue };
+            if is_settled {
+                observed.involved.get_or_insert_default().clear();
+            }
+            if let Some(involved) = &mut observed.involved {
+                involved.extend(shard.members.iter().chain(&observed.report.voters));
+                involved.sort_unstable();
+                involved.dedup();
+            }
+        }
+    }
+
+    /// A node leaves when no shard counts on it. For the shards that this director knows too little of, it takes the
+    /// node's word.
+    fn remove_drained(&self, map: &mut ShardMap) {
+        let shards = &map.shards;
+        let is_free = |node: &mut NodeId| {
+            let is_unneeded = self.heard.get(node).is_some_and(|heard| heard.is_unneeded);
+            shards.iter().all(|shard| {
+                let involved = self.shards.get(&shard.id).and_then(|observed| observed.involved.as_ref());
+                !shard.members.contains(node) && involved.map_or(is_unneeded, |involved| !involved.contains(node))
+            })
+        };
+        let gone: Vec<NodeId> = map.plan.draining.extract_if(.., is_free).collect();
+        if !gone.is_empty() {
+            rows::retain(&mut map.nodes, |node| !gone.contains(&node.id));
+            map.plan.ring.retain(|node| !gone.contains(node));
+            map.plan.down.retain(|node| !gone.contains(node));
+        }
+    }
+
     /// Whether a shard is as the map says.
-    fn is_settled(&self, map: &ShardMap, at: usize) -> bool {
+    pub(super) fn is_settled(&self, map: &ShardMap, at: usize) -> bool {
         let shard = &map.shards[at];
         self.shards.get(&shard.id).is_some_and(|observed| {
             let report = &observed.report;
@@ -46,15 +88,18 @@ impl Director {
     }
 
     /// A node is down once its groups' owners have long missed it and it has stopped reporting, and up when it reports.
-    fn find_down(&self, map: &mut ShardMap, now: Micros) {
+    fn find_down(&self, map: &mut ShardMap, now: Micros, incidents: &mut Incidents) {
         let recent = 2 * report_interval(map);
-        let is_heard = |node: &NodeId| self.heard.get(node).is_some_and(|at| now < at + recent);
+        let is_heard = |node: &NodeId| self.heard.get(node).is_some_and(|heard| now < heard.at + recent);
         map.plan.down.retain(|node| !is_heard(node));
         let fresh = self.shards.values().filter(|observed| now < observed.at + recent && is_heard(&observed.by));
         let mut lost: Vec<NodeId> = fresh.flat_map(|observed| observed.report.lost.iter().copied()).collect();
         lost.sort_unstable();
         lost.dedup();
         lost.retain(|node| !is_heard(node) && !map.plan.down.contains(node) && map.node(*node).is_some());
+        for node in &lost {
+            incidents.note(now, "rebuild", || format!("node {node} has long been silent, so its copies go to others"));
+        }
         map.plan.down.extend(lost);
     }
 
@@ -86,8 +131,7 @@ impl Director {
 
     /// Takes each shard that is not where it belongs one replacement closer.
     fn move_members(&self, map: &mut ShardMap) {
-        let ring = layout::active(map);
-        let voters: Map<NodeId, _> = (0..ring.len()).map(|at| (ring[at].id, layout::voters(&ring, at))).collect();
+        let voters = voters_by_home(map);
         let mut receiving = Map::<NodeId, usize>::default();
         for shard in &map.shards {
             let voters = self.shards.get(&shard.id).map_or(&shard.members, |observed| &observed.report.voters);
@@ -133,7 +177,8 @@ impl Director {
                 members.remove(leaving.expect("one is missing, so one is extra"));
                 members.push(new);
             }
-            if let Some(rank) = members.iter().position(|node| *node == home) {
+            let stays_lent = self.lent.contains_key(&shard.id) && wanted.contains(&shard.members[0]);
+            if let Some(rank) = members.iter().position(|node| *node == home).filter(|_| !stays_lent) {
                 members[..=rank].rotate_right(1);
             }
             // A machine's shards name different heirs, so that its load spreads when it fails.
@@ -146,7 +191,8 @@ impl Director {
         moves.into_iter().for_each(|(at, members)| map.shards[at].members = members);
     }
 
-    /// Swaps a shard of the hottest node for one of the coolest, if that helps enough.
+    /// Swaps a shard of the hottest node for one of the coolest, if that helps enough. Only those whose shards are all
+    /// at home and settled take part.
     fn spread_load(&mut self, map: &mut ShardMap, active: &[NodeId], now: Micros) {
         if now < *self.next_load_move.get_or_insert(now + LOAD_MOVE_INTERVAL) {
             return;
@@ -155,7 +201,13 @@ impl Director {
         let mut loads: Map<NodeId, f64> = active.iter().map(|node| (*node, 0.0)).collect();
         map.plan.homes.iter().enumerate().for_each(|(shard, home)| *loads.entry(*home).or_default() += load_of(shard));
         let mean = loads.values().sum::<f64>() / active.len() as f64;
-        let mut ranked = active.to_vec();
+        let is_at_home = |at: &usize| {
+            let shard = &map.shards[*at];
+            shard.members[0] == map.plan.homes[shard.id as usize] && self.is_settled(map, *at)
+        };
+        let astray = (0..map.shards.len()).filter(|at| !is_at_home(at)).map(|at| &map.shards[at]);
+        let unsteady: Set<NodeId> = astray.flat_map(|it| [it.members[0], map.plan.homes[it.id as usize]]).collect();
+        let mut ranked = Vec::from_iter(active.iter().copied().filter(|node| !unsteady.contains(node)));
         ranked.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
         let pairs = ranked.iter().zip(ranked.iter().rev()).take(active.len().div_ceil(32));
         for (hot, cool) in pairs.filter(|(hot, _)| loads[hot] >= HOT_LOAD.max(HOT * mean)) {
@@ -199,11 +251,7 @@ fn rehome(map: &mut ShardMap, active: &[NodeId]) {
     }
 }
 
-fn remove_drained(map: &mut ShardMap) {
-    let shards = &map.shards;
-    let gone: Vec<NodeId> =
-        map.plan.draining.extract_if(.., |node| shards.iter().all(|shard| !shard.members.contains(node))).collect();
-    rows::retain(&mut map.nodes, |node| !gone.contains(&node.id));
-    map.plan.ring.retain(|node| !gone.contains(node));
-    map.plan.down.retain(|node| !gone.contains(node));
+fn voters_by_home(map: &ShardMap) -> Map<NodeId, Vec<NodeId>> {
+    let ring = layout::active(map);
+    (0..ring.len()).map(|at| (ring[at].id, layout::voters(&ring, at))).collect()
 }

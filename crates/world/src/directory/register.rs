@@ -1,27 +1,30 @@
 //! The register of live tokens: a table from each token's number to its record, kept as the object [`TOKENS_ID`].
 //!
-//! Nodes check tokens alone, against the map's list of revoked numbers. The register is what lets the director put a
+//! Nodes check tokens alone, against their list of revoked numbers. The register is what lets the director put a
 //! token's descendants on that list, in the same log entry as the token itself.
 
+use lanternfall_model::directory::Revocations;
 use lanternfall_model::tokens::{TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest};
 use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
 /// Lower numbers are the nodes' own.
 const FIRST_NUMBER: u64 = 1 << 32;
+const REVOKED_PAGE: usize = 10_000;
 
 pub struct Register<'a> {
     pub table: &'a Packed,
-    /// The map's list, in order.
-    pub revoked: &'a [u64],
+    pub revoked: &'a Revocations,
     pub unix_ms: u64,
 }
 
-/// What a request does. Its reply says which tokens end.
+/// What a request does.
 #[derive(Default)]
 pub struct Amendment {
     pub reply: TokenReply,
     written: Vec<TokenRecord>,
+    /// The tokens that it revokes.
+    pub ended: Vec<u64>,
 }
 
 fn field_of(number: u64) -> String {
@@ -37,7 +40,7 @@ impl Amendment {
     pub fn patch(&self) -> Packed {
         let encode = |record| Packed::build(|writer| writer.text(&wire::encode(record)));
         let written = self.written.iter().map(|record| (field_of(record.number), encode(record)));
-        let removed = self.reply.revoked.iter().map(|number| (field_of(*number), Packed::NIL));
+        let removed = self.ended.iter().map(|number| (field_of(*number), Packed::NIL));
         let fields: std::collections::BTreeMap<_, _> = written.chain(removed).collect();
         Packed::map(fields.iter().map(|(field, value)| (field.as_str(), value.clone())))
     }
@@ -71,7 +74,7 @@ impl Register<'_> {
                 let made_by = Some(self.make(holder.clone(), maker, *signer, random, &mut amendment));
                 let children = self.records().filter(|it| it.made_by.is_some_and(|maker| maker.number == *number));
                 amendment.written.extend(children.map(|child| TokenRecord { made_by, ..child }));
-                amendment.reply.revoked = vec![*number];
+                amendment.ended = vec![*number];
             }
             TokenRequest::Revoke { number, asker } => {
                 self.check_asker(*asker)?;
@@ -80,13 +83,17 @@ impl Register<'_> {
                 let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
                 let made_by = self.record(*number).and_then(|record| record.made_by);
                 amendment.written.extend(orphan.map(|orphan| TokenRecord { made_by, ..orphan }));
-                amendment.reply.revoked = family.into_iter().collect();
-                amendment.reply.revoked.sort_unstable();
+                amendment.ended = family.into_iter().collect();
+                amendment.ended.sort_unstable();
             }
             TokenRequest::Restore(records) => {
                 amendment.written.extend(records.iter().filter(|record| !self.is_revoked(&record.number)).cloned());
             }
+            TokenRequest::ListRevoked { from } => {
+                amendment.reply.revoked.extend(self.revoked.numbers().iter().skip(*from).take(REVOKED_PAGE));
+            }
         }
+        amendment.reply.revoked.extend(&amendment.ended);
         Ok(amendment)
     }
 
@@ -99,10 +106,10 @@ impl Register<'_> {
     }
 
     fn is_revoked(&self, number: &u64) -> bool {
-        self.revoked.binary_search(number).is_ok()
+        self.revoked.contains(number)
     }
 
-    /// The asker's node may not have the newest map.
+    /// The asker's node may have missed a revocation.
     fn check_asker(&self, asker: Option<TokenId>) -> Result<(), Error> {
         match asker.is_some_and(|asker| asker.is_among(|number| self.is_revoked(number))) {
             true => Err(Code::Denied.because("the token has been revoked")),

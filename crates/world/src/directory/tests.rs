@@ -3,7 +3,7 @@
 use super::*;
 use lanternfall_model::{NodeInfo, Set, VOTERS};
 
-fn node(id: NodeId, machine: u32, zone: u32) -> NodeInfo {
+pub fn node(id: NodeId, machine: u32, zone: u32) -> NodeInfo {
     let (machine, zone) = (format!("m{machine}"), format!("z{zone}"));
     NodeInfo { id, address: format!("n{id}:1"), http: format!("http://n{id}:2"), machine, zone, cell: 0 }
 }
@@ -23,9 +23,9 @@ fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usi
                 lost: Vec::new(),
                 requests_per_s: load(shard.id),
             };
-            director.handle_report(shard.members[0], Report { shards: vec![report] }, now);
+            director.handle_report(shard.members[0], Report { shards: vec![report], ..Report::default() }, now);
         }
-        let Some(new) = director.plan(map, now) else { continue };
+        let Some(new) = director.plan(map, now, &mut Default::default()) else { continue };
         for shard in &new.shards {
             let before = &map.shard_at(shard.first_slot).members;
             assert!(shard.members.iter().filter(|node| !before.contains(node)).count() <= 1, "one voter at a time");

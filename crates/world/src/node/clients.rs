@@ -120,8 +120,12 @@ impl Node {
                 let answer = Err(Code::Denied.because("only an operator can ask nodes about themselves"));
                 self.cx.link.send_to_client(client, &ToClient::Told { number, answer });
             }
-            ToNode::WantMap if !self.clients.given_map.insert(client) => {}
-            ToNode::WantMap => self.cx.link.send_to_client(client, &ToClient::Map(self.map().clone())),
+            ToNode::WantMap { .. } if !self.clients.given_map.insert(client) => {}
+            ToNode::WantMap { held } => {
+                self.map_news(held)
+                    .into_iter()
+                    .for_each(|news| self.cx.link.send_to_client(client, &ToClient::Map(news)));
+            }
             ToNode::Follow { shard, reign, ids } => {
                 ids.iter().try_for_each(|id| check_id(id))?;
                 match self.shards.owner(shard).filter(|owner| owner.reign == reign) {

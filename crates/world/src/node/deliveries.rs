@@ -27,6 +27,7 @@ impl Node {
                 self.feeds.forget_all(&mut self.cx.link);
                 self.cx.replicas.handle_reset_of_all();
                 self.cx.link.resends.note_all_lost();
+                self.placement.report_soon();
             }
             Delivery::Opened { client, credentials } => {
                 let holder = holder_of(credentials).inspect_err(|_| self.close_client(client))?;
@@ -42,8 +43,11 @@ impl Node {
         Ok(())
     }
 
-    /// The log finds its own losses, and a map is asked for again when a difference next shows.
+    /// The log finds its own losses.
     fn handle_reset(&mut self, node: NodeId, class: Class) {
+        if class != Class::Log {
+            self.report_if_director(node);
+        }
         if class == Class::Streams {
             self.feeds.forget(node, &mut self.cx.link);
             self.cx.replicas.handle_reset(node);

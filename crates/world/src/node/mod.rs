@@ -1,19 +1,20 @@
 //! One node: its shards, and the order in which a step serves them.
 
+mod bulletins;
 mod clients;
 mod deliveries;
 mod peers;
 mod placement;
 mod shards;
+mod strain;
 mod takeovers;
 mod time_shares;
 
 use crate::context::{Context, Link, Usage};
-use crate::directory::MAP_ID;
 use crate::ledger::Ledger;
 use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
-use crate::{Config, DiskDone, Gauges, Output, Pace, PeerMessage, Status};
+use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status};
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
@@ -36,6 +37,8 @@ pub struct Node {
     watermarks: Vec<(ShardId, Reign, Micros)>,
     time_shares: TimeShares,
     placement: placement::Placement,
+    bulletins: bulletins::Bulletins,
+    strain: strain::StrainGauge,
     cx: Context,
     engine: Engine,
     first_map: Arc<ShardMap>,
@@ -65,6 +68,8 @@ impl Node {
             watermarks: Vec::new(),
             time_shares: TimeShares::default(),
             placement: Default::default(),
+            bulletins: Default::default(),
+            strain: Default::default(),
             cx: Context {
                 link: Link::new(config.node, config.boot, Routes::new(map.clone()), config.capacities, now),
                 replicas: Replicas::default(),
@@ -77,7 +82,6 @@ impl Node {
             engine: Engine::new(config.watchdog),
             first_map: map,
         };
-        node.cx.replicas.pin(&MAP_ID, Pace::UNBOUNDED, &mut node.cx.link);
         node.take_log_events();
         Ok(node)
     }
@@ -202,7 +206,9 @@ impl Node {
 
     fn begin_reign(&mut self, ledger: Ledger, term: u64, idle: Micros) {
         let shard = ledger.shard;
-        let reign = self.shards.owners.push_mut(Owner::take_over(ledger, term, idle, &mut self.cx)).reign;
+        let owner = self.shards.owners.push_mut(Owner::take_over(ledger, term, idle, &mut self.cx));
+        owner.begin_directing(&mut self.cx);
+        let reign = owner.reign;
         self.cx.link.counters.takeovers += 1;
         self.shards.terms.insert(shard, term);
         self.placement.next_check = 0;
@@ -244,9 +250,6 @@ impl Node {
 
     fn wake_watchers(&mut self) {
         for id in std::mem::take(&mut self.cx.replicas.changed) {
-            if id == MAP_ID {
-                self.read_map();
-            }
             self.shards.owners.iter_mut().for_each(|owner| owner.handle_replica_changed(&id, &mut self.cx));
         }
     }
@@ -259,6 +262,7 @@ impl Node {
             let Some(owner) = self.shards.next_with_work(self.cx.link.now) else { break };
             allowance.spend(owner.run_queue(&mut self.engine, &mut self.cx));
         }
+        self.gauge_strain(allowance.spent_units);
         // A lost shard may leave many behind, so they are freed a few at a time.
         let kept = self.cx.abandoned.len().saturating_sub(2_000);
         self.cx.abandoned.drain(kept..).for_each(|handler| self.engine.discard(handler));
@@ -293,11 +297,6 @@ impl Node {
         self.log.retire();
     }
 
-    /// Gives the node a map that its driver kept from an earlier run or got from a seed. An old one is ignored.
-    pub fn handle_map(&mut self, map: Arc<ShardMap>) {
-        self.set_map(map);
-    }
-
     /// For checks of what the node stores.
     pub fn log(&mut self) -> &mut Log<Box<Ledger>> {
         &mut self.log
@@ -328,6 +327,7 @@ impl Node {
             owned,
             counters: self.cx.link.counters.clone(),
             gauges,
+            strain: self.strain.strain,
             scripts: self.cx.usage.scripts.clone(),
         }
     }

@@ -68,7 +68,12 @@ impl Node {
     fn handle_peer_message(&mut self, Received { from, sent_after, message }: Received) {
         let (now, map_version) = (self.cx.link.now, self.map().version);
         match message {
-            PeerMessage::Log(message) => self.log.receive(now, from, message),
+            PeerMessage::Log(message) => {
+                if !message.is_bulk() {
+                    self.strain.note_log_frame(from, sent_after, now);
+                }
+                self.log.receive(now, from, message);
+            }
 
             PeerMessage::Locate { shard } => {
                 if let Some(reign) = self.shards.owner(shard).map(|owner| owner.reign) {
@@ -90,16 +95,22 @@ impl Node {
                     None => self.cx.link.probe(shard),
                 }
             }
-            PeerMessage::Report(report) => self.deliver(from, &MAP_ID, |owner, cx| {
-                owner.handle_report(from, report, cx);
-                cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
-                cx.link.send(from, PeerMessage::Reported);
-            }),
+            PeerMessage::Report(report) => {
+                self.send_revocations(from, report.revoked);
+                self.deliver(from, &MAP_ID, |owner, cx| {
+                    owner.handle_report(from, *report, cx);
+                    cx.link.send(from, PeerMessage::Owner { shard: owner.shard, reign: owner.reign, map_version });
+                    cx.link.send(from, PeerMessage::Reported);
+                });
+            }
             PeerMessage::Reported => self.placement.unanswered = None,
-            PeerMessage::WantMap { newer_than } if newer_than >= map_version => {}
-            PeerMessage::WantMap { .. } => self.cx.link.send(from, PeerMessage::Map(self.map().clone())),
+            PeerMessage::WantBulletins { map_version, revoked } => {
+                self.send_revocations(from, revoked);
+                self.send_map(from, map_version);
+            }
             PeerMessage::HasMap { version } => self.compare_maps(from, version),
-            PeerMessage::Map(map) => self.set_map(map),
+            PeerMessage::Bulletin(bulletin) => self.handle_peer_bulletin(from, bulletin),
+            PeerMessage::Publish(bulletin) => self.publish(bulletin),
 
             PeerMessage::Fetch(fetch) => {
                 self.deliver(from, &fetch.id.clone(), |owner, _| owner.handle_fetch(from, fetch, now))
@@ -215,11 +226,13 @@ impl Node {
 
     pub(super) fn learn_owner(&mut self, shard: ShardId, node: NodeId, reign: Reign) {
         if self.cx.link.routes.learn(shard, node, reign) {
-            self.time_shares.note_takeover(self.cx.link.now);
+            if node == self.cx.link.me || self.is_listed(shard, self.cx.link.me) {
+                self.time_shares.note_takeover(self.cx.link.now);
+            }
             self.report_to_new_director(shard);
             self.pass_news_on(shard, node, reign);
             self.cx.replicas.handle_new_reign(shard, reign);
-            self.cx.link.resends.note_new_reign(shard);
+            self.cx.link.resends.note_rerouted(shard);
         }
     }
 }

@@ -3,16 +3,16 @@
 use super::Node;
 use crate::directory::{self, MAP_ID};
 use crate::resends::Sent;
-use crate::{Output, PeerMessage, Report, ShardReport};
-use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardMap};
-use std::sync::Arc;
+use crate::{PeerMessage, Report, ShardReport, Strain};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId};
 
 /// A member that has been silent this long is reported lost, and its copies are rebuilt elsewhere. A restart is quicker.
 const LOST_AFTER: Micros = 30 * SECOND;
 /// How often shards are checked while one is changing, and otherwise.
 const BUSY_INTERVAL: Micros = 50 * MS;
 const IDLE_INTERVAL: Micros = SECOND;
-const MAP_EXCHANGE_INTERVAL: Micros = 100 * MS;
+/// A node whose work waits longer than this has no room for the shards that prefer it.
+const ROOM_DELAY_MAX: Micros = 40 * MS;
 
 #[derive(Default)]
 pub struct Placement {
@@ -24,54 +24,47 @@ pub struct Placement {
     /// When each shard's requests were last counted, and how many there were.
     counted: Map<ShardId, (Micros, u64)>,
     silent_since: Map<NodeId, Micros>,
-    next_map_exchange: Micros,
+    reported_strain: Strain,
+}
+
+impl Placement {
+    /// With the next check.
+    pub fn report_soon(&mut self) {
+        self.next_report = 0;
+    }
 }
 
 impl Node {
-    pub(super) fn set_map(&mut self, mut map: Arc<ShardMap>) {
-        if self.first_map.version == 1 {
-            directory::relocate(&mut map, &self.first_map);
-        }
-        if self.cx.link.routes.set_map(map.clone()) {
-            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
-            self.cx.link.resends.note_all_lost();
-            self.cx.link.outputs.push_back(Output::Map(map));
-            self.placement.next_check = 0;
-        }
-    }
-
-    /// The replica of the map's object has changed.
-    pub(super) fn read_map(&mut self) {
-        if let Some(contents) = self.cx.replicas.newest(&MAP_ID).and_then(|view| view.object.as_ref()) {
-            self.set_map(Arc::new(directory::decode(&contents.state)));
+    pub(super) fn gauge_strain(&mut self, work: u64) {
+        let has_work_left = self.shards.owners.iter().any(|owner| owner.has_work());
+        if self.strain.end_step(self.cx.link.now, work, has_work_left, &self.cx.link.counters) {
+            let strain = self.strain.strain;
+            self.log.set_busy(strain.is_full || strain.delay > ROOM_DELAY_MAX);
+            if strain.differs_from(&self.placement.reported_strain) {
+                self.placement.report_soon();
+            }
         }
     }
 
-    /// Nodes that notice a difference pass the map between themselves, so a new one spreads with the directory down.
-    pub(super) fn compare_maps(&mut self, with: NodeId, version: u64) {
-        let now = self.cx.link.now;
-        if version != self.map().version && now >= self.placement.next_map_exchange {
-            self.placement.next_map_exchange = now + MAP_EXCHANGE_INTERVAL;
-            let message = if version > self.map().version {
-                PeerMessage::WantMap { newer_than: self.map().version }
-            } else {
-                PeerMessage::HasMap { version: self.map().version }
-            };
-            self.cx.link.send(with, message);
+    /// Frames from the node have been lost. If they held a bulletin, the answer to a report will show it.
+    pub(super) fn report_if_director(&mut self, node: NodeId) {
+        let routes = &self.cx.link.routes;
+        if routes.route(routes.shard_of(&MAP_ID)).node == node {
+            self.placement.report_soon();
         }
     }
 
     /// The shard has a new owner. If that is the director, it has not had this node's report.
     pub(super) fn report_to_new_director(&mut self, shard: ShardId) {
         if shard == self.cx.link.routes.shard_of(&MAP_ID) {
-            self.placement.next_report = 0;
+            self.placement.report_soon();
         }
     }
 
     pub(super) fn resend_report(&mut self) {
         let link = &mut self.cx.link;
         if self.placement.unanswered.is_some_and(|sent| link.is_lost(link.routes.shard_of(&MAP_ID), sent)) {
-            self.placement.next_report = 0;
+            self.placement.report_soon();
         }
     }
 
@@ -115,7 +108,8 @@ impl Node {
         }
         self.placement.silent_since = silent;
         self.placement.next_check = (now + 1).next_multiple_of(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL });
-        if now >= self.placement.next_report || reports != self.placement.reported {
+        let lacks_map = self.bulletins.heard_version > map.version;
+        if now >= self.placement.next_report || lacks_map || reports != self.placement.reported {
             self.report(reports);
         }
     }
@@ -152,8 +146,12 @@ impl Node {
             // The directory may have moved to nodes that this one has never heard of.
             let map = self.map().clone();
             let anyone = map.nodes[self.cx.link.random.usize(..map.nodes.len())].id;
-            self.cx.link.send(anyone, PeerMessage::WantMap { newer_than: map.version });
+            self.ask_for_bulletins(anyone);
         }
-        self.cx.link.send_to_shard(directory, PeerMessage::Report(Report { shards }));
+        let (strain, revoked) = (self.strain.strain, self.bulletins.revoked.tally());
+        let is_unneeded = shards.is_empty() && self.log.status().is_empty() && !self.log.is_missed(now);
+        self.placement.reported_strain = strain;
+        let report = Report { shards, strain, revoked, is_unneeded };
+        self.cx.link.send_to_shard(directory, PeerMessage::Report(report.into()));
     }
 }

@@ -5,7 +5,7 @@ use lanternfall_log::Vacancy;
 use lanternfall_model::{MS, NodeId, ShardId, ShardMap};
 
 fn describe(map: &ShardMap, node: NodeId) -> String {
-    map.node(node).map_or(format!("node {node}"), |info| format!("node {node} on machine {}", info.machine))
+    map.node(node).map_or(format!("node {node}"), |info| format!("node {node} on machine {}", info.address))
 }
 
 impl Node {

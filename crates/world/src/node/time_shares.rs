@@ -27,7 +27,7 @@ pub struct TimeShares {
 /// It ends by the count of work, or by the real clock if there is one: a busy machine runs far slower than the count.
 pub struct Allowance {
     time: Micros,
-    spent_units: u64,
+    pub spent_units: u64,
 }
 
 impl TimeShares {
@@ -35,7 +35,7 @@ impl TimeShares {
         (self.step_began, self.is_in_wake) = (real_time, now < self.wake_until);
     }
 
-    /// Some shard has a new owner, so what waited for it is about to run, here or elsewhere.
+    /// A shard that this node keeps has a new owner, so what waited for it is about to run and be logged.
     pub fn note_takeover(&mut self, now: Micros) {
         (self.wake_until, self.is_in_wake) = (now + TAKEOVER_WAKE, true);
     }

@@ -108,7 +108,7 @@ impl Owner {
                 })
                 .collect(),
             objects: count(&ledger),
-            map: ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)),
+            directory: ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)),
         };
         self.backups.captures.insert(take, (ledger, Bookmarks::default(), now));
         Ok(Reply::Captured(Box::new(captured)))

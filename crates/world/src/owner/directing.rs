@@ -1,24 +1,42 @@
 //! What the owner of the shard map's object does as the cluster's director.
 
 use super::Owner;
-use crate::Report;
+use super::gate::Gated;
 use crate::context::Context;
-use crate::directory::{self, MAP_ID, Register, TOKENS_ID};
+use crate::directory::{self, Change, MAP_ID, Register, TOKENS_ID};
 use crate::ledger::{Delta, Effect};
+use crate::{PeerMessage, Report};
+use lanternfall_model::directory::{Bulletin, Directory, MapChange, MapNews};
 use lanternfall_model::protocol::{Admin, Outcome, Reply};
 use lanternfall_model::tokens::TokenRequest;
 use lanternfall_model::{Items, Name, NodeId, OPERATOR, Packed, ShardMap};
 use std::sync::Arc;
 
 impl Owner {
-    /// The newest map, saved or not. Until its object exists, every node still has the founding one.
+    /// The newest, saved or not. Until its object exists, every node still has the founding map.
+    fn directory(&mut self, cx: &Context) -> &mut Directory {
+        let Owner { director, store, .. } = self;
+        director.directory.get_or_insert_with(|| match store.objects.get(&MAP_ID) {
+            Some(object) => directory::decode(&object.state),
+            None => Directory { map: cx.link.routes.map().clone(), ..Directory::default() },
+        })
+    }
+
+    /// The last director may have saved a change that it never told anyone of.
+    pub fn begin_directing(&mut self, cx: &mut Context) {
+        if self.store.objects.get(&MAP_ID).is_some() {
+            self.directory(cx).bulletins().into_iter().for_each(|bulletin| self.publish(bulletin, cx));
+        }
+    }
+
+    fn publish(&mut self, bulletin: Bulletin, cx: &Context) {
+        self.store.emit(Gated::ToNode(cx.link.me, PeerMessage::Publish(bulletin)));
+    }
+
     fn newest_map(&mut self, cx: &Context) -> Arc<ShardMap> {
-        let stored = || {
-            let mut map = Arc::new(directory::decode(&self.store.objects.get(&MAP_ID)?.state));
-            directory::relocate(&mut map, cx.link.routes.map());
-            Some(map)
-        };
-        self.newest_map.get_or_insert_with(|| stored().unwrap_or_else(|| cx.link.routes.map().clone())).clone()
+        let mut map = self.directory(cx).map.clone();
+        directory::relocate(&mut map, cx.link.routes.map());
+        map
     }
 
     /// Changes one of the director's objects, which is made when first needed.
@@ -31,54 +49,71 @@ impl Owner {
         self.record(Effect::Create { id, kind, state, items: Items::NONE }, cx);
     }
 
-    fn publish_map(&mut self, mut map: ShardMap, cx: &mut Context) {
+    /// The directory in memory already has the change.
+    fn save_change(&mut self, change: Change, cx: &mut Context) {
+        let state = self.store.objects.get(&MAP_ID).map(|object| object.state.clone());
+        let delta = directory::encode(state.as_ref(), &change, self.directory(cx));
+        self.amend_own_object(MAP_ID, delta, cx);
+        let bulletin = match change {
+            Change::Map(change) => Bulletin::Map(MapNews::Changes(vec![change])),
+            Change::Revoked(numbers) => Bulletin::Revoked(numbers),
+        };
+        self.publish(bulletin, cx);
+    }
+
+    fn change_map(&mut self, mut map: ShardMap, cx: &mut Context) {
         map.version += 1;
-        self.amend_own_object(MAP_ID, Delta::Whole(directory::encode(&map)), cx);
-        self.newest_map = Some(Arc::new(map));
+        let directory = self.directory(cx);
+        let change = MapChange::between(&directory.map, &map);
+        directory.map = map.into();
+        self.save_change(Change::Map(change.into()), cx);
     }
 
     fn consult_register(&mut self, request: &TokenRequest, cx: &mut Context) -> Outcome {
-        let old = self.newest_map(cx);
         let table = self.store.objects.get(&TOKENS_ID).map_or(Packed::EMPTY_MAP, |object| object.state.clone());
-        let register = Register { table: &table, revoked: &old.revoked, unix_ms: cx.link.unix_ms };
+        let revoked = &mut self.directory(cx).revoked;
+        let register = Register { table: &table, revoked, unix_ms: cx.link.unix_ms };
         let amendment = register.answer(request, &mut cx.link.random)?;
-        let patch = amendment.patch();
+        let (patch, new) = (amendment.patch(), revoked.add(&amendment.ended));
         if patch.has_fields() {
             self.amend_own_object(TOKENS_ID, Delta::Patch(patch), cx);
         }
-        let mut new = amendment.reply.revoked.clone();
-        new.retain(|number| old.revoked.binary_search(number).is_err());
         if !new.is_empty() {
-            let mut revoked = [&old.revoked[..], &new].concat();
-            revoked.sort_unstable();
-            self.publish_map(ShardMap { revoked, ..ShardMap::clone(&old) }, cx);
+            self.save_change(Change::Revoked(new), cx);
         }
         Ok(Reply::Tokens(amendment.reply))
     }
 
     pub(super) fn administer(&mut self, admin: &Admin, cx: &mut Context) -> Outcome {
-        let old = self.newest_map(cx);
-        let mut map = ShardMap::clone(&old);
         let node = match admin {
-            Admin::Join(node) => directory::join(&mut map, node.clone())?,
-            Admin::Drain(node) => directory::drain(&mut map, *node).map(|()| *node)?,
+            Admin::Join(node) => self.reshape(|map| directory::join(map, node.clone()), cx)?,
+            Admin::Drain(node) => self.reshape(|map| directory::drain(map, *node).map(|()| *node), cx)?,
             Admin::Revoke(number) => {
                 self.consult_register(&TokenRequest::Revoke { number: *number, asker: None }, cx)?;
                 0
             }
             Admin::Tokens(request) => return self.consult_register(request, cx),
         };
+        Ok(Reply::Administered { node, map_version: self.directory(cx).map.version })
+    }
+
+    fn reshape<T, E>(&mut self, edit: impl FnOnce(&mut ShardMap) -> Result<T, E>, cx: &mut Context) -> Result<T, E> {
+        let old = self.newest_map(cx);
+        let mut map = ShardMap::clone(&old);
+        let answer = edit(&mut map)?;
         if map != *old {
-            self.publish_map(map, cx);
+            self.change_map(map, cx);
         }
-        Ok(Reply::Administered { node, map_version: self.newest_map(cx).version })
+        Ok(answer)
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, cx: &mut Context) {
         self.director.handle_report(from, report, cx.link.now);
-        let old = self.newest_map(cx);
-        if let Some(map) = self.director.plan(&old, cx.link.now) {
-            self.publish_map(map, cx);
+        if self.director.is_due(cx.link.now) {
+            let old = self.newest_map(cx);
+            if let Some(map) = self.director.plan(&old, cx.link.now, &mut cx.link.incidents) {
+                self.change_map(map, cx);
+            }
         }
     }
 }

@@ -65,8 +65,7 @@ use crate::replica::shortest;
 use crate::{Gauges, OwnedShard, PeerMessage};
 use bytes::Bytes;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, ShardMap, Slot};
-use std::sync::Arc;
+use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, Slot};
 use store::Store;
 
 /// How often the clock is logged while timers wait, which bounds how late a whole-cluster restart makes them.
@@ -95,7 +94,6 @@ pub struct Owner {
     /// Which of the node's turns at running scripts it last had.
     pub last_turn: u64,
     director: crate::directory::Director,
-    newest_map: Option<Arc<ShardMap>>,
 
     sessions: sessions::Sessions,
     keys: keys::Keys,
@@ -133,7 +131,6 @@ impl Owner {
             requests: 0,
             last_turn: 0,
             director: Default::default(),
-            newest_map: None,
             keys: Default::default(),
             listing: Default::default(),
             queues: Default::default(),

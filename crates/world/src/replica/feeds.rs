@@ -10,7 +10,7 @@
 use super::PERIODS_MS;
 use crate::context::Link;
 use crate::table::Table;
-use crate::{Feed, Leases, Pace, PeerMessage, Subscribe, View};
+use crate::{Feed, Leases, PeerMessage, Subscribe, Terms, View};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, ShardId};
 use std::collections::VecDeque;
 
@@ -60,8 +60,8 @@ pub struct Feeds {
     marked: Vec<Name>,
     /// Each with the end of its rest.
     marked_eager: Vec<(Micros, Name)>,
-    /// New subscriptions, which are owed a first view.
-    joined: VecDeque<(NodeId, Name)>,
+    /// New subscriptions, which are owed a first view, each with the revision that its subscriber holds.
+    joined: VecDeque<(NodeId, Name, Option<u64>)>,
 }
 
 impl Nodes {
@@ -106,9 +106,9 @@ impl Feeds {
             self.forget(from, link);
         }
         let mut misdirected = Vec::new();
-        for (id, pace) in changes {
-            match pace.map(|pace| (pace, sources.owned_shard_of(&id))) {
-                Some((pace, Some(shard))) => self.add(from, epoch, id, shard, pace, link.now),
+        for (id, terms) in changes {
+            match terms.map(|terms| (terms, sources.owned_shard_of(&id))) {
+                Some((terms, Some(shard))) => self.add(from, epoch, id, shard, terms, link.now),
                 Some((_, None)) => misdirected.push(id),
                 None => self.remove(from, id, link),
             }
@@ -116,7 +116,7 @@ impl Feeds {
         misdirected
     }
 
-    fn add(&mut self, node: NodeId, epoch: u64, id: Name, shard: ShardId, pace: Pace, now: Micros) {
+    fn add(&mut self, node: NodeId, epoch: u64, id: Name, shard: ShardId, Terms { pace, held }: Terms, now: Micros) {
         let new = || Topic { shard, subscribers: Nodes::default(), is_marked: false, is_eager: false, rests_until: 0 };
         let topic = self.topics.get_or_insert_with(&id, new);
         topic.subscribers.add(node);
@@ -124,7 +124,7 @@ impl Feeds {
         let new = || Subscriber { epoch, periods: Map::default(), wanting: Default::default() };
         self.subscribers.entry(node).or_insert_with(new);
         self.set_period(node, &id, Some(pace.position()), now);
-        self.joined.push_back((node, id));
+        self.joined.push_back((node, id, held));
     }
 
     fn remove(&mut self, node: NodeId, id: Name, link: &mut Link) {
@@ -235,16 +235,21 @@ impl Feeds {
 
     fn send_first_views(&mut self, sources: &impl Sources, link: &mut Link) {
         let mut bytes = 0;
-        while let Some((node, id)) = self.joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
+        while let Some((node, id, held)) = self.joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
             let Some(subscriber) = self.subscribers.get(&node).filter(|it| it.periods.contains_key(&id)) else {
                 continue;
             };
             let shard = self.topics.get(&id).expect("a subscription has a topic").shard;
             let (reign, is_leased) = sources.reign(shard).expect("a shard's topics end with its reign");
-            let view = sources.saved_view(shard, &id);
+            let mut view = sources.saved_view(shard, &id);
+            let is_held = held.is_some_and(|held| held >= view.revision);
+            view.object.take_if(|_| is_held);
             bytes += view.bytes();
             link.counters.updates_sent += 1;
-            link.send(node, PeerMessage::Feed(Feed::First { epoch: subscriber.epoch, shard, reign, is_leased, view }));
+            link.send(
+                node,
+                PeerMessage::Feed(Feed::First { epoch: subscriber.epoch, shard, reign, is_leased, is_held, view }),
+            );
         }
     }
 

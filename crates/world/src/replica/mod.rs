@@ -19,7 +19,7 @@ pub use fetch::Waiter;
 use crate::context::Link;
 use crate::resends::Sent;
 use crate::table::{PARTS, Table};
-use crate::{Pace, View};
+use crate::{Pace, Terms, View};
 use fetch::Fetches;
 use lanternfall_model::{MS, Map, Micros, Name, SECOND};
 use raises::Raises;
@@ -171,7 +171,7 @@ impl Replica {
         };
         if !stands || self.pace != Some(pace) {
             (self.pace, self.asked) = (Some(pace), Some(link.sent()));
-            upstream.subscribe(id, pace, link);
+            upstream.subscribe(id, Terms { pace, held: self.view.as_ref().map(|view| view.revision) }, link);
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use super::Replicas;
 use crate::context::Link;
-use crate::{Feed, Pace, PeerMessage, Subscribe, View};
+use crate::{Feed, PeerMessage, Subscribe, Terms, View};
 use lanternfall_model::{Map, Micros, Name, NodeId, Reign, SECOND, ShardId};
 
 /// A shard that has sent no watermark for this long may have a successor whose news went astray.
@@ -48,8 +48,8 @@ pub struct Upstream {
     /// By shard.
     covers: Vec<Cover>,
     streams: Map<NodeId, Stream>,
-    /// This step's changes of subscriptions. One with no pace ends.
-    requests: Vec<(NodeId, Name, Option<Pace>)>,
+    /// This step's changes of subscriptions. One with no terms ends.
+    requests: Vec<(NodeId, Name, Option<Terms>)>,
     /// Some replicas have lost their cover.
     pub is_broken: bool,
 }
@@ -75,8 +75,8 @@ impl Upstream {
         })
     }
 
-    pub fn subscribe(&mut self, id: &Name, pace: Pace, link: &Link) {
-        self.requests.push((link.routes.route(link.routes.shard_of(id)).node, id.clone(), Some(pace)));
+    pub fn subscribe(&mut self, id: &Name, terms: Terms, link: &Link) {
+        self.requests.push((link.routes.route(link.routes.shard_of(id)).node, id.clone(), Some(terms)));
     }
 
     /// A subscription that has had no first view yet is ended when that arrives.
@@ -109,7 +109,7 @@ impl Upstream {
             let to = requests[0].0;
             let new = || Stream { epoch: link.random.u64(..), feeds: Vec::new() };
             let epoch = self.streams.entry(to).or_insert_with(new).epoch;
-            let changes = requests.iter().map(|(_, id, pace)| (id.clone(), *pace)).collect();
+            let changes = requests.iter().map(|(_, id, terms)| (id.clone(), *terms)).collect();
             link.send(to, PeerMessage::Subscribe(Subscribe { epoch, changes }));
         }
         self.requests.clear();
@@ -155,7 +155,15 @@ impl Replicas {
                 leases.into_iter().for_each(|(shard, reign)| self.handle_watermark(shard, reign, sent_after, link.now))
             }
             Feed::Update { is_leased, view } => self.take_streamed(from, view, vouched(is_leased), None),
-            Feed::First { epoch, shard, reign, is_leased, view } => {
+            // The replica has been dropped since it asked. If a new one has subscribed, it will get a view of its own.
+            Feed::First { is_held: true, view, .. }
+                if self.newest(&view.id).is_none_or(|held| held.revision < view.revision) =>
+            {
+                if self.table.get(&view.id).is_none_or(|replica| replica.pace.is_none()) {
+                    self.upstream.requests.push((from, view.id, None));
+                }
+            }
+            Feed::First { epoch, shard, reign, is_leased, view, .. } => {
                 let is_current = epoch_now(&self.upstream) == Some(epoch) && self.upstream.follow_reign(shard, reign);
                 let source = is_current.then(|| self.open_cover(from, shard, link.now));
                 self.take_streamed(from, view, vouched(is_leased), source);

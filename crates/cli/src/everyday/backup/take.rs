@@ -10,7 +10,6 @@ use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name, Set};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const TRIES: u32 = 8;
@@ -107,9 +106,9 @@ impl Attempt<'_> {
         let started = Instant::now();
         let captures = self.capture(freeze_ms).await?;
         writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
-        let map = captures.iter().find_map(|it| it.map.clone()).map_or_else(|| self.client.map(), Arc::new);
+        let revoked = captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
         let tokens = register::read(self.client).await?;
-        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), map.revoked.clone());
+        let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), revoked.into());
         writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens, tokens })?;
         let total = captures.iter().map(|it| it.objects).sum();
         let (settlement, mut sources) = (Settlement::of(captures), Set::default());

@@ -5,6 +5,7 @@ mod steps;
 use super::meddling::Item;
 use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
+use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{Error, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
 use lanternfall_world::{Config, DiskDone, DiskJob, Node, Output, Status};
@@ -184,7 +185,7 @@ impl Cluster {
             }
             Err(error) => panic!("node {id} cannot open its disk: {error}"),
         };
-        node.handle_map(host.newest_map.clone());
+        node.handle_bulletin(Bulletin::Map(MapNews::Whole(host.newest_map.clone())));
         host.process = Some(Process {
             node,
             inbox: Vec::new(),

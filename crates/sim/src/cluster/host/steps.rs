@@ -235,8 +235,8 @@ impl Cluster {
                     self.map = map;
                 }
             }
-            // A simulated node has no gateway.
-            Output::Inquiry { .. } => {}
+            // A simulated node has no gateway, and checks no tokens.
+            Output::Inquiry { .. } | Output::Bulletin(_) => {}
             Output::Note(note) => self.tell(format!("node {node} notes: {note}")),
         }
     }

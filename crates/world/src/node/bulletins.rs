@@ -1,0 +1,147 @@
+//! How the map and the revocations reach every node.
+//!
+//! The director multicasts each change once it is saved. A node that misses one finds out from the answer to its next
+//! report, or from any peer with a newer map. It then names what it holds, and is sent the rest. Any node can answer, so
+//! changes spread with the directory down, and a new director has nothing to send.
+
+use super::Node;
+use crate::directory;
+use crate::{Output, PeerMessage};
+use lanternfall_model::directory::{Bulletin, Directory, MapChange, MapNews, Revocations, Tally};
+use lanternfall_model::{MS, Micros, NodeId, ShardMap};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const EXCHANGE_INTERVAL: Micros = 100 * MS;
+/// One who is further behind gets the whole map.
+const CHANGES_KEPT: usize = 256;
+
+#[derive(Default)]
+pub struct Bulletins {
+    pub revoked: Revocations,
+    /// They lead up to the node's map.
+    changes: VecDeque<Arc<MapChange>>,
+    /// The newest map that a peer has spoken of.
+    pub heard_version: u64,
+    next_exchange: Micros,
+}
+
+impl Node {
+    /// Also for what the driver has kept from an earlier run or got from a seed. Old news is ignored.
+    pub fn handle_bulletin(&mut self, bulletin: Bulletin) {
+        match bulletin {
+            Bulletin::Map(news) => self.take_map(news),
+            Bulletin::Revoked(numbers) => {
+                let new = self.bulletins.revoked.add(&numbers);
+                if !new.is_empty() {
+                    self.cx.link.outputs.push_back(Output::Bulletin(Bulletin::Revoked(new)));
+                }
+            }
+        }
+    }
+
+    pub fn directory(&self) -> Directory {
+        Directory { map: self.map().clone(), revoked: self.bulletins.revoked.clone() }
+    }
+
+    pub(super) fn handle_peer_bulletin(&mut self, from: NodeId, bulletin: Bulletin) {
+        let version = if let Bulletin::Map(news) = &bulletin { news.version() } else { 0 };
+        self.handle_bulletin(bulletin);
+        if version > self.map().version {
+            self.compare_maps(from, version);
+        }
+    }
+
+    /// This node is the director, and has saved a change. A node that the change removes hears of it too.
+    pub(super) fn publish(&mut self, bulletin: Bulletin) {
+        let (old, revoked) = (self.map().clone(), self.bulletins.revoked.tally());
+        self.handle_bulletin(bulletin.clone());
+        let bulletin = match bulletin {
+            Bulletin::Map(MapNews::Whole(_)) => self.map_news(old.version).map(Bulletin::Map),
+            Bulletin::Map(changes) => Some(Bulletin::Map(changes)),
+            Bulletin::Revoked(_) => self.revocation_news(revoked),
+        };
+        let mut everyone = Vec::from_iter(old.nodes.iter().chain(&self.map().nodes).map(|node| node.id));
+        everyone.sort_unstable();
+        everyone.dedup();
+        bulletin.into_iter().for_each(|bulletin| self.cx.link.multicast(&everyone, PeerMessage::Bulletin(bulletin)));
+    }
+
+    fn take_map(&mut self, news: MapNews) {
+        let old = self.map().clone();
+        let Some(mut map) = news.applied_to(&old) else { return };
+        let is_relocated = self.first_map.version == 1 && directory::relocate(&mut map, &self.first_map);
+        let kept = &mut self.bulletins.changes;
+        match &news {
+            MapNews::Changes(changes) if !is_relocated => {
+                kept.extend(changes.iter().filter(|change| change.version > old.version).cloned())
+            }
+            _ => kept.push_back(MapChange::between(&old, &map).into()),
+        }
+        kept.drain(..kept.len().saturating_sub(CHANGES_KEPT));
+        // The switch may have a map from between the two, by way of another node.
+        let is_stepwise = |changes: &[Arc<MapChange>]| changes.iter().all(|it| it.version == it.from_version + 1);
+        let news = match news {
+            MapNews::Changes(changes) if !is_relocated && is_stepwise(&changes) => MapNews::Changes(changes),
+            _ => MapNews::Whole(map.clone()),
+        };
+        self.cx.link.outputs.extend([Output::Bulletin(Bulletin::Map(news)), Output::Map(map.clone())]);
+        self.reroute(&old, map);
+    }
+
+    /// Only what was sent to the shards that have changed goes again.
+    fn reroute(&mut self, old: &ShardMap, map: Arc<ShardMap>) {
+        let has_split = map.shards.len() != old.shards.len();
+        for shard in self.cx.link.routes.set_map(map) {
+            self.cx.link.resends.note_rerouted(shard);
+        }
+        if has_split {
+            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
+        }
+        self.placement.next_check = 0;
+    }
+
+    /// What one who holds this version of the map lacks.
+    pub(super) fn map_news(&self, held: u64) -> Option<MapNews> {
+        let changes = &self.bulletins.changes;
+        (held < self.map().version).then(|| match changes.iter().position(|change| change.from_version == held) {
+            Some(first) => MapNews::Changes(changes.range(first..).cloned().collect()),
+            None => MapNews::Whole(self.map().clone()),
+        })
+    }
+
+    pub(super) fn compare_maps(&mut self, with: NodeId, version: u64) {
+        let now = self.cx.link.now;
+        self.bulletins.heard_version = self.bulletins.heard_version.max(version);
+        if version != self.map().version && now >= self.bulletins.next_exchange {
+            self.bulletins.next_exchange = now + EXCHANGE_INTERVAL;
+            if version > self.map().version {
+                self.ask_for_bulletins(with);
+            } else {
+                self.cx.link.send(with, PeerMessage::HasMap { version: self.map().version });
+            }
+        }
+    }
+
+    pub(super) fn ask_for_bulletins(&mut self, node: NodeId) {
+        let (map_version, revoked) = (self.map().version, self.bulletins.revoked.tally());
+        self.cx.link.send(node, PeerMessage::WantBulletins { map_version, revoked });
+    }
+
+    pub(super) fn send_map(&mut self, to: NodeId, held: u64) {
+        if let Some(news) = self.map_news(held) {
+            self.cx.link.send(to, PeerMessage::Bulletin(Bulletin::Map(news)));
+        }
+    }
+
+    fn revocation_news(&self, held: Tally) -> Option<Bulletin> {
+        let missing = self.bulletins.revoked.missing_from(held);
+        (!missing.is_empty()).then(|| Bulletin::Revoked(missing.to_vec()))
+    }
+
+    pub(super) fn send_revocations(&mut self, to: NodeId, held: Tally) {
+        if let Some(news) = self.revocation_news(held) {
+            self.cx.link.send(to, PeerMessage::Bulletin(news));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! How long work waits on this node. The director compares machines by it.
+//!
+//! A frame waits for the switch and then for the node to get a core, which shows in how late the log's frames are. Those
+//! come from a few peers all the time, and queue behind nothing else. Each is timed against that peer's quickest, so
+//! distance does not count, and the middle peer is believed, so a slow sender does not either. Work that has been taken in
+//! may then wait for later steps, and that time is added.
+
+use crate::{Counters, Strain};
+use lanternfall_model::{MS, Micros, NodeId, SECOND};
+
+const WINDOW: Micros = 500 * MS;
+/// Only a delay that shows in this many windows in a row counts. A pause or a takeover does not.
+const WINDOWS: usize = 4;
+/// A peer's quickest frame is remembered for one or two of these.
+const MEMORY: Micros = 20 * SECOND;
+/// Requests are refused before they have waited this long.
+const BACKLOG_MAX: Micros = 200 * MS;
+
+#[derive(Default)]
+struct Mean {
+    sum: u64,
+    count: u64,
+}
+
+impl Mean {
+    fn add(&mut self, value: u64) {
+        (self.sum, self.count) = (self.sum + value, self.count + 1);
+    }
+
+    fn take(&mut self) -> Option<u64> {
+        let Mean { sum, count } = std::mem::take(self);
+        sum.checked_div(count)
+    }
+}
+
+struct Peer {
+    node: NodeId,
+    /// The least delay in the present spell of `MEMORY`, and in the last.
+    quickest: [Micros; 2],
+    lateness: Mean,
+}
+
+#[derive(Default)]
+pub struct StrainGauge {
+    peers: Vec<Peer>,
+    backlog: Mean,
+    /// Since when every step has left work undone.
+    behind_since: Option<Micros>,
+    work: u64,
+    /// The node's requests and refusals when the window began.
+    counted: (u64, u64),
+    window_began: Micros,
+    spell_began: Micros,
+    delays: [Micros; WINDOWS],
+    pub strain: Strain,
+}
+
+impl StrainGauge {
+    #[inline]
+    pub fn note_log_frame(&mut self, from: NodeId, sent_after: Micros, now: Micros) {
+        // A link that has only just opened gives no time.
+        if sent_after == 0 {
+            return;
+        }
+        let delay = now - sent_after;
+        match self.peers.iter_mut().find(|peer| peer.node == from) {
+            Some(peer) => {
+                peer.quickest[0] = peer.quickest[0].min(delay);
+                peer.lateness.add(delay - peer.quickest[0].min(peer.quickest[1]));
+            }
+            None => self.peers.push(Peer { node: from, quickest: [delay; 2], lateness: Mean::default() }),
+        }
+    }
+
+    /// `work` is in the engine's units. Says whether there is a new reading.
+    pub fn end_step(&mut self, now: Micros, work: u64, has_work_left: bool, counters: &Counters) -> bool {
+        self.work += work;
+        self.behind_since = has_work_left.then(|| self.behind_since.unwrap_or(now));
+        self.backlog.add(self.behind_since.map_or(0, |since| (now - since).min(BACKLOG_MAX)));
+        let is_due = now >= self.window_began + WINDOW;
+        if is_due {
+            self.end_window(now, counters);
+        }
+        is_due
+    }
+
+    fn end_window(&mut self, now: Micros, counters: &Counters) {
+        let span = now - std::mem::replace(&mut self.window_began, now);
+        let mut lateness = Vec::from_iter(self.peers.iter_mut().filter_map(|peer| peer.lateness.take()));
+        lateness.sort_unstable();
+        let middle = lateness.get(lateness.len().saturating_sub(1) / 2).copied();
+        self.delays.rotate_right(1);
+        self.delays[0] = middle.unwrap_or(0) + self.backlog.take().unwrap_or(0);
+        let (requests, refusals) = std::mem::replace(&mut self.counted, (counters.requests, counters.overloaded));
+        self.strain = Strain {
+            delay: self.delays.into_iter().min().unwrap_or(0),
+            work_per_s: (self.strain.work_per_s + std::mem::take(&mut self.work) * SECOND / span) / 2,
+            is_full: 20 * (counters.overloaded - refusals) > counters.requests - requests,
+        };
+        if now >= self.spell_began + MEMORY {
+            self.spell_began = now;
+            self.peers.retain(|peer| peer.quickest[0] < Micros::MAX);
+            self.peers.iter_mut().for_each(|peer| peer.quickest = [Micros::MAX, peer.quickest[0]]);
+        }
+    }
+}
+
+impl Strain {
+    /// Whether the director should hear of it before the next report is due.
+    pub fn differs_from(&self, reported: &Strain) -> bool {
+        let (least, most) = (self.delay.min(reported.delay), self.delay.max(reported.delay));
+        most > least * 5 / 4 + MS || self.is_full != reported.is_full
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The delay after `span`, in which six peers' frames take `delay(peer)`.
+    fn run(gauge: &mut StrainGauge, now: &mut Micros, span: Micros, delay: impl Fn(NodeId) -> Micros) -> Micros {
+        for _ in 0..span / (10 * MS) {
+            *now += 10 * MS;
+            (1..=6).for_each(|peer| gauge.note_log_frame(peer, *now - delay(peer), *now));
+            gauge.end_step(*now, 0, false, &Counters::default());
+        }
+        gauge.strain.delay
+    }
+
+    #[test]
+    fn only_a_lasting_delay_from_most_peers_counts() {
+        let (gauge, now) = (&mut StrainGauge::default(), &mut (10 * SECOND));
+        assert_eq!(run(gauge, now, 5 * SECOND, |_| 40 * MS), 0, "distance");
+        assert_eq!(run(gauge, now, 5 * SECOND, |peer| if peer <= 3 { SECOND } else { 40 * MS }), 0, "slow senders");
+        assert_eq!(run(gauge, now, SECOND, |_| 3 * SECOND), 0, "a pause");
+        assert_eq!(run(gauge, now, 3 * SECOND, |_| 55 * MS), 15 * MS);
+        assert_eq!(run(gauge, now, SECOND, |_| 40 * MS), 0);
+    }
+}
