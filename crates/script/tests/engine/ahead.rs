@@ -82,6 +82,7 @@ fn helpers_methods_and_stores_are_followed() {
         ("ask(self); self:reset()", "price price="),
         ("CALL; return best:get('a').x", "get"),
         ("CALL; best:get('a').x = 1", "get set"),
+        ("local list = {}; (best:get('a') or {}).list = list; CALL; table.insert(list, 1)", "set"),
         ("best:set('a', 1); CALL; return best:top(3)", "list"),
     ] {
         let source = format!(

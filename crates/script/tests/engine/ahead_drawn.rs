@@ -93,6 +93,8 @@ const SHAPES: &[&str] = &[
     "table.foreach({ 1, 2 }, function() $B end)",
     "local function again(n) $B; if n > 0 then again(n - 1); $B end end; again(1)",
     "local later = function() $B end; $B; later()",
+    "local got = <$K>:get('k'); $B; got.x = fresh()",
+    "local list = {}; <<$K>:get('k')>.list = { <list> }; $B; table.insert(list, 1)",
     "local state = <$S>; $B; state.$N += 1",
     "local s = {}; local f = function() $B; s.$N = fresh() end; s = <$S>; f()",
 ];

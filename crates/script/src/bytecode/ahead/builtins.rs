@@ -346,3 +346,34 @@ impl Values<'_> {
         Value::EMPTY
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::heap::Heap;
+    use crate::library::names_in;
+    use crate::luau::Known;
+
+    /// A global that is missing would be taken to do nothing, and a member would make its script unsure.
+    #[test]
+    fn all_that_scripts_are_given_is_listed() {
+        let heap = Heap::new(None);
+        let stack = heap.vm.main();
+        stack.push_globals();
+        for name in names_in(stack).iter().filter(|name| *name != "_VERSION") {
+            assert!(global(name).is_some(), "{name}");
+        }
+        let check =
+            |listing| names_in(stack).iter().for_each(|name| assert!(look_up(listing, name).is_some(), "{name}"));
+        for (library, listing) in [("world", WORLD), ("table", TABLE)] {
+            stack.get_field(library);
+            check(listing);
+            stack.pop(1);
+        }
+        stack.get_field("string");
+        names_in(stack).iter().for_each(|name| assert!(is_string_method(name), "{name}"));
+        stack.push_known(Known::StoreMeta);
+        stack.get_field("__index");
+        check(STORE);
+    }
+}

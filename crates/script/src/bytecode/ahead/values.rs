@@ -64,6 +64,8 @@ pub enum Cell {
     AllEntries(Origin),
     Keys(Origin),
     Metatable(Origin),
+    /// The stores' tables that it has been put in. Unlike a field's, those can still be edited after a wait.
+    Holders(Origin),
     /// The functions whose results are an event's answer.
     Handlers,
     Thrown,
@@ -279,6 +281,8 @@ impl<'a> Values<'a> {
     pub fn set(&mut self, tables: Value, key: Option<Key>, computed: Value, value: Value) {
         let (tables, fallbacks) = self.with_fallbacks(tables, "__newindex");
         self.call(fallbacks, list_of([tables, computed, value]));
+        let holders = self.read_of(tables, Cell::Holders);
+        let tables = self.sets.union(tables, holders);
         self.write_of(tables, Cell::Keys, computed);
         self.write_of(tables, Cell::AllEntries, value);
         self.write_of(tables, |table| Cell::Entry(table, key), value);
@@ -291,7 +295,10 @@ impl<'a> Values<'a> {
                 _ => continue,
             });
             let inside = self.encode(value);
-            if table == Origin::Object {
+            if let Origin::Stored(_) = table {
+                let holder = self.just(table);
+                self.write_of(inside, Cell::Holders, holder);
+            } else if table == Origin::Object {
                 self.write(Cell::AllEntries(Origin::State), inside);
                 self.write(Cell::Entry(Origin::State, None), inside);
             }
