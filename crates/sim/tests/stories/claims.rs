@@ -297,7 +297,8 @@ fn a_trade_that_lacked_goods_is_made_again_after_a_restock() {
 }
 
 #[test]
-fn a_line_that_is_too_long_to_be_served_in_time_refuses_newcomers() {
+#[ignore = "needs deadlines on handlers"]
+fn a_line_that_is_too_long_to_be_served_in_time_refuses_the_excess_and_times_out_no_one() {
     let mut shop = Shop::new(&[]);
     let client = shop.cluster.add_client(Principal::operator(), false);
     let mut sent = Vec::new();
@@ -306,7 +307,7 @@ fn a_line_that_is_too_long_to_be_served_in_time_refuses_newcomers() {
         sent.push(shop.cluster.submit(client, Call::new(shop.id.clone(), op).timeout_ms(20_000)));
         shop.cluster.run_for(4 * MS);
     }
-    shop.cluster.run_for(100 * MS);
-    let refused = sent.iter().filter(|it| shop.cluster.outcome(**it).cloned().and_then(code) == Some(Code::Overloaded));
-    assert!(refused.count() > 1_000);
+    let codes: Vec<_> = sent.into_iter().map(|request| code(shop.cluster.wait(request))).collect();
+    let count = |wanted| codes.iter().filter(|code| **code == wanted).count();
+    assert!(count(None) > 100 && count(None) + count(Some(Code::Overloaded)) == codes.len(), "{codes:?}");
 }

@@ -20,7 +20,7 @@ use super::waits::{NO_TICKET, RUN_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses, Wait};
 use lanternfall_model::backup::Callers;
-use lanternfall_model::{Code, Error, Items, MS, Map, Name, Packed, limits};
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Packed, limits};
 use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Ticket, TurnEnd};
 use std::sync::Arc;
 
@@ -60,6 +60,10 @@ pub enum Ruling {
 
 fn key(start: &Start) -> (Name, u32) {
     (start.event.object.clone(), start.life)
+}
+
+fn too_many(id: &Name) -> Error {
+    Code::Overloaded.because(format!("too many events wait their turn at {id}"))
 }
 
 impl Claims {
@@ -301,8 +305,7 @@ impl Owner {
             self.reopen(handler, cx);
             return (true, 0);
         }
-        let patience_ms = self.patience_ms(handler, cx);
-        if let Err(error) = self.may_suspend(handler).and_then(|()| self.may_wait(handler, &want, patience_ms)) {
+        if let Err(error) = self.may_suspend(handler).and_then(|()| self.may_wait(handler, &want)) {
             self.end_waiter(handler, error, cx);
             return (false, 0);
         }
@@ -310,9 +313,10 @@ impl Owner {
         // Its vote holds another's items, which must not stay held for as long as a claim may last.
         let is_brief = contest.blockers(&want).next().is_some() && contest.blockers(&want).all(|it| it & LAPSING != 0);
         contest.wait(handler.id, want, cx.link.now);
-        if !is_brief {
-            self.drop_spare_trades(&mut handler.recall, cx);
-            handler.recall.forget_calls(|_| true);
+        if is_brief {
+            contest.yielded.push(handler.id);
+        } else {
+            self.drop_calls(handler, cx);
         }
         // One that has already waited with no changes in hand has no place to keep.
         if handler.draft.is_none() && handler.notes.is_empty() {
@@ -321,6 +325,7 @@ impl Owner {
         self.note_counts(handler);
         self.log_start(handler, cx);
         self.handlers.firings.begin(handler);
+        let patience_ms = self.patience_ms(handler, cx);
         let standing = &mut handler.draft.get_or_insert_default().standing;
         standing.is_waiting = true;
         if let Some(patience_ms) = patience_ms {
@@ -329,6 +334,17 @@ impl Owner {
         }
         self.wake_next(&handler.start);
         (true, 0)
+    }
+
+    fn drop_calls(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.drop_spare_trades(&mut handler.recall, cx);
+        handler.recall.forget_calls(|_| true);
+    }
+
+    /// Whether a handler could still be refused, and its caller will have given up within this time.
+    fn is_due_within(&self, handler: &Handler, span: Micros) -> bool {
+        let is_due = |due_ms: u64| due_ms < self.clock_ms + span / MS;
+        !handler.progress.had_effect && handler.start.origin.is_some() && handler.due_ms.is_some_and(is_due)
     }
 
     /// How long a handler may wait in a line. One that has had an effect must finish.
@@ -342,16 +358,15 @@ impl Owner {
         handler.progress.claim.is_some() && self.contest(handler).is_some_and(|it| it.would_deadlock(handler.id, want))
     }
 
-    fn may_wait(&self, handler: &Handler, want: &Want, patience_ms: Option<u64>) -> Result<(), Error> {
+    fn may_wait(&self, handler: &Handler, want: &Want) -> Result<(), Error> {
         let (id, Some(contest)) = (&handler.start.event.object, self.contest(handler)) else { return Ok(()) };
         if self.is_in_circle(handler, want) {
             let advice = "read each key before the first call, write or trade, or use world.lock";
             return Err(Code::Conflict.because(format!("two handlers of {id} each need what the other has; {advice}")));
         }
-        let is_new = handler.start.origin.is_some() && !contest.is_in_line(handler.id);
-        let left_ms = handler.due_ms.map_or(u64::MAX, |due_ms| due_ms.saturating_sub(self.clock_ms));
-        if is_new && patience_ms.is_some_and(|ms| contest.expected_wait_us() > ms.min(left_ms) * MS) {
-            return Err(Code::Overloaded.because(format!("too many events wait their turn at {id}")));
+        // With no margin, a line that is always full would serve each caller just as it gives up.
+        if !contest.is_in_line(handler.id) && self.is_due_within(handler, 2 * contest.expected_wait()) {
+            return Err(too_many(id));
         }
         Ok(())
     }
@@ -369,7 +384,7 @@ impl Owner {
 
     /// The line has woken a handler, or its patience has run out.
     pub(super) fn leave_or_run(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let Some(standing) = handler.draft.as_mut().map(|it| &mut it.standing).filter(|it| it.is_waiting) else {
+        let Some(standing) = handler.draft.as_ref().map(|it| &it.standing).filter(|it| it.is_waiting) else {
             return (true, 0);
         };
         let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("it is in the line");
@@ -379,10 +394,16 @@ impl Owner {
                 self.fail(handler, Code::Conflict.because(message), None, cx);
                 return (false, 0);
             }
+            self.drop_calls(handler, cx);
             self.wake_next(&handler.start);
             return (true, 0);
         }
-        standing.is_waiting = false;
+        let turn_time = contest.turn_time();
+        if self.is_due_within(handler, 2 * turn_time) {
+            self.end_waiter(handler, too_many(&handler.start.event.object), cx);
+            return (false, 0);
+        }
+        handler.draft.iter_mut().for_each(|draft| draft.standing.is_waiting = false);
         let lived = self.run_with_precedence(handler, engine, cx);
         if handler.draft.is_some() && !handler.is_waiting() {
             self.wake_next(&handler.start);
@@ -409,7 +430,7 @@ impl Owner {
             let draft = handler.draft.as_mut().expect("just seen");
             let lapses_ms = self.clock_ms + (2 * draft.waited_ms + MARGIN_MS).min(limits::DEFAULT_TIMEOUT_MS.into());
             contest.hold(handler.id | LAPSING, &want.uses);
-            contest.leave(handler.id, cx.link.now);
+            contest.leave(handler.id, Some(cx.link.now));
             self.handlers.deadlines.insert((lapses_ms, handler.id, NO_TICKET));
             (draft.standing.precedence, draft.standing.lapsing) = (None, Some((want.uses, lapses_ms)));
         }
@@ -422,6 +443,8 @@ impl Owner {
             self.handlers.deadlines.remove(&(lapses_ms, handler.id, NO_TICKET));
             let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("it holds a claim");
             contest.release(handler.id | LAPSING, &uses);
+            // They run now with their votes, or drop them.
+            std::mem::take(&mut contest.yielded).into_iter().for_each(|rival| self.wake(rival, RUN_AGAIN));
             self.wake_next(&handler.start);
         }
     }
@@ -433,7 +456,7 @@ impl Owner {
         }
         if self.handlers.claims.are_on(&handler.start) {
             let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("just seen");
-            if contest.leave(handler.id, cx.link.now) {
+            if contest.leave(handler.id, (!handler.is_waiting()).then_some(cx.link.now)) {
                 self.wake_next(&handler.start);
             }
             self.let_lapse(handler);

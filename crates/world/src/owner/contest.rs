@@ -1,8 +1,10 @@
 //! The claims on one object, and the turns that wait for them. It knows nothing of handlers but their ids.
 
 use crate::ledger::{Mode, Part, Uses};
-use lanternfall_model::{Items, Map, Set};
+use lanternfall_model::{Items, MS, Map, Micros, Set};
 use std::collections::{BTreeMap, BTreeSet};
+
+const FIRST_TURN_TIME: Micros = 10 * MS;
 
 /// Who uses each part, in each mode.
 #[derive(Default)]
@@ -59,9 +61,11 @@ pub struct Contest {
     line: BTreeMap<u64, Waiter>,
     places: Map<u64, u64>,
     last_place: u64,
-    /// When the line last moved, and how long a move has lately taken.
-    moved_us: u64,
-    move_us: u64,
+    /// The waiters that have kept their votes, since only a claim that lapses is in their way.
+    pub yielded: Vec<u64>,
+    /// When the line last served a waiter, and how long that has lately taken.
+    served: Micros,
+    turn_time: Option<Micros>,
 }
 
 impl Contest {
@@ -110,14 +114,18 @@ impl Contest {
     }
 
     /// For one that joins the line now.
-    pub fn expected_wait_us(&self) -> u64 {
-        self.move_us * self.line.len() as u64
+    pub fn expected_wait(&self) -> Micros {
+        self.turn_time() * self.line.len() as u64
+    }
+
+    pub fn turn_time(&self) -> Micros {
+        self.turn_time.unwrap_or(0)
     }
 
     /// A handler that is in the line already keeps its place.
-    pub fn wait(&mut self, handler: u64, want: Want, now: u64) {
+    pub fn wait(&mut self, handler: u64, want: Want, now: Micros) {
         if self.line.is_empty() {
-            self.moved_us = now;
+            self.served = now;
         }
         self.last_place += 1;
         let place = *self.places.entry(handler).or_insert(self.last_place);
@@ -128,13 +136,16 @@ impl Contest {
         self.line.insert(place, Waiter { handler, want, is_woken: false });
     }
 
-    /// Says whether the handler was in the line.
-    pub fn leave(&mut self, handler: u64, now: u64) -> bool {
+    /// Says whether the handler was in the line. One that gives up was not `served`.
+    pub fn leave(&mut self, handler: u64, served: Option<Micros>) -> bool {
         let Some(place) = self.places.remove(&handler) else { return false };
         let waiter = self.line.remove(&place).expect("a place has its waiter");
         self.wanted.remove(place, &waiter.want.uses);
-        if waiter.is_woken {
-            self.move_us = (7 * self.move_us + now - std::mem::replace(&mut self.moved_us, now)) / 8;
+        if let Some(now) = served {
+            // One holder that waits for a failover says little about the next.
+            let usual = self.turn_time.unwrap_or(FIRST_TURN_TIME);
+            let took = (now - std::mem::replace(&mut self.served, now)).min(4 * usual + MS);
+            self.turn_time = Some((3 * usual + took) / 4);
         }
         true
     }
