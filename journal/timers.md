@@ -39,6 +39,21 @@ An object's timers were a list. With 10,000, each change would move up to 880 KB
 for every object would take about 1.2 KB for a door's one timer. So eight or fewer are a list, and more are a tree. These
 sizes are worked out, not measured.
 
+## Timers with arguments
+
+`world.after(60000, "_pay", avatar)` replaced the last avatar's timer, and nothing said so. A warning could not tell that from a
+door that puts off its closing, but the arguments can: a door has none. So a timer with arguments and no id is its own.
+
+The owner names it `_pay#` and the shard's revision when it is set. The script's call is unchanged, so suspended handlers still
+replay, and no record has changed. The number has a fixed width, so timers that are due together fire in order, and `cancel` finds
+them as one range. A random id from the script was not built: it would have changed the notes, and the order.
+
+## Watches
+
+A pet whose watch called a kennel and then destroyed itself was adopted once for each step of its owner. Claims alone would
+not do: runs that sleep or that claim nothing could still end out of order. A watch now shares the table that gives
+`world.every` one tick at a time. `_watch_lost` counts as a run, or an older view could undo what it had set.
+
 ## Upgrades
 
 `_upgrade` is `_init`'s mechanism under another timer, so parking, retries, failovers and backups came with it. Running it
@@ -51,3 +66,4 @@ for every object at deploy was not built: it would cost a write for each of mill
 | A table of its own, for versions above 1 | Chosen. An object whose script is at version 1 pays one comparison for each event. |
 
 A rollback does not lower the version. Otherwise a deploy, a rollback and a second deploy would run "multiply by 100" twice.
+[upgrades.md](upgrades.md) has what an upgrade waits for, and what happens when it fails.

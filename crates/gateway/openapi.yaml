@@ -181,11 +181,18 @@ paths:
   /v1/objects/{id}/script:
     put:
       operationId: setScript
-      summary: Give an object another script. Its timers and watches end, and the new `_init` runs on its state.
+      summary: Give an object another script. It keeps its state, and the timers and watches that the script has handlers for.
       parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, required: [script], properties: { script: { type: string } } } } }
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [script]
+              properties:
+                script: { type: string }
+                init: { type: boolean, default: false, description: "End all timers and watches, and run the script's `_init`. An object with no state always does." }
       responses:
         "200":
           description: Saved.

@@ -81,9 +81,10 @@ class Client:
     def delete_script(self, name: str, *, key: str | None = None) -> None:
         self._change("DELETE", _path("/v1/scripts/{}", name), None, key)
 
-    def set_script(self, id: str, script: str, *, key: str | None = None) -> int:
-        """Gives an object another script, whose `_init` then runs, and returns its new version."""
-        return int(self._change("PUT", _path("/v1/objects/{}/script", id), {"script": script}, key)["version"])
+    def set_script(self, id: str, script: str, *, init: bool = False, key: str | None = None) -> int:
+        """Gives an object another script, and returns its new version. `_init` runs with `init`, or on no state."""
+        body = {"script": script, "init": init}
+        return int(self._change("PUT", _path("/v1/objects/{}/script", id), body, key)["version"])
 
     def create(
         self,

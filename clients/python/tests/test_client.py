@@ -52,6 +52,14 @@ class HealthyCluster(unittest.TestCase):
         self.client.delete_script("parrot")
         self.assertNotIn(("operator", "parrot"), self.client.scripts())
 
+    def test_a_new_script_runs_its_init_only_if_asked(self) -> None:
+        source = "return { _init = function(self) self.state.n = 0 end, n = function(self) return self.state.n end }"
+        self.client.deploy("tally", source)
+        self.client.create("cage:tally", state={"n": 7})
+        for init, expected in [(False, 7), (True, 0)]:
+            self.client.set_script("cage:tally", "tally", init=init)
+            self.assertEqual(self.client.send("cage:tally", "n").result, expected)
+
     def test_an_id_cannot_change_the_route(self) -> None:
         self.client.create("plain")
         with self.assertRaisesRegex(LanternfallError, "^invalid: "):

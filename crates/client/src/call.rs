@@ -44,7 +44,7 @@ impl Call {
                 new.state.bytes().len() + new.items.0.bytes().len() + of_name(&new.script) + of_name(&new.creator)
             }
             Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
-            Op::Deploy { source } => source.len(),
+            Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
             Op::List { after, .. } => after.len(),
             Op::Admin(_) | Op::Backup(_) => wire::encode(&self.op).len(),
             _ => 0,

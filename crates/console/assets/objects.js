@@ -88,11 +88,13 @@ function createForm(id) {
 /** @param {string} id */
 function scriptForm(id) {
   const script = input("New script", "another script", { required: true });
+  const init = h("select", { "aria-label": "Its _init" }, h("option", {}, "keep state"), h("option", {}, "run _init"));
   async function swap() {
-    await change("PUT", url`/v1/objects/${id}/script`, bodyOf({ script }, {}), `script of ${id}`);
-    return note("Changed. Its timers and watches have ended, and the new _init runs on its state.");
+    const body = { script: script.value.trim(), init: init.selectedIndex === 1 };
+    await change("PUT", url`/v1/objects/${id}/script`, JSON.stringify(body), `script of ${id}`);
+    return note(body.init ? "Changed. The new _init runs on its state." : "Changed. _init runs only if it had no state.");
   }
-  return form(swap, script, h("button", { class: "quiet" }, "Change script"));
+  return form(swap, script, init, h("button", { class: "quiet" }, "Change script"));
 }
 
 /** @param {WorldObject} object */

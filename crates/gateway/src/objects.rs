@@ -118,11 +118,13 @@ pub async fn write(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
 #[serde(deny_unknown_fields)]
 struct NewScript {
     script: Name,
+    #[serde(default)]
+    init: bool,
 }
 
 pub async fn set_script(caller: Caller, Path(id): Path<Id>, body: Body) -> Answer {
-    let (id, NewScript { script }) = (id.checked()?, caller.json(body).await?);
-    caller.change(id, Op::SetScript(script), |reply| Some(json!({ "version": version_of(reply)? }))).await
+    let (id, NewScript { script, init }) = (id.checked()?, caller.json(body).await?);
+    caller.change(id, Op::SetScript { script, init }, |reply| Some(json!({ "version": version_of(reply)? }))).await
 }
 
 pub async fn delete(caller: Caller, Path(id): Path<Id>) -> Answer {

@@ -37,9 +37,19 @@ pub fn timer_name(handler: &str, id: &str) -> Name {
     format_name!("{handler}/{id}")
 }
 
+/// The name of a timer that has no id, and yet replaces no other.
+pub fn unnamed_timer(handler: &str, number: u64) -> Name {
+    format_name!("{handler}#{number:016x}")
+}
+
+#[inline]
+pub fn is_unnamed_timer_of(timer: &str, handler: &str) -> bool {
+    timer.strip_prefix(handler).is_some_and(|rest| rest.starts_with('#')) && handler_of(timer) == handler
+}
+
 #[inline]
 pub fn handler_of(timer: &str) -> &str {
-    timer.bytes().position(|byte| byte == b'/').map_or(timer, |slash| &timer[..slash])
+    timer.bytes().position(|byte| matches!(byte, b'/' | b'#')).map_or(timer, |end| &timer[..end])
 }
 
 /// What follows the name that `text` starts with.

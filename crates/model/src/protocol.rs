@@ -211,13 +211,20 @@ pub enum Op {
     Backup(Box<backup::Backup>),
     /// A page of the scripts that the request's shard keeps: one creator's or all, with ids past `after`.
     Scripts(Box<ScriptQuery>),
-    /// Gives the object another script, whose `_init` then runs. Answered with `Reply::Version`. Later requests may pass
-    /// it while the shard fetches the script.
-    SetScript(Name),
+    /// Gives the object another script, whose `_init` runs if asked or if there is no state. Answered with
+    /// `Reply::Version`. Later requests may pass it while the shard fetches the script.
+    SetScript {
+        script: Name,
+        init: bool,
+    },
     /// A fresh read of the object's store of this name. Answered with `Reply::Stored`.
     Store(Box<(Name, StoreQuery)>),
     /// The object's stores that the caller may read, each with its number of keys. Answered with `Reply::Stored`.
     Stores,
+    /// A `Deploy` from a backup, which need not be a sound successor of the script that it replaces.
+    RestoreScript {
+        source: String,
+    },
 }
 
 impl Op {

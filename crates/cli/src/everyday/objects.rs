@@ -192,10 +192,13 @@ pub struct SetScript {
     target: Target,
     /// The name of a deployed script
     script: Name,
+    /// End the object's timers and watches, and run the script's _init on its state. One with no state always does
+    #[arg(long)]
+    init: bool,
 }
 
 pub async fn set_script(args: SetScript, common: &Common) -> anyhow::Result<()> {
-    args.target.change(Op::SetScript(args.script), common).await
+    args.target.change(Op::SetScript { script: args.script, init: args.init }, common).await
 }
 
 #[derive(clap::Args)]

@@ -111,7 +111,7 @@ fn operations(fresh: &str) -> Vec<Operation> {
         "oc",
         "PUT /v1/objects/r:door/script",
         json!({ "script": "latch" }),
-        on("r:door", Op::SetScript("latch".into())),
+        on("r:door", Op::SetScript { script: "latch".into(), init: false }),
     );
     row("oc", "GET /v1/logs?creator=cleo", json!({}), None);
     row("oc", "GET /v1/logs/watch?creator=cleo", json!({}), None);

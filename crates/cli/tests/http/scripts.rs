@@ -106,10 +106,11 @@ fn an_object_keeps_its_goods_and_handlers_under_a_new_script_and_loses_its_plans
 
     let missing = operator.send("PUT /v1/objects/tower:top/script", json!({ "script": "nothing" }));
     assert_eq!(missing.failure(), (404, "not_found"));
-    run(&cluster, "set-script tower:top broken");
+    run(&cluster, "set-script tower:top broken --init");
     assert_eq!(operator.send("POST /v1/objects/tower:top/events/ring", "").failure(), (422, "script_error"));
     wait_for("_init to rest", || {
-        (operator.send("PUT /v1/objects/tower:top/script", json!({ "script": "bell" })).status == 200).then_some(())
+        (operator.send("PUT /v1/objects/tower:top/script", json!({ "script": "bell", "init": true })).status == 200)
+            .then_some(())
     });
     wait_for("watchers to hear", || (views.next("view")["script"] == "bell").then_some(()));
     operator.send("PATCH /v1/objects/tower:top", json!({ "set": { "released": true } })).ok();

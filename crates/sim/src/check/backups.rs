@@ -83,12 +83,14 @@ fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
     }
     let kept: BTreeSet<_> = plans.watches.iter().map(|watch| &watch.target).collect();
     require!(kept == watched, "{} has the watches {kept:?}, and set {watched:?}", row.id);
-    let armed: BTreeSet<_> = timers::alarms_left(history, &diary)?.into_keys().collect();
-    let kept: BTreeSet<_> = plans.timers.iter().filter(|it| it.every_ms.is_none()).map(|it| &*it.name).collect();
+    let armed: Vec<_> = timers::alarms_left(history, &diary)?.into_keys().map(|(name, _)| name).collect();
+    let one_time = plans.timers.iter().filter(|it| it.every_ms.is_none());
+    let kept: Vec<_> = one_time.filter_map(|it| it.name.split('#').next()).collect();
+    let count = |names: &[&str], name: &str| names.iter().filter(|it| **it == name).count();
     // A timer that has just fired is a suspended handler until its first turn ends.
     let running = backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id).count();
     require!(
-        kept.is_subset(&armed) && armed.len() - kept.len() <= running,
+        kept.iter().all(|name| count(&kept, name) <= count(&armed, name)) && armed.len() - kept.len() <= running,
         "{} has the timers {kept:?}, and set {armed:?}",
         row.id
     );

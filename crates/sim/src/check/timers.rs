@@ -4,7 +4,7 @@
 use super::Verdict;
 use crate::history::{Entry, History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
-use lanternfall_model::{MS, Map, Micros};
+use lanternfall_model::{MS, Map, Micros, handler_of};
 
 /// The least true time that a wait of `ms` can seem to take: clocks may run 1% fast, and count whole milliseconds.
 fn shortest(ms: u64) -> Micros {
@@ -36,18 +36,25 @@ fn alarm_behind(history: &History, mark: Tag) -> Option<Tag> {
     history.plan.steps[handler].parent.filter(|_| history.plan.handler(handler).is_some_and(|it| it.steps[0] == mark))
 }
 
+/// Every alarm has arguments, so one without an id is its own timer, which only its step tells from its namesakes.
+type Alarm = (&'static str, Option<Tag>);
+
+fn alarm_of(name: &'static str, step: Tag) -> Alarm {
+    (name, (handler_of(name) == name).then_some(step))
+}
+
 /// Checks the one-time timers in a diary, and gives those that are still set at its end.
-pub fn alarms_left<'d>(history: &History, diary: &'d [Entry]) -> Result<Map<&'static str, &'d Entry>, String> {
-    let mut armed: Map<&str, &Entry> = Map::default();
+pub fn alarms_left<'d>(history: &History, diary: &'d [Entry]) -> Result<Map<Alarm, &'d Entry>, String> {
+    let mut armed: Map<Alarm, &Entry> = Map::default();
     for entry in diary {
         match history.plan.action(entry.tag) {
-            Action::After { name, .. } => drop(armed.insert(name, entry)),
-            Action::Cancel { name } => drop(armed.remove(name)),
+            Action::After { name, .. } => drop(armed.insert(alarm_of(name, entry.tag), entry)),
+            Action::Cancel { name } => armed.retain(|(armed, _), _| armed != name),
             _ => {}
         }
         let Some(alarm) = alarm_behind(history, entry.tag) else { continue };
         let Action::After { name, ms, .. } = history.plan.action(alarm) else { continue };
-        let Some(set) = armed.remove(name).filter(|set| set.tag == alarm) else {
+        let Some(set) = armed.remove(&alarm_of(name, alarm)).filter(|set| set.tag == alarm) else {
             return Err(format!("{} fired at {} ms, when it was not set", history.name(alarm), entry.at / MS));
         };
         require!(

@@ -33,7 +33,7 @@ impl Cluster {
     fn restore_script(&mut self, Script { creator, name, source, .. }: &Script) -> Result<(), Error> {
         let role = if creator == OPERATOR { Role::Operator } else { Role::Creator };
         let client = self.add_client(Principal { role, name: creator.clone() }, false);
-        let deploy = Call::new(script_object_id(creator, name), Op::Deploy { source: source.clone() });
+        let deploy = Call::new(script_object_id(creator, name), Op::RestoreScript { source: source.clone() });
         let request = self.submit(client, deploy);
         self.wait(request).map(drop)
     }

@@ -146,9 +146,9 @@ end
 
 function shop.arm(_: any, event: any)
     if event.args.ms then
-        world.after(event.args.ms, "_ring", event.args.read)
+        world.after(event.args.ms, "_ring", event.args.read, { id = "bell" })
     else
-        world.cancel("_ring")
+        world.cancel("_ring", "bell")
     end
 end
 

@@ -189,3 +189,103 @@ fn an_objects_timers_hold_no_more_than_a_backup_can_carry() {
     assert_eq!(refused, Some((69, Code::Limit)));
     cluster.event("a:heavy", "set", json!(0)).unwrap();
 }
+
+/// It notes the arguments of each `_pay`, which first reads `state.far` if there is one.
+const PAYER: &str = "return {
+    plan = function(_, event)
+        for _, step in event.args do
+            if step.cancel then
+                world.cancel('_pay', step.id)
+            else
+                world.after(step.ms, '_pay', step.args, { id = step.id })
+            end
+        end
+    end,
+    fill = function(_, event) for n = 1, event.args do world.after(1e6, '_pay', n) end end,
+    refill = function() world.cancel('_pay'); world.after(1, '_pay', 'again') end,
+    _pay = function(self, event)
+        assert(event.name == '_pay')
+        if self.state.far then world.read(self.state.far, { fresh = true }) end
+        self.state.paid ..= `{event.args} `
+    end,
+}";
+
+fn payer() -> (Cluster, Name) {
+    let mut cluster = world();
+    cluster.deploy("payer", PAYER).unwrap();
+    let id = cluster.id_on(1, "payer");
+    cluster.create(&id, Some("payer"), json!({ "paid": "" }), &[]).unwrap();
+    (cluster, id)
+}
+
+fn paid_after(steps: Json) -> Json {
+    let (mut cluster, id) = payer();
+    cluster.event(&id, "plan", steps).unwrap();
+    cluster.run_for(SECOND);
+    cluster.field(&id, "paid")
+}
+
+#[test]
+fn only_a_timer_with_arguments_and_no_id_is_its_own() {
+    let many: Vec<_> = (0..20).map(|n| json!({ "ms": 50, "args": n % 10 })).collect();
+    assert_eq!(paid_after(json!(many)), "0 1 2 3 4 5 6 7 8 9 ".repeat(2));
+    let mixed = json!([
+        { "ms": 10, "args": false }, { "ms": 20 }, { "ms": 30, "args": "lost", "id": "#1" },
+        { "ms": 40 }, { "ms": 50, "args": "kept", "id": "#1" }, { "ms": 60, "args": "b" },
+    ]);
+    assert_eq!(paid_after(mixed), "false nil kept b ");
+}
+
+#[test]
+fn a_cancel_stops_all_of_its_name_that_have_no_id() {
+    for count in [2, 20] {
+        let mut steps = vec![json!({ "ms": 10, "args": "lost" }); count];
+        steps.extend([json!({ "ms": 10 }), json!({ "ms": 20, "args": "id", "id": "a" }), json!({ "cancel": true })]);
+        steps.extend([json!({ "ms": 30, "args": "later" }), json!({ "cancel": true, "id": "b" })]);
+        assert_eq!(paid_after(json!(steps)), "id later ");
+    }
+}
+
+#[test]
+fn a_paused_firing_is_dropped_by_a_cancel_and_not_by_a_namesake() {
+    for (step, paid) in [(json!({ "cancel": true }), ""), (json!({ "ms": 500, "args": "b" }), "a b ")] {
+        let (mut cluster, id) = payer();
+        let set = Packed::from_json(&json!({ "far": cluster.object_on(3, "far", &[]) }));
+        cluster.call(&id, Op::Write(Write { set, ..Write::default() })).unwrap();
+        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+        cluster.event(&id, "plan", json!([{ "ms": 0, "args": "a" }])).unwrap();
+        cluster.await_held();
+        cluster.event(&id, "plan", json!([step])).unwrap();
+        cluster.let_go();
+        assert_eq!(cluster.field(&id, "paid"), paid);
+    }
+}
+
+#[test]
+fn timers_of_their_own_survive_a_failover_and_a_restore() {
+    let (mut cluster, id) = payer();
+    let plan = |cluster: &mut Cluster, names: [&str; 2]| {
+        cluster.event(&id, "plan", json!(names.map(|name| json!({ "ms": 20_000, "args": name })))).unwrap();
+    };
+    plan(&mut cluster, ["a", "b"]);
+    fail_over(&mut cluster, &id);
+    plan(&mut cluster, ["c", "d"]);
+    let random = &mut fastrand::Rng::with_seed(1);
+    let mut restored = restore(&back_up(&mut cluster, random), random);
+    plan(&mut restored, ["e", "f"]);
+    restored.run_for(21 * SECOND);
+    assert_eq!(restored.field(&id, "paid"), "a b c d e f ");
+}
+
+#[test]
+fn timers_of_their_own_count_towards_the_limit_until_they_are_cancelled() {
+    let (mut cluster, id) = payer();
+    for count in [1_000; 9].into_iter().chain([999]) {
+        cluster.event(&id, "fill", json!(count)).unwrap();
+    }
+    assert_eq!(cluster.event(&id, "fill", json!(2)).unwrap_err().code, Code::Limit);
+    cluster.event(&id, "fill", json!(1)).unwrap();
+    cluster.event(&id, "refill", json!(null)).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(&id, "paid"), "again ");
+}

@@ -7,9 +7,11 @@ use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const ID: &str = "hall:a";
+const GIVER: &str = "hall:giver";
 
 /// Its `trail` has each upgrade, and the version of the script that ran each other handler.
 fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
@@ -23,6 +25,13 @@ fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
             end,
             later = function() world.after(3000, '_note') end,
             follow = function(_, event) world.watch(event.args, '_note') end,
+            tell = function(_, event) world.send(event.args, 'go') end,
+            nap = function(self, event) note(self); world.sleep(event.args); return note(self) end,
+            doze = function(self, event) world.lock('bed'); world.sleep(event.args); return note(self) end,
+            poll = function(self) note(self); repeat world.sleep(500) until self.state.is_up; note(self) end,
+            rouse = function(self) self.state.is_up = true end,
+            recur = function(self) note(self); world.sleep(500); world.call(self.id, 'go'); return note(self) end,
+            give = function(self, event) world.trade({{ with = event.args, give = {{ gem = 1 }} }}); return note(self) end,
         }}"
     );
     cluster.deploy("aged", &source).unwrap();
@@ -30,7 +39,7 @@ fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
 }
 
 fn create(cluster: &mut Cluster, id: &str) {
-    cluster.create(id, Some("aged"), json!({ "trail": "" }), &[]).unwrap();
+    cluster.create(id, Some("aged"), json!({ "trail": "" }), &[("gem", 1)][..usize::from(id == GIVER)]).unwrap();
 }
 
 fn first_version() -> Cluster {
@@ -59,9 +68,9 @@ fn an_upgrade_runs_once_before_the_next_event_and_never_for_a_new_object() {
     let roll_back = |cluster: &mut Cluster| {
         cluster.call(&script_object_id(OPERATOR, "aged"), Op::Rollback).unwrap();
         cluster.run_for(100 * MS);
-        go(cluster, "hall:new")
+        cluster.event("hall:new", "go", json!(null)).map_err(|error| error.code)
     };
-    assert_eq!([roll_back(&mut cluster), roll_back(&mut cluster)], ["3 2 ", "3 2 3 "]);
+    assert_eq!([roll_back(&mut cluster), roll_back(&mut cluster)], [Err(Code::Conflict), Ok(json!("3 3 "))]);
 
     cluster.call(ID, Op::Delete).unwrap();
     deploy(&mut cluster, 1, "");
@@ -141,4 +150,164 @@ fn versions_survive_splits_and_snapshots() {
     for (at, id) in ids.iter().enumerate() {
         assert_eq!(go(&mut cluster, id), ["1>2 2 2 ", "1>2 2 "][at % 2]);
     }
+}
+
+fn fail_over(cluster: &mut Cluster, id: &str) {
+    let owner = cluster.owner_of(id).unwrap();
+    cluster.crash(owner, Crash::PowerLoss);
+    cluster.run_for(SECOND);
+    cluster.start(owner);
+    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
+}
+
+fn restored(cluster: &mut Cluster) -> Cluster {
+    let random = &mut Rng::with_seed(1);
+    restore(&back_up(cluster, random), random)
+}
+
+#[test]
+fn an_upgrade_waits_for_a_handler_that_has_had_an_effect() {
+    for fault in ["none", "failover", "restore"] {
+        let mut cluster = first_version();
+        cluster.begin_event(ID, "nap", json!(8_000));
+        deploy(&mut cluster, 2, "");
+        cluster.begin_event(ID, "later", json!(null));
+        cluster.run_for(100 * MS);
+        match fault {
+            "failover" => fail_over(&mut cluster, ID),
+            "restore" => cluster = restored(&mut cluster),
+            _ => {}
+        }
+        assert!(go(&mut cluster, ID).as_str().unwrap().starts_with("1 1 1>2 2 "), "{fault}");
+    }
+}
+
+#[test]
+fn plain_requests_pass_the_events_that_wait_with_an_upgrade() {
+    let mut cluster = first_version();
+    cluster.begin_event(ID, "nap", json!(8_000));
+    deploy(&mut cluster, 2, "");
+    cluster.begin_event(ID, "go", json!(null));
+    cluster.set_n(ID, 1);
+    assert_eq!(cluster.field(ID, "trail"), "1 ");
+}
+
+#[test]
+fn a_call_back_runs_on_the_code_of_the_handler_that_the_upgrade_waits_for() {
+    let mut cluster = first_version();
+    let recurring = cluster.begin_event(ID, "recur", json!(null));
+    deploy(&mut cluster, 2, "");
+    assert_eq!(go(&mut cluster, ID), "1 1 1 1>2 2 ");
+    assert_eq!(cluster.wait_for_result(recurring).unwrap(), "1 1 1 ");
+}
+
+#[test]
+fn a_handler_that_outlasts_any_event_keeps_its_object_on_the_earlier_code() {
+    let mut cluster = first_version();
+    cluster.begin_event(ID, "nap", json!(70_000));
+    deploy(&mut cluster, 2, "");
+    assert_eq!(go(&mut cluster, ID), "1 1 ");
+    assert!(cluster.logs.iter().any(|line| line.text.contains("_upgrade waits for a run of nap")));
+    cluster.run_for(70 * SECOND);
+    assert_eq!(go(&mut cluster, ID), "1 1 1 1>2 2 ");
+
+    // This one waits for an event, which waits for the upgrade.
+    cluster.begin_event(ID, "poll", json!(null));
+    deploy(&mut cluster, 3, "");
+    cluster.begin_event(ID, "later", json!(null));
+    cluster.run_for(65 * SECOND);
+    cluster.event(ID, "rouse", json!(null)).unwrap();
+    cluster.run_for(SECOND);
+    assert!(go(&mut cluster, ID).as_str().unwrap().ends_with("2 2>3 3 "));
+}
+
+#[test]
+fn a_draft_starts_again_on_the_new_code() {
+    let mut cluster = first_version();
+    create(&mut cluster, GIVER);
+    let node = cluster.owner_of(GIVER).unwrap() % 5 + 1;
+    let taker = cluster.object_on(node, "taker", &[]);
+    cluster.hold(|message| matches!(message, PeerMessage::Prepare(_)));
+    let gift = cluster.begin_event(GIVER, "give", json!(taker));
+    deploy(&mut cluster, 2, "world.lock('bed')");
+    assert_eq!(go(&mut cluster, GIVER), "1>2 2 ");
+    cluster.let_go();
+    assert_eq!(cluster.wait_for_result(gift).unwrap(), "1>2 2 2 ");
+    assert_eq!([cluster.count(GIVER, "gem"), cluster.count(&taker, "gem")], [0, 1]);
+
+    let dozing = cluster.begin_event(GIVER, "doze", json!(500));
+    deploy(&mut cluster, 3, "world.lock('bed')");
+    assert_eq!(go(&mut cluster, GIVER), "1>2 2 2 2>3 3 ");
+    assert_eq!(cluster.wait_for_result(dozing).unwrap(), "1>2 2 2 2>3 3 3 ");
+}
+
+#[test]
+fn a_timers_draft_waits_out_an_upgrade_through_a_failover_and_a_restore() {
+    let source = |version| {
+        format!(
+            "return {{
+                state_version = {version}, go = function() end, later = function() world.after(0, '_doze') end,
+                _doze = function(self) world.sleep(1000); self.state.trail ..= '{version} ' end,
+                _upgrade = function(self) self.state.trail ..= '('; world.sleep(15000); self.state.trail ..= ') ' end,
+            }}"
+        )
+    };
+    let mut cluster = world();
+    cluster.deploy("aged", &source(1)).unwrap();
+    create(&mut cluster, ID);
+    cluster.event(ID, "later", json!(null)).unwrap();
+    cluster.deploy("aged", &source(2)).unwrap();
+    cluster.begin_event(ID, "go", json!(null));
+    cluster.run_for(100 * MS);
+    fail_over(&mut cluster, ID);
+    for cluster in [&mut restored(&mut cluster), &mut cluster] {
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.field(ID, "trail"), "() 2 ");
+    }
+}
+
+#[test]
+fn older_code_is_refused_and_sends_and_timers_wait_for_newer() {
+    let mut cluster = first_version();
+    deploy(&mut cluster, 2, "");
+    cluster.event(ID, "later", json!(null)).unwrap();
+    deploy(&mut cluster, 1, "");
+    create(&mut cluster, "far:sender");
+    cluster.event("far:sender", "tell", json!(ID)).unwrap();
+    cluster.run_for(40 * SECOND);
+    fail_over(&mut cluster, ID);
+    for cluster in [&mut restored(&mut cluster), &mut cluster] {
+        let error = cluster.event(ID, "go", json!(null)).unwrap_err();
+        assert!(error.code == Code::Conflict && error.message.contains("is newer than script aged"), "{error}");
+        deploy(cluster, 2, "");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.field(ID, "trail"), "1>2 2 2 ");
+    }
+}
+
+#[test]
+fn a_deploy_that_raises_the_version_needs_an_upgrade_and_none_is_counted_that_never_ran() {
+    const WITHOUT: &str = "return { state_version = 2, go = function(self) return self.state.trail end }";
+    let mut cluster = first_version();
+    let error = cluster.deploy("aged", WITHOUT).unwrap_err();
+    assert!(error.code == Code::Invalid && error.message.contains("needs an `_upgrade`"), "{error}");
+    assert_eq!(go(&mut cluster, ID), "1 ");
+
+    cluster.call(&script_object_id(OPERATOR, "aged"), Op::RestoreScript { source: WITHOUT.into() }).unwrap();
+    cluster.run_for(100 * MS);
+    assert_eq!(go(&mut cluster, ID), "1 ");
+    deploy(&mut cluster, 2, "");
+    assert_eq!(go(&mut cluster, ID), "1 1>2 2 ");
+}
+
+#[test]
+fn an_upgrade_can_move_a_whole_state_into_a_store() {
+    let mut cluster = first_version();
+    let accounts: serde_json::Map<_, _> = (0..3_000).map(|n| (format!("{n:x}"), json!(n % 100))).collect();
+    cluster.create("hall:bank", Some("aged"), json!({ "trail": "", "accounts": accounts }), &[]).unwrap();
+    let upgrade = "local store = world.store('accounts')
+        for name, coins in self.state.accounts do store:set(name, coins) end
+        self.state.accounts, self.state.trail = nil, `{store:count()} {store:get('bb7')} `";
+    deploy(&mut cluster, 2, upgrade);
+    assert_eq!(go(&mut cluster, "hall:bank"), "3000 99 1>2 2 ");
 }

@@ -92,8 +92,9 @@ impl Ledger {
         Ledger { shard, first_slot, last_slot, ..Ledger::default() }
     }
 
+    #[inline]
     pub(crate) fn state_version_of(&self, id: &Name) -> u32 {
-        self.state_versions.get(id).copied().unwrap_or(1)
+        if self.state_versions.is_empty() { 1 } else { self.state_versions.get(id).copied().unwrap_or(1) }
     }
 
     pub(crate) fn has_slot(&self, slot: Slot) -> bool {

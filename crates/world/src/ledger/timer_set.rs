@@ -1,7 +1,7 @@
 //! One object's timers, in order of name.
 
 use super::Timer;
-use lanternfall_model::Name;
+use lanternfall_model::{Name, is_unnamed_timer_of, unnamed_timer};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
@@ -92,6 +92,18 @@ impl TimerSet {
             TimerSet::Many(many) => (&[][..], Some(many.by_name.values())),
         };
         few.iter().chain(many.into_iter().flatten())
+    }
+
+    /// The names of this handler's unnamed timers.
+    pub fn unnamed<'a>(&'a self, handler: &'a str) -> impl Iterator<Item = &'a Name> {
+        let (few, many) = match self {
+            TimerSet::Few(few) => (&few[..], None),
+            TimerSet::Many(many) => {
+                (&[][..], Some(many.by_name.range(unnamed_timer(handler, 0)..=unnamed_timer(handler, u64::MAX))))
+            }
+        };
+        let names = few.iter().map(|timer| &timer.name).chain(many.into_iter().flatten().map(|(name, _)| name));
+        names.filter(move |name| is_unnamed_timer_of(name, handler))
     }
 
     pub fn keep_beats(&mut self, lost_ms: i64) {

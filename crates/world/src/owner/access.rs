@@ -48,7 +48,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     if let Op::Admin(_) = op {
         return allow(is_operator && id == MAP_OBJECT, "only an operator can change the cluster");
     }
-    if matches!(op, Op::Deploy { .. } | Op::Rollback | Op::Source)
+    if matches!(op, Op::Deploy { .. } | Op::RestoreScript { .. } | Op::Rollback | Op::Source)
         || (matches!(op, Op::Delete) && id.starts_with(SCRIPT_PREFIX))
     {
         let name = holder.creator().and_then(|creator| script_name(id, creator));
@@ -75,7 +75,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         }
         Op::Write(write) => check_write(write),
         Op::Store(read) => check_name("store", &read.0).and(read.1.check()),
-        Op::SetScript(script) => check_name("script", script),
+        Op::SetScript { script, .. } => check_name("script", script),
         Op::Scripts(query) => allow(
             query.creator.as_ref().map_or(is_operator, |creator| holder.controls(creator)),
             "a creator can list only their own scripts",
@@ -109,10 +109,11 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             transfer.take.check("take")?;
             allow(is_operator || transfer.take.is_empty(), "only an operator can take items without an offer")
         }
-        Op::Deploy { source } if source.len() > limits::SOURCE_BYTES => {
+        Op::Deploy { source } | Op::RestoreScript { source } if source.len() > limits::SOURCE_BYTES => {
             Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)))
         }
         Op::Deploy { .. }
+        | Op::RestoreScript { .. }
         | Op::Admin(_)
         | Op::Rollback
         | Op::Source

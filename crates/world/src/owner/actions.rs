@@ -6,16 +6,17 @@
 use super::Owner;
 use super::gate::Gated;
 use super::handlers::Handler;
+use super::init::UPGRADE;
 use super::keyed::StoreGrowth;
 use super::turn::{Actions, TurnHost, spawn_id};
 use crate::context::Context;
-use crate::ledger::{Awaited, Timer, TimerSet, WATCH_BYTES, Wait, Watch, object_bytes, timer_bytes};
+use crate::ledger::{Awaited, WATCH_BYTES, Wait, object_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Items, Map, Name, OPERATOR, Packed, check_id, limits};
-use lanternfall_script::{Answered, Call, Host, Ticket};
+use lanternfall_model::{Code, Error, Items, Name, Packed, check_id, limits};
+use lanternfall_script::{Answered, Call, Ticket};
 
-fn limit(is_within: bool, message: impl FnOnce() -> String) -> Result<(), Error> {
+pub fn limit(is_within: bool, message: impl FnOnce() -> String) -> Result<(), Error> {
     if is_within { Ok(()) } else { Err(Code::Limit.because(message())) }
 }
 
@@ -44,46 +45,7 @@ impl TurnHost<'_> {
         Ok(())
     }
 
-    /// Whether the object stays within `most` timers or watches, if the turn sets `name` too.
-    fn has_room_to_plan(&mut self, is_timer: bool, name: &Name, most: usize) -> bool {
-        let plans = self.owner.store.plans.get(&self.start.event.object);
-        let kept = plans.map_or(0, |plans| if is_timer { plans.timers.len() } else { plans.watches.len() });
-        if kept + self.actions.calls.len() < most {
-            return true;
-        }
-        self.actions.cost += 100 * self.actions.calls.len() as u64;
-        let mut will_be_set = Map::default();
-        for (_, call) in &self.actions.calls {
-            match (call, is_timer) {
-                (Call::Timer { name, .. }, true) | (Call::Watch { id: name, .. }, false) => {
-                    will_be_set.insert(name, true)
-                }
-                (Call::Cancel { name }, true) | (Call::Unwatch { id: name }, false) => will_be_set.insert(name, false),
-                _ => None,
-            };
-        }
-        will_be_set.insert(name, true);
-        let is_kept = |name: &Name| match is_timer {
-            true => plans.is_some_and(|plans| plans.timers.get(name).is_some()),
-            false => plans.is_some_and(|plans| plans.watches.iter().any(|watch| watch.target == *name)),
-        };
-        let counted = |count, (name, is_set)| count + usize::from(is_set) - usize::from(is_kept(name));
-        will_be_set.into_iter().fold(kept, counted) <= most
-    }
-
-    fn check_timer(&mut self, name: &Name, args: &Packed) -> Result<(), Error> {
-        let (most, most_bytes) = (limits::TIMERS_PER_OBJECT, limits::TIMER_ARGS_BYTES_PER_OBJECT);
-        limit(self.has_room_to_plan(true, name, most), || format!("an object may have {most} timers"))?;
-        let timers = self.owner.store.plans.get(&self.start.event.object).map(|plans| &plans.timers);
-        let old = timers.and_then(|timers| timers.get(name)).map(|timer| &timer.args);
-        let others = timers.map_or(0, TimerSet::args_bytes) - old.map_or(0, |old| old.bytes().len());
-        let is_within = others + args.bytes().len() <= most_bytes;
-        limit(is_within, || format!("an object's timers may have {most_bytes} bytes of arguments"))?;
-        let growth = timer_bytes(args).saturating_sub(old.map_or(0, timer_bytes));
-        if self.creator() == OPERATOR { Ok(()) } else { self.grow(growth) }
-    }
-
-    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
+    pub fn grow(&mut self, bytes: usize) -> Result<(), Error> {
         let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
         self.owner.check_growth(creator, if bytes > 0 { self.actions.growth + bytes } else { 0 })?;
         self.actions.growth += bytes;
@@ -108,15 +70,10 @@ impl TurnHost<'_> {
                 self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?
             }
             Call::Trade { with, give, take, .. } => self.check_trade(with, give, take).map(|()| 0)?,
-            Call::Timer { name, ms, repeats, args } => {
-                let least = limits::TIMER_PERIOD_MS_MIN;
-                limit(!repeats || *ms >= least, || format!("world.every needs at least {least} ms"))?;
-                self.check_timer(name, args).map(|()| args.bytes().len())?
-            }
+            Call::Timer { args, .. } => self.check_timer(call).map(|()| args.bytes().len())?,
             Call::Watch { id, max_age_ms, .. } => {
                 self.owner.check_watch(self.start.kind, id, *max_age_ms)?;
-                let most = limits::WATCHES_PER_OBJECT;
-                limit(self.has_room_to_plan(false, id, most), || format!("an object may have {most} watches"))?;
+                self.check_room_to_watch(id)?;
                 self.grow(WATCH_BYTES).map(|()| 0)?
             }
             Call::Set { store, key, value } => {
@@ -157,6 +114,9 @@ impl TurnHost<'_> {
 
     pub fn act(&mut self, ticket: Ticket, call: Call) -> Result<Option<Answered>, Error> {
         let (most, most_bytes) = (limits::ACTIONS_PER_TURN, limits::ACTION_BYTES_PER_TURN);
+        // An upgrade may move all of the state into stores, and no entry is smaller than a byte.
+        let is_moving = self.start.is_init && self.start.event.name == UPGRADE && matches!(call, Call::Set { .. });
+        let most = most + if is_moving { self.actions.state.bytes().len() } else { 0 };
         limit(self.actions.calls.len() < most, || format!("a turn may make {most} sends, emits and other changes"))?;
         limit(self.actions.bytes < most_bytes, || {
             format!("a turn may send, emit, store and spawn {most_bytes} bytes")
@@ -260,6 +220,10 @@ impl Owner {
                     self.create(&spawn_id(&own, &name), kind, &Create { script, state, ..Create::default() }, cx);
                     continue;
                 }
+                Call::Set { store, key, value } if exists => {
+                    self.set_key(&own, store, key, value, cx);
+                    continue;
+                }
                 plan if exists => {
                     self.do_plan(&own, plan, cx);
                     continue;
@@ -279,28 +243,6 @@ impl Owner {
                     self.add_wait(handler.id, &mut handler.progress, ticket, timeout_ms.into(), Awaited::Receipt);
                 wait.letter = Some(letter);
             }
-        }
-    }
-
-    fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
-        match call {
-            Call::Timer { name, ms, repeats, args } => {
-                self.drop_firings(own, &name, Some(ms), cx);
-                let timer =
-                    Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
-                self.set_timer(own, timer, cx);
-            }
-            Call::Cancel { name } => {
-                self.drop_firings(own, &name, None, cx);
-                self.cancel_timer(own, &name, cx);
-            }
-            Call::Watch { id, name, max_age_ms, max_hz } => {
-                let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
-                self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);
-            }
-            Call::Unwatch { id } => self.unwatch(own, &id, cx),
-            Call::Set { store, key, value } => self.set_key(own, store, key, value, cx),
-            _ => {}
         }
     }
 }

@@ -160,14 +160,18 @@ impl Owner {
         (is_alive, 0)
     }
 
-    /// Runs the whole handler again under a new id, so that nothing meant for the old run reaches it.
     pub(super) fn restart(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        self.wind_back(handler, cx);
+        self.first_turn_again(handler, engine, cx)
+    }
+
+    /// Takes a handler back to its start under a new id, so that nothing meant for the old run reaches it.
+    pub(super) fn wind_back(&mut self, handler: &mut Handler, cx: &mut Context) {
         self.close_draft(handler, cx);
         self.set_claim(handler, None);
         self.release_all(handler, cx);
         self.forget_turns(handler, cx);
         (handler.id, handler.progress.offer_used) = (self.handlers.next_id(), false);
-        self.first_turn_again(handler, engine, cx)
     }
 
     fn first_turn_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {

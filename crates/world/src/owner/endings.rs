@@ -212,7 +212,13 @@ impl Owner {
         self.end(handler, Err(error), cx);
     }
 
-    fn log_failure(&self, handler: &Handler, error: Error, place: Option<String>, cx: &mut Context) -> Error {
+    pub(super) fn log_failure(
+        &self,
+        handler: &Handler,
+        error: Error,
+        place: Option<String>,
+        cx: &mut Context,
+    ) -> Error {
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].errors += 1;
         let text = match place.filter(|place| !error.message.contains(place.as_str())) {
             Some(place) => format!("{place}: {error}"),
@@ -231,6 +237,9 @@ impl Owner {
     /// has had its answer never hears of that, but a key would keep it.
     #[inline]
     fn end_as(&mut self, handler: &mut Handler, outcome: Result<Reply, Error>, is_foregone: bool, cx: &mut Context) {
+        if handler.start.is_init && outcome.as_ref().is_err_and(|error| self.stall(handler, error, cx)) {
+            return;
+        }
         let (had_effect, was_logged) = (handler.progress.had_effect, handler.logged.is_there);
         self.close_draft(handler, cx);
         self.set_claim(handler, None);

@@ -4,12 +4,12 @@
 //! at all: a door would otherwise close just after the touch that put off its closing.
 
 use super::Owner;
-use super::handlers::{Frame, Handler};
+use super::handlers::Handler;
 use super::timers::timer_of;
 use crate::context::Context;
 use crate::ledger::Timer;
 use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Map, Name};
+use lanternfall_model::{Map, Name, is_unnamed_timer_of};
 
 /// A timer that is always set to fire at once while its handler waits would never run. It cannot be early, so only so
 /// many in a row are dropped.
@@ -60,6 +60,12 @@ impl Firings {
         firing
     }
 
+    /// The names of this handler's unnamed timers.
+    pub fn unnamed<'a>(&'a self, object: &Name, handler: &'a str) -> impl Iterator<Item = &'a Name> + use<'a> {
+        let timers = (!self.0.is_empty()).then(|| self.0.get(object)).flatten();
+        timers.into_iter().flat_map(Map::keys).filter(move |timer| is_unnamed_timer_of(timer, handler))
+    }
+
     pub fn forget(&mut self, object: &Name) {
         self.0.remove(object);
     }
@@ -85,9 +91,7 @@ impl Owner {
             // One that sets its own timer is running, so it is not in the table.
             for id in firing.handlers.drain(..) {
                 self.work_on(id, |owner, handler| {
-                    if let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Dropped) {
-                        cx.abandoned.push(frame);
-                    }
+                    handler.drop_frame(cx);
                     owner.end(handler, Ok(Reply::Version(0)), cx);
                     (false, 0)
                 });

@@ -45,6 +45,8 @@ pub struct Handler {
     pub recall: Recall,
     /// How often it, or one of its turns, has run again.
     pub runs: u32,
+    /// It is a start that has stalled, and is to make its failed calls again.
+    pub is_retried: bool,
 }
 
 pub enum Frame {
@@ -66,6 +68,8 @@ pub struct Preempted {
 #[derive(Default)]
 pub struct Handlers {
     pub by_id: Map<u64, Box<Handler>>,
+    /// The same handlers, each after its object's life.
+    by_life: BTreeSet<(u32, u64)>,
     pub last_id: u64,
     /// Every wait, by its deadline on the shard's clock.
     pub deadlines: BTreeSet<(u64, u64, Ticket)>,
@@ -94,6 +98,14 @@ impl Handler {
             draft: None,
             recall: Recall::default(),
             runs: 0,
+            is_retried: false,
+        }
+    }
+
+    /// It can be rebuilt from its notes.
+    pub fn drop_frame(&mut self, cx: &mut Context) {
+        if let Frame::Suspended(_) = self.frame {
+            cx.abandoned.push(self.take_frame());
         }
     }
 
@@ -146,9 +158,17 @@ impl Owner {
         self.store.objects.get(&handler.start.event.object).filter(|object| object.life == handler.start.life)
     }
 
+    /// The object's handlers that wait, oldest first.
+    pub(super) fn handlers_of(&self, id: &Name) -> impl Iterator<Item = &Handler> {
+        let of_life = self.life_of(id).map(|life| self.handlers.by_life.range((life, 0)..=(life, u64::MAX)));
+        let handlers = of_life.into_iter().flatten().map(|(_, handler)| &*self.handlers.by_id[handler]);
+        handlers.filter(move |handler| handler.start.event.object == *id)
+    }
+
     pub(super) fn keep(&mut self, handler: Box<Handler>) {
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended += 1;
+        self.handlers.by_life.insert((handler.start.life, handler.id));
         self.handlers.by_id.insert(handler.id, handler);
     }
 
@@ -156,10 +176,12 @@ impl Owner {
     #[inline]
     pub(super) fn work_on(&mut self, id: u64, work: impl FnOnce(&mut Owner, &mut Handler) -> Lived) -> u64 {
         let Some(mut handler) = self.handlers.by_id.remove(&id) else { return 0 };
+        self.handlers.by_life.remove(&(handler.start.life, id));
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended -= 1;
         let (is_alive, cost) = work(self, &mut handler);
-        if is_alive {
+        // A start that has stalled is still in the log.
+        if is_alive || handler.logged.is_there {
             self.keep(handler);
         }
         cost
@@ -192,11 +214,12 @@ impl Owner {
     /// Gives a suspended handler the answer to one call, if that has come, and returns the cost.
     pub(super) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.work_on(id, |owner, handler| match ticket {
-            START_AGAIN => owner.restart(handler, engine, cx),
+            START_AGAIN => owner.unshelve(handler, engine, cx),
             RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
             _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
-                owner.answer_call(handler, ticket, engine, cx)
+                let may_go_on = !handler.start.is_init || owner.may_start_go_on(handler, ticket, engine, cx);
+                if may_go_on { owner.answer_call(handler, ticket, engine, cx) } else { (true, 0) }
             }
             _ => owner.replay(handler, ticket, engine, cx),
         })
@@ -219,7 +242,10 @@ impl Owner {
         let is_trade = handler.wait(ticket).is_some_and(|wait| matches!(wait.on, Awaited::Trade { .. }));
         let (is_early, offer_used) =
             (paused.is_some() && is_trade && handler.is_reading(), handler.progress.offer_used);
-        let taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten();
+        let mut taken = (!is_early).then(|| self.take_answer(handler, ticket, is_private, cx)).flatten();
+        if handler.start.is_init && paused.is_none() {
+            taken = taken.and_then(|taken| self.unless_stalling(handler, &frame, taken, engine, cx));
+        }
         let Some((answer, wait)) = taken.and_then(|taken| self.unless_restocked(handler, taken, cx)) else {
             handler.frame = Frame::Suspended(frame);
             match paused {
@@ -242,7 +268,8 @@ impl Owner {
         if is_opening {
             let offer_used = if handler.recall.trade.is_some() { offer_used } else { handler.progress.offer_used };
             let on = wait.lacking.map_or(wait.on, |trade| *trade);
-            handler.recall.opening = Some(Opening::new(Wait { on, lacking: None, ..wait }, offer_used, has_recorded));
+            let wait = Wait { on, lacking: None, ..wait };
+            handler.recall.opening = Some(Opening::new(wait, &handler.progress.waits, offer_used, has_recorded));
         } else if let Awaited::Read { .. } = wait.on {
             handler.recall.note(wait.timeout_ms, wait.on, answer.as_ref().err(), false);
         }

@@ -2,17 +2,17 @@
 //!
 //! A start runs from a timer, so that it survives a failover like any other. Until it has succeeded the object stays
 //! parked. A failure answers the events that wait and sets the timer again, and the next event brings that try forward.
+//! A start that has saved a turn goes on from there (`stalls`), and any other begins anew.
 //!
-//! `_init` is planned when the object is made. `_upgrade` is planned by the first event, timer or watch that finds the
-//! object's `state_version` below its script's, so a deploy costs nothing for objects that lie idle.
+//! `_init` is planned when the object is made. `upgrades` says when `_upgrade` is, and what it waits for.
 
 use super::Owner;
 use super::queue::{Caller, Job, Work};
 use crate::context::Context;
-use crate::ledger::{Effect, INIT_TIMER, Timer, UPGRADE_TIMER};
+use crate::ledger::{Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, Map, Name, Packed, Value};
-use lanternfall_script::{Invocation, Script};
+use lanternfall_model::{Code, Error, Map, Name, Packed};
+use lanternfall_script::Script;
 
 const FIRST_RETRY_MS: u64 = 1_000;
 const LAST_RETRY_MS: u64 = 60_000;
@@ -37,15 +37,20 @@ impl Retries {
     }
 }
 
-const INIT: Name = Name::new_static("_init");
-const UPGRADE: Name = Name::new_static("_upgrade");
+pub const INIT: Name = Name::new_static("_init");
+pub const UPGRADE: Name = Name::new_static("_upgrade");
 
 fn timer(name: Name, due_ms: u64) -> Timer {
     Timer { name, due_ms, every_ms: None, args: Packed::NIL, alarm_lead_ms: 0 }
 }
 
+/// The timer that tries this handler again.
+pub fn timer_for(start: &Start) -> Name {
+    if start.event.name == UPGRADE { UPGRADE_TIMER } else { INIT_TIMER }
+}
+
 impl Owner {
-    fn plan_start(&mut self, id: &Name, name: Name, cx: &Context) {
+    pub(super) fn plan_start(&mut self, id: &Name, name: Name, cx: &Context) {
         self.record(Effect::Timer { id: id.clone(), timer: timer(name.clone(), 0) }, cx);
         self.queues.park(id);
         let queue = self.queue_of(id).expect("the caller found it");
@@ -56,18 +61,8 @@ impl Owner {
         self.plan_start(id, INIT_TIMER, cx);
     }
 
-    /// A rollback leaves an object ahead of its script. It keeps its version, so that no upgrade runs twice.
-    #[inline]
-    pub(super) fn is_behind_script(&self, id: &Name, kind: u32) -> bool {
-        let wanted = self.scripts.kinds[kind as usize].state_version;
-        wanted > 1 && self.store.state_version_of(id) < wanted
-    }
-
-    /// Parks the object. One that is parked already is looked at again when its work goes on.
-    pub(super) fn plan_upgrade(&mut self, id: &Name, cx: &Context) {
-        if !self.queues.is_parked(id) {
-            self.plan_start(id, UPGRADE_TIMER, cx);
-        }
+    pub(super) fn put_off_start(&mut self, id: &Name, name: Name, ms: u64, cx: &Context) {
+        self.set_timer(id, timer(name, self.due_in(ms)), cx);
     }
 
     pub(super) fn set_state_version(&mut self, id: &Name, version: u32, cx: &Context) {
@@ -80,84 +75,114 @@ impl Owner {
         self.timer(id, &INIT_TIMER).or_else(|| self.timer(id, &UPGRADE_TIMER))
     }
 
-    /// An event is being parked. If it waits for a later try of a start, that try is made now.
+    /// If the object waits for a later try of a start, that try is made now.
     pub(super) fn hurry_start(&mut self, id: &Name, cx: &Context) {
         if let Some(later) = self.start_timer(id).filter(|timer| timer.due_ms > self.clock_ms && !self.is_dormant(id)) {
-            self.set_timer(id, timer(later.name.clone(), self.clock_ms), cx);
+            self.put_off_start(id, later.name.clone(), 0, cx);
         }
     }
 
-    /// A start's timer has fired. Returns the handler to run and its arguments, unless the script needs none.
+    /// The kind has new code, which may mend its objects' starts.
+    pub(super) fn hurry_starts_of(&mut self, kind: u32, cx: &Context) {
+        let is_of_kind = |id: &&Name| self.store.objects.get(*id).is_some_and(|object| object.kind == kind);
+        for id in self.queues.parked.keys().filter(is_of_kind).cloned().collect::<Vec<_>>() {
+            self.hurry_start(&id, cx);
+        }
+    }
+
+    /// A start's timer has fired. Returns the handler to run and its arguments, if one is to begin.
     pub(super) fn begin_start(
         &mut self,
         id: &Name,
         timer: &Name,
         script: &Script,
-        cx: &Context,
+        cx: &mut Context,
     ) -> Option<(Name, Packed)> {
-        let (from, to) = (self.store.state_version_of(id), script.state_version());
-        if *timer == INIT_TIMER {
-            // The state will have the shape that this `_init` gives it.
-            self.set_state_version(id, to, cx);
-            if script.has_handler(&INIT) {
-                return Some((INIT, Packed::NIL));
+        if let Some(handler) = self.unfinished_start(id) {
+            let has_same_version = self.handlers.by_id[&handler].script.state_version() == script.state_version();
+            if *timer == UPGRADE_TIMER || script.has_handler(&INIT) || !has_same_version {
+                self.retry_start(handler, cx);
+                return None;
             }
-        } else if from < to && script.has_handler(&UPGRADE) {
-            return Some((
-                UPGRADE,
-                Packed::map([("from", Packed::number(from.into())), ("to", Packed::number(to.into()))]),
-            ));
-        } else {
-            self.set_state_version(id, from.max(to), cx);
+            self.abandon_start(id, cx);
         }
-        self.start_succeeded(id, cx);
+        if *timer == UPGRADE_TIMER {
+            return self.begin_upgrade(id, script, cx).map(|args| (UPGRADE, args));
+        }
+        if script.has_handler(&INIT) {
+            return Some((INIT, Packed::NIL));
+        }
+        self.set_state_version(id, script.state_version(), cx);
+        self.open_object(id, cx);
         None
     }
 
     /// This is in the same log entry as the handler's last turn.
-    pub(super) fn end_start(&mut self, event: &Invocation, error: Option<&Error>, cx: &mut Context) {
-        let id = &event.object;
+    pub(super) fn end_start(&mut self, start: &Start, error: Option<&Error>, cx: &mut Context) {
+        let id = &start.event.object;
         if let Some(error) = error {
-            return self.start_failed(id, if event.name == UPGRADE { UPGRADE_TIMER } else { INIT_TIMER }, error, cx);
+            return self.start_failed(id, timer_for(start), error, cx);
         }
-        if let Value::Number(to) = Value::read(event.args.field(b"to")) {
-            self.set_state_version(id, to as u32, cx);
-        }
-        self.start_succeeded(id, cx);
+        let script = self.store.scripts.get(&start.script).expect("a handler's code is kept");
+        self.set_state_version(id, script.state_version(), cx);
+        self.open_object(id, cx);
     }
 
     fn creator_of(&self, id: &Name) -> Name {
         self.store.kind_of(self.store.objects.get(id).expect("it was starting")).creator.clone()
     }
 
-    fn start_succeeded(&mut self, id: &Name, cx: &Context) {
+    /// The object has no start to wait for any more.
+    pub(super) fn open_object(&mut self, id: &Name, cx: &Context) {
+        self.cancel_timer(id, &INIT_TIMER, cx);
+        self.cancel_timer(id, &UPGRADE_TIMER, cx);
         self.timers.retries.forget(id);
+        self.upgrades.stop_waiting(id);
+        self.wake_shelved(id);
         self.unpark(id, &self.creator_of(id), cx.link.now);
     }
 
     pub(super) fn start_failed(&mut self, id: &Name, name: Name, error: &Error, cx: &mut Context) {
-        let (creator, retry_ms) = (self.creator_of(id), self.timers.retries.next_ms(id));
         let handler = if name == INIT_TIMER { INIT } else { UPGRADE };
-        self.set_timer(id, timer(name, self.due_in(retry_ms)), cx);
+        let creator = self.creator_of(id);
+        self.close_object(id, name, error.code, cx, |asker| {
+            // The message may repeat private fields.
+            let is_foreign = asker.is_some_and(|asker| *asker != creator);
+            let why = if is_foreign { "its creator's log says why" } else { &error.message };
+            format!("the {handler} of {id} failed: {why}")
+        });
+    }
+
+    /// Answers the events that wait for a start, each with a message for its creator, and plans another try.
+    pub(super) fn close_object(
+        &mut self,
+        id: &Name,
+        timer: Name,
+        code: Code,
+        cx: &mut Context,
+        message: impl Fn(Option<&Name>) -> String,
+    ) {
+        self.refuse_shelved(id, |asker| code.because(message(asker)), cx);
+        let retry_ms = self.timers.retries.next_ms(id);
+        self.put_off_start(id, timer, retry_ms, cx);
         // No one would send a send again, and a fault must not lose it.
-        let may_pass =
-            matches!(error.code, Code::Timeout | Code::Stale | Code::Overloaded | Code::Refused | Code::Partial);
+        let may_pass = matches!(
+            code,
+            Code::Timeout | Code::Stale | Code::Overloaded | Code::Refused | Code::Partial | Code::Conflict
+        );
         let mut sends = Vec::new();
         for work in std::mem::take(self.queues.park(id)) {
             match work {
                 Work::Request(Job { caller: Caller::Script { is_send: true, .. }, .. }) if may_pass => sends.push(work),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
-                    // The message may repeat private fields.
-                    let is_foreign = job.caller.creator().is_some_and(|asker| *asker != creator);
-                    let why = if is_foreign { "its creator's log says why" } else { &error.message };
-                    let error = error.code.because(format!("the {handler} of {id} failed: {why}"));
+                    let error = code.because(message(job.caller.creator()));
                     self.refuse(job, error, self.store.revision, cx);
                 }
                 other => self.queues.park(id).push(other),
             }
         }
         // Requests that waited only behind those events go on. Timers and watches park themselves again.
-        self.unpark(id, &creator, cx.link.now);
+        self.unpark(id, &self.creator_of(id), cx.link.now);
         *self.queues.park(id) = sends;
     }
 }

@@ -35,6 +35,7 @@ mod keys;
 mod listing;
 mod order;
 mod outbox;
+mod plans;
 mod pressure;
 mod queue;
 mod quotas;
@@ -48,10 +49,12 @@ mod restore_letters;
 mod rounds;
 mod scripts;
 mod sessions;
+mod stalls;
 mod store;
 mod timers;
 mod trades;
 mod turn;
+mod upgrades;
 mod uses;
 mod waits;
 mod watches;
@@ -103,6 +106,7 @@ pub struct Owner {
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
     timers: timers::Timers,
+    upgrades: upgrades::Upgrades,
     watches: watches::Watches,
     outbox: outbox::Outbox,
     trades: trades::Trades,
@@ -138,6 +142,7 @@ impl Owner {
             scripts: Default::default(),
             handlers: Default::default(),
             timers: Default::default(),
+            upgrades: Default::default(),
             watches: Default::default(),
             outbox: Default::default(),
             trades: Default::default(),

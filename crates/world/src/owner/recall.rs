@@ -10,7 +10,7 @@ use super::waits::NO_TICKET;
 use crate::context::Context;
 use crate::ledger::{Awaited, Mode, Part, Uses, Wait};
 use lanternfall_model::{Code, Error, Name, limits};
-use lanternfall_script::Query;
+use lanternfall_script::{Query, Ticket};
 
 const REHEARSALS: u8 = 2;
 
@@ -29,6 +29,8 @@ pub struct Asked {
 pub struct Opening {
     /// A view would grow old, and a vote may be dropped. So a read or an uncommitted trade is kept, and not its answer.
     pub wait: Wait,
+    /// The handler's waits with later tickets are this turn's.
+    pub last_ticket: Ticket,
     pub offer_used: bool,
     /// A verdict or a receipt came with it, which is in the log before any turn that has taken it.
     pub is_unlogged: bool,
@@ -37,8 +39,9 @@ pub struct Opening {
 }
 
 impl Opening {
-    pub fn new(wait: Wait, offer_used: bool, is_unlogged: bool) -> Box<Opening> {
-        Box::new(Opening { wait, offer_used, is_unlogged, is_old: false })
+    pub fn new(wait: Wait, others: &[Wait], offer_used: bool, is_unlogged: bool) -> Box<Opening> {
+        let last_ticket = others.iter().fold(wait.ticket, |last, other| last.max(other.ticket));
+        Box::new(Opening { wait, last_ticket, offer_used, is_unlogged, is_old: false })
     }
 }
 

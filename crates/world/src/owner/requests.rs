@@ -9,7 +9,8 @@ use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Origin, Start};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
 use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
-use lanternfall_script::Invocation;
+use lanternfall_script::{Invocation, Script};
+use std::sync::Arc;
 
 /// About what it costs to scan a shard's ids or its transfers, in the engine's units.
 const SCAN_COST: u64 = 2_000_000;
@@ -127,14 +128,16 @@ impl Owner {
             // For the search in `is_behind_parked`.
             self.queues.charge(8 * self.queues.parked[&job.object].len());
         }
-        let mut object = self.store.objects.get(&job.object);
-        if let (Some(found), Op::Event { .. }) = (object, &job.op)
-            && self.is_behind_script(&job.object, found.kind)
+        let (mut object, mut earlier) = (self.store.objects.get(&job.object), None);
+        if let (Some(&Object { kind, .. }), Op::Event { .. }) = (object, &job.op)
+            && self.has_other_version(&job.object, kind)
         {
-            self.plan_upgrade(&job.object, cx);
+            let depth = if let Caller::Script { sender, .. } = &job.caller { sender.depth } else { 0 };
+            earlier = self.earlier_code(&job.object, kind, depth, cx);
             object = self.store.objects.get(&job.object);
         }
         if self.queues.is_parked(&job.object)
+            && earlier.is_none()
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))
         {
             if matches!(job.op, Op::Event { .. }) {
@@ -148,9 +151,16 @@ impl Owner {
             (Op::Create(_), Some(_)) => Err(Code::Exists.because(format!("{} already exists", job.object))),
             (Op::Backup(_) | Op::Scripts(_), _) => Ok(()),
             (Op::Delete, _) if job.object.starts_with(SCRIPT_PREFIX) => self.script_state(&job.object).map(drop),
-            (Op::Create(_) | Op::Admin(_) | Op::Deploy { .. } | Op::Rollback | Op::Source | Op::List { .. }, _) => {
-                Ok(())
-            }
+            (
+                Op::Create(_)
+                | Op::Admin(_)
+                | Op::Deploy { .. }
+                | Op::RestoreScript { .. }
+                | Op::Rollback
+                | Op::Source
+                | Op::List { .. },
+                _,
+            ) => Ok(()),
             (op, Some(object)) => {
                 access::check_object(&job.caller, &job.object, op, &self.store.kind_of(object).creator)
             }
@@ -160,7 +170,7 @@ impl Owner {
             (Err(error), _) => self.refuse(job, error, needs, cx),
             (Ok(()), Op::Event { .. }) => {
                 let (life, kind) = object.map(|object| (object.life, object.kind)).expect("checked above");
-                return (self.begin_event(job, life, kind, cx), 0);
+                return (self.begin_event(job, (life, kind), earlier, cx), 0);
             }
             (Ok(()), Op::List { .. } | Op::Transfers { .. }) => {
                 let outcome = self.scan(&job);
@@ -191,7 +201,9 @@ impl Owner {
     fn is_behind_parked(&self, job: &Job) -> bool {
         let is_same_session =
             |work: &Work| matches!(work, Work::Request(it) if it.origin.session == job.origin.session);
-        job.is_ordered && self.queues.parked[&job.object].iter().any(is_same_session)
+        job.is_ordered
+            && !self.is_upgrade_held_up(&job.object)
+            && self.queues.parked[&job.object].iter().any(is_same_session)
     }
 
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
@@ -201,9 +213,9 @@ impl Owner {
             Op::Write(write) => self.write(id, write, None, cx),
             Op::Supply(supply) => self.supply(id, supply, cx),
             Op::Delete if id.starts_with(SCRIPT_PREFIX) => return self.delete_script(job, cx),
-            Op::SetScript(script) => {
-                let script = script.clone();
-                return self.change_script(job, script, cx);
+            Op::SetScript { script, init } => {
+                let (script, init) = (script.clone(), *init);
+                return self.change_script(job, script, init, cx);
             }
             Op::Scripts(query) => {
                 let slots = (self.store.first_slot, self.store.last_slot);
@@ -238,7 +250,7 @@ impl Owner {
                 }
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
-            Op::Deploy { .. } => return self.begin_compile(job, cx),
+            Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => return self.perform_backup(job, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
@@ -256,13 +268,19 @@ impl Owner {
     }
 
     #[inline]
-    fn begin_event(&mut self, job: Job, life: u32, kind: u32, cx: &mut Context) -> Option<Handler> {
+    fn begin_event(
+        &mut self,
+        job: Job,
+        (life, kind): (u32, u32),
+        earlier: Option<Arc<Script>>,
+        cx: &mut Context,
+    ) -> Option<Handler> {
         if !self.is_turn_of(kind) {
             let error = Code::Conflict.because(format!("{} was replaced while this event waited", job.object));
             self.refuse(job, error, self.store.revision, cx);
             return None;
         }
-        let Some(script) = self.scripts.kinds[kind as usize].script.clone() else {
+        let Some(script) = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone()) else {
             self.need_script(&job.object.clone(), kind, Work::Request(job), cx);
             return None;
         };
@@ -350,6 +368,7 @@ impl Owner {
 
     pub(super) fn delete(&mut self, id: &Name, cx: &mut Context) {
         let creator = self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator.clone();
+        self.wake_held_back(id, cx);
         self.drop_timers(id);
         self.drop_watches(id, cx);
         cx.discarded.extend(self.store.share_large_stores(id));

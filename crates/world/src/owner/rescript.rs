@@ -1,41 +1,88 @@
-//! Gives a live object another script. Its state, items and suspended handlers stay. What the old script planned goes.
+//! Gives a live object another script. Its state, items and suspended handlers stay.
+//!
+//! The new script takes the state as a deploy would, with the timers and watches that it has handlers for. Its `_init`
+//! could wipe that state, so it runs only if asked, or if there is none. It then makes its own plans.
 
 use super::Owner;
 use super::queue::{Job, Work};
 use super::scripts::no_such_script;
+use super::upgrades::{check_upgradable, too_old};
 use crate::context::Context;
 use crate::ledger::Effect;
 use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Code, Error, Name, Packed, format_name};
+use lanternfall_model::{Code, Error, Name, Packed, format_name, handler_of};
+use lanternfall_script::Script;
 
 impl Owner {
-    pub(super) fn change_script(&mut self, job: Job, script: Name, cx: &mut Context) {
+    pub(super) fn change_script(&mut self, job: Job, name: Name, init: bool, cx: &mut Context) {
         let (id, before) = (job.object.clone(), self.store.revision);
-        let creator = self.store.kind_of(self.store.objects.get(&id).expect("the request found it")).creator.clone();
-        if let Err(error) = self.check_script_change(&id, &creator, &script) {
+        let object = self.store.objects.get(&id).expect("the request found it");
+        let init = init || (!object.state.has_fields() && self.store.stores.get(&id).is_none());
+        let (creator, had_script) =
+            (self.store.kind_of(object).creator.clone(), self.store.kind_of(object).script.is_some());
+        if let Err(error) = self.check_script_change(&id, &creator, &name, init) {
             return self.refuse(job, error, before, cx);
         }
-        let Some(kind) = self.bound_kind(&creator, &Some(script.clone()), cx) else {
+        let Some(kind) = self.bound_kind(&creator, &Some(name.clone()), cx) else {
             // Under a name of its own, so that the object goes on serving meanwhile.
-            return self.wait_for_script(&format_name!("{id}/script"), &creator, &script, Work::Request(job), cx);
+            return self.wait_for_script(&format_name!("{id}/script"), &creator, &name, Work::Request(job), cx);
         };
         if self.scripts.is_deleted(kind) {
-            return self.refuse(job, no_such_script(&script), before, cx);
+            return self.refuse(job, no_such_script(&name), before, cx);
         }
+        let script = self.scripts.kinds[kind as usize].script.clone().expect("it is bound");
+        if had_script && let Err(error) = self.check_versions(&id, &script, init) {
+            return self.refuse(job, error, before, cx);
+        }
+        self.abandon_start(&id, cx);
         let plans = self.store.plans.get(&id).cloned().unwrap_or_default();
-        plans.timers.iter().for_each(|timer| self.cancel_timer(&id, &timer.name, cx));
-        plans.watches.iter().for_each(|watch| self.unwatch(&id, &watch.target, cx));
+        let goes = |handler: &Name| init || !script.has_handler(handler_of(handler));
+        plans.timers.iter().filter(|timer| goes(&timer.name)).for_each(|timer| self.cancel_timer(&id, &timer.name, cx));
+        plans
+            .watches
+            .iter()
+            .filter(|watch| goes(&watch.handler))
+            .for_each(|watch| self.unwatch(&id, &watch.target, cx));
         self.timers.retries.forget(&id);
+        self.upgrades.forget(&id);
         self.record(Effect::Rescript { id: id.clone(), kind }, cx);
         let version = self.store.revision;
-        self.plan_init(&id, cx);
+        if !had_script {
+            self.set_state_version(&id, script.state_version(), cx);
+        }
+        if init {
+            self.plan_init(&id, cx)
+        } else {
+            self.open_object(&id, cx)
+        }
         self.answer_logged(job.origin, Ok(Reply::Version(version)), cx);
     }
 
-    fn check_script_change(&self, id: &Name, creator: &Name, script: &Name) -> Result<(), Error> {
+    fn check_script_change(&self, id: &Name, creator: &Name, script: &Name, init: bool) -> Result<(), Error> {
         if self.queues.is_parked(id) && self.start_timer(id).is_none() {
             return Err(Code::Conflict.because(format!("{id} is still starting; try again when its _init has ended")));
         }
+        if !init && self.unfinished_start(id).is_some() {
+            let message =
+                format!("the _init or _upgrade of {id} is half done; mend its script, or start over with init");
+            return Err(Code::Conflict.because(message));
+        }
         self.check_creation(creator, &Some(script.clone()), &Packed::NIL, (0, 0))
+    }
+
+    fn check_versions(&self, id: &Name, script: &Script, init: bool) -> Result<(), Error> {
+        let version = self.store.state_version_of(id);
+        if !init {
+            return if version > script.state_version() {
+                Err(too_old(id, version, script))
+            } else {
+                check_upgradable(version, script)
+            };
+        }
+        if version != script.state_version() && self.handlers_of(id).any(|handler| !handler.start.is_init) {
+            let message = format!("{id} has unfinished handlers of another state_version; try again when they end");
+            return Err(Code::Conflict.because(message));
+        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@
 //! deploy does, and leaves no shard running what it had.
 
 use super::queue::{Caller, Job, Work};
+use super::upgrades::check_upgradable;
 use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Binding, Delta, Effect, Kind, is_start_timer};
@@ -199,6 +200,7 @@ impl Owner {
         self.record(Effect::Kind { position, kind: Box::new(kind) }, cx);
         let in_use = &mut self.scripts.kinds[position as usize];
         (in_use.state_version, in_use.script) = (script.state_version(), Some(script));
+        self.hurry_starts_of(position, cx);
     }
 
     /// Logs the code, unless the shard has it. It stays while a kind or a handler uses it.
@@ -362,7 +364,9 @@ impl Owner {
             return drop(self.scripts.deploys.remove(&creator));
         };
         let (name, source) = match &mut job.op {
-            Op::Deploy { source } => (access::script_name(&job.object, &creator).expect("checked").into(), source),
+            Op::Deploy { source } | Op::RestoreScript { source } => {
+                (access::script_name(&job.object, &creator).expect("checked").into(), source)
+            }
             Op::Backup(request) => match &mut **request {
                 Backup::RestoreHandler { code, .. } => (code.name.clone(), &mut code.text),
                 _ => unreachable!("no other request brings code"),
@@ -383,10 +387,18 @@ impl Owner {
         let job = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::pop_front).expect("it was compiling");
         let outcome = script.and_then(|script| match &job.op {
             Op::Backup(request) => self.restore_suspended(&job.object, request, Arc::new(script), cx),
-            _ => self.deploy(&job.object, &creator, &script, cx),
+            Op::RestoreScript { .. } => self.deploy(&job.object, &creator, &script, cx),
+            _ => self
+                .check_successor(&job.object, &script)
+                .and_then(|()| self.deploy(&job.object, &creator, &script, cx)),
         });
         self.answer_logged(job.origin, outcome, cx);
         self.compile_next(creator, cx);
+    }
+
+    fn check_successor(&self, id: &Name, script: &Script) -> Result<(), Error> {
+        let old = self.script_state(id).ok().and_then(|state| stored(&state, CURRENT));
+        old.map_or(Ok(()), |old| check_upgradable(old.state_version(), script))
     }
 
     fn deploy(&mut self, id: &Name, creator: &Name, script: &Script, cx: &mut Context) -> Outcome {

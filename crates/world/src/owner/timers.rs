@@ -123,6 +123,7 @@ impl Owner {
 
     pub(super) fn drop_timers(&mut self, id: &Name) {
         self.timers.retries.forget(id);
+        self.upgrades.forget(id);
         self.handlers.firings.forget(id);
         for timer in self.store.plans.get(id).iter().flat_map(|plans| plans.timers.iter()) {
             self.timers.alarms.remove(&(timer.alarm_ms(), id.clone(), timer.name.clone()));
@@ -158,12 +159,12 @@ impl Owner {
             return None;
         }
         let is_init = is_start_timer(&name);
-        if !is_init && (self.queues.is_parked(&id) || self.is_behind_script(&id, kind)) {
-            self.plan_upgrade(&id, cx);
+        let earlier = if is_init { None } else { self.earlier_code(&id, kind, 0, cx) };
+        if !is_init && self.queues.is_parked(&id) {
             self.queues.park(&id).push(Work::Timer { object: id.clone(), name, due_ms });
             return None;
         }
-        let Some(script) = self.scripts.kinds[kind as usize].script.clone() else {
+        let Some(script) = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone()) else {
             self.need_script(&id.clone(), kind, Work::Timer { object: id, name, due_ms }, cx);
             return None;
         };
@@ -212,7 +213,10 @@ impl Owner {
                 self.timers.alarms.insert((alarm_ms, id, name));
             }
         } else if start.is_init && self.life_of(&start.event.object) == Some(start.life) {
-            self.end_start(&start.event, error, cx);
+            self.end_start(start, error, cx);
+        }
+        if !start.is_init {
+            self.let_upgrade_go(start, cx);
         }
     }
 }

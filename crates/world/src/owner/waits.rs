@@ -192,14 +192,18 @@ impl Owner {
     /// Ends a handler's waits and frees its locks. Letters that it has sent still go.
     pub(super) fn release_all(&mut self, handler: &mut Handler, cx: &mut Context) {
         for wait in std::mem::take(&mut handler.progress.waits) {
-            self.handlers.deadlines.remove(&(wait.due_ms, handler.id, wait.ticket));
-            match (wait.on, wait.letter) {
-                (Awaited::Trade { number, .. }, _) => self.abort_trade(number, cx),
-                (Awaited::Turn(_), Some(letter)) => self.remove_letter(letter, cx),
-                _ => {}
-            }
+            self.drop_wait(handler.id, wait, cx);
         }
         self.release_locks(handler, 0);
+    }
+
+    pub(super) fn drop_wait(&mut self, handler: u64, wait: Wait, cx: &mut Context) {
+        self.handlers.deadlines.remove(&(wait.due_ms, handler, wait.ticket));
+        match (wait.on, wait.letter) {
+            (Awaited::Trade { number, .. }, _) => self.abort_trade(number, cx),
+            (Awaited::Turn(_), Some(letter)) => self.remove_letter(letter, cx),
+            _ => {}
+        }
     }
 
     /// Frees all of a handler's locks but the first `kept`.

@@ -321,22 +321,24 @@ impl Owner {
             return None;
         }
         let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
-        if self.queues.is_parked(&id) || self.is_behind_script(&id, kind) {
-            self.plan_upgrade(&id, cx);
+        let (not_before_ms, max_age_ms) = (watcher.not_before_ms, groups[at].max_age_ms);
+        let earlier = self.earlier_code(&id, kind, 0, cx);
+        if self.queues.is_parked(&id) {
             self.queues.park(&id).push(Work::Watch { object: id.clone(), target });
             return None;
         }
         if self.watches.running.await_end(&id, life, &target) {
             return None;
         }
-        if self.clock_ms < watcher.not_before_ms {
-            self.watches.paced.insert((watcher.not_before_ms, id, target));
+        if self.clock_ms < not_before_ms {
+            self.watches.paced.insert((not_before_ms, id, target));
             return None;
         }
-        let seen = self.look_for_watch(&id, &target, groups[at].max_age_ms, kind, cx);
+        let seen = self.look_for_watch(&id, &target, max_age_ms, kind, cx);
         let group = &mut self.watches.by_target.get_mut(&target).expect("found above")[at];
         let watcher = group.watchers.get_mut(&id).expect("found above");
-        let script = self.scripts.kinds[kind as usize].script.clone().expect("only a script can have set a watch");
+        let script = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone());
+        let script = script.expect("only a script can have set a watch");
         watcher.is_queued = false;
         let event = match seen {
             Ok(Some(seen)) if seen.version <= watcher.version && watcher.lost.is_none() => return None,

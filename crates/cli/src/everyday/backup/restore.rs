@@ -30,7 +30,8 @@ pub struct Args {
 }
 
 fn deploy(script: &Script, source: &str) -> Call {
-    let mut call = Call::new(script_object_id(&script.creator, &script.name), Op::Deploy { source: source.into() });
+    let mut call =
+        Call::new(script_object_id(&script.creator, &script.name), Op::RestoreScript { source: source.into() });
     let creator = (script.creator != OPERATOR).then(|| Principal { role: Role::Creator, name: script.creator.clone() });
     call.extra.get_or_insert_default().acting_for = creator;
     call

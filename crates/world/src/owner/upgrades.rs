@@ -1,0 +1,221 @@
+//! Keeps code away from state of another `state_version`.
+//!
+//! The first event, timer or watch that finds its object's version unlike its script's plans an upgrade, so a deploy
+//! costs nothing for objects that lie idle. If the script is the older, the object stays closed until that changes.
+//!
+//! `_upgrade` waits for handlers that have had an effect, and the object's events wait with it. Other handlers are
+//! *shelved* when it begins, and start again on the new code. A handler may *linger* for longer than any event can
+//! wait. The object then goes on with that handler's code until it has ended, which is better than not at all.
+
+use super::Owner;
+use super::handlers::{Handler, Lived};
+use super::init::UPGRADE;
+use super::waits::START_AGAIN;
+use crate::context::Context;
+use crate::ledger::{Awaited, Object, Start, UPGRADE_TIMER, Wait};
+use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
+use lanternfall_script::{Engine, Script};
+use std::sync::Arc;
+
+const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
+/// Of looking at one handler, in the engine's units.
+const LOOK_COST: usize = 50;
+
+#[derive(Default)]
+pub struct Upgrades {
+    /// When each object's upgrade will have waited long enough.
+    waiting: Map<Name, u64>,
+    /// The handler that has put off each object's upgrade.
+    lingering: Map<Name, u64>,
+}
+
+impl Upgrades {
+    pub fn stop_waiting(&mut self, id: &Name) {
+        if !self.waiting.is_empty() {
+            self.waiting.remove(id);
+        }
+    }
+
+    pub fn forget(&mut self, id: &Name) {
+        self.stop_waiting(id);
+        self.lingering.remove(id);
+    }
+}
+
+/// Checks that objects of version `from` can be brought to the script's.
+pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
+    let (to, name) = (script.state_version(), &script.name);
+    if from < to && !script.has_handler(&UPGRADE) {
+        let message = format!("{name} raises state_version from {from} to {to}, so it needs an `_upgrade` handler");
+        return Err(Code::Invalid.because(message));
+    }
+    Ok(())
+}
+
+pub fn too_old(id: &Name, version: u32, script: &Script) -> Error {
+    let (name, own) = (&script.name, script.state_version());
+    Code::Conflict.because(format!(
+        "the state of {id} is newer than script {name}: it has state_version {version}, and the script has {own}"
+    ))
+}
+
+impl Handler {
+    fn is_shelved(&self) -> bool {
+        self.progress.waits.is_empty() && self.draft.is_none() && !self.start.is_init
+    }
+}
+
+impl Owner {
+    /// Work has come for an object. Returns the earlier code that must do it, if any, or else parks the object unless
+    /// its script fits its state. `depth` is a script's call's.
+    #[inline]
+    pub(super) fn earlier_code(&mut self, id: &Name, kind: u32, depth: u8, cx: &Context) -> Option<Arc<Script>> {
+        if self.has_other_version(id, kind) { self.meet_other_version(id, kind, depth, cx) } else { None }
+    }
+
+    #[inline]
+    pub(super) fn has_other_version(&self, id: &Name, kind: u32) -> bool {
+        self.store.state_version_of(id) != self.scripts.kinds[kind as usize].state_version
+    }
+
+    #[cold]
+    fn meet_other_version(&mut self, id: &Name, kind: u32, depth: u8, cx: &Context) -> Option<Arc<Script>> {
+        let script = self.scripts.kinds[kind as usize].script.as_ref().filter(|_| !self.scripts.is_deleted(kind))?;
+        // Without an `_upgrade` the version stays, so that a later script's still runs.
+        if check_upgradable(self.store.state_version_of(id), script).is_err() {
+            return None;
+        }
+        if let Some(handler) = self.upgrades.lingering.get(id).and_then(|handler| self.handlers.by_id.get(handler)) {
+            return Some(handler.script.clone());
+        }
+        if !self.queues.is_parked(id) {
+            self.plan_start(id, UPGRADE_TIMER, cx);
+        }
+        if depth == 0 {
+            return None;
+        }
+        // It may be a call back, which its caller waits for. Each such call is deeper, so they come to an end.
+        self.queues.charge(LOOK_COST * self.handlers_of(id).count());
+        let is_calling =
+            |it: &&Handler| it.start.depth < depth && it.progress.waits.iter().any(|it| it.letter.is_some());
+        self.holding_up_upgrade(id).find(is_calling).map(|handler| handler.script.clone())
+    }
+
+    /// Whether the object's events wait for a handler that is waiting itself. Plain requests do not.
+    pub(super) fn is_upgrade_held_up(&self, id: &Name) -> bool {
+        let is_other = |object: &Object| self.has_other_version(id, object.kind);
+        self.store.objects.get(id).is_some_and(is_other) && self.handlers_of(id).next().is_some()
+    }
+
+    /// The handlers that must finish on the state as it is.
+    fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
+        let version = self.store.state_version_of(id);
+        let must_finish = |handler: &&Handler| handler.progress.had_effect && !handler.start.is_init;
+        self.handlers_of(id).filter(must_finish).filter(move |handler| handler.script.state_version() == version)
+    }
+
+    /// The upgrade's timer has fired. Returns the arguments for `_upgrade`, if it is to run now.
+    pub(super) fn begin_upgrade(&mut self, id: &Name, script: &Script, cx: &mut Context) -> Option<Packed> {
+        let (from, to) = (self.store.state_version_of(id), script.state_version());
+        let kind = self.store.objects.get(id).expect("its timer has fired").kind;
+        if from > to && !self.scripts.is_deleted(kind) {
+            let error = too_old(id, from, script);
+            self.log_line(kind, id, true, error.to_string(), cx);
+            self.close_object(id, UPGRADE_TIMER, error.code, cx, |_| error.message.to_string());
+            return None;
+        }
+        if from >= to || !script.has_handler(&UPGRADE) {
+            self.open_object(id, cx);
+            return None;
+        }
+        self.queues.charge(LOOK_COST * self.handlers_of(id).count());
+        if self.holding_up_upgrade(id).next().is_some() {
+            self.wait_for_handlers(id, kind, cx);
+            return None;
+        }
+        self.upgrades.forget(id);
+        let drafts = self.handlers_of(id).filter(|handler| !handler.progress.had_effect && !handler.is_shelved());
+        for draft in drafts.map(|handler| handler.id).collect::<Vec<_>>() {
+            self.work_on(draft, |owner, handler| owner.shelve(handler, cx));
+        }
+        Some(Packed::map([("from", Packed::number(from.into())), ("to", Packed::number(to.into()))]))
+    }
+
+    fn wait_for_handlers(&mut self, id: &Name, kind: u32, cx: &mut Context) {
+        let until_ms = *self.upgrades.waiting.entry(id.clone()).or_insert(self.clock_ms + PATIENCE_MS);
+        let outlasts = |wait: &Wait| matches!(wait.on, Awaited::Sleep) && wait.due_ms > until_ms;
+        let lingers = |handler: &&Handler| self.clock_ms >= until_ms || handler.progress.waits.iter().any(outlasts);
+        let Some(Handler { id: handler, start, .. }) = self.holding_up_upgrade(id).find(lingers) else {
+            return self.put_off_start(id, UPGRADE_TIMER, until_ms - self.clock_ms, cx);
+        };
+        let name = lanternfall_model::handler_of(&start.event.name);
+        let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
+        self.log_line(kind, id, true, text, cx);
+        self.upgrades.lingering.insert(id.clone(), *handler);
+        self.open_object(id, cx);
+    }
+
+    /// A handler that is no start has ended, and an upgrade may have been waiting for it.
+    #[inline]
+    pub(super) fn let_upgrade_go(&mut self, Start { event, .. }: &Start, cx: &Context) {
+        let id = &event.object;
+        if self.queues.is_parked(id) {
+            if self.holding_up_upgrade(id).next().is_none() && self.timer(id, &UPGRADE_TIMER).is_some() {
+                self.hurry_start(id, cx);
+            }
+        } else if !self.upgrades.lingering.is_empty()
+            && self.upgrades.lingering.get(id).is_some_and(|handler| !self.handlers.by_id.contains_key(handler))
+        {
+            self.upgrades.lingering.remove(id);
+        }
+    }
+
+    /// Undoes all of a handler that has had no effect.
+    fn shelve(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
+        handler.drop_frame(cx);
+        self.wind_back(handler, cx);
+        self.log_start(handler, cx);
+        self.handlers.firings.begin(handler);
+        (true, 0)
+    }
+
+    pub(super) fn wake_shelved(&mut self, id: &Name) {
+        for handler in self.handlers_of(id).filter(|it| it.is_shelved()).map(|it| it.id).collect::<Vec<_>>() {
+            self.wake(handler, START_AGAIN);
+        }
+    }
+
+    /// Answers the shelved handlers that someone waits for.
+    pub(super) fn refuse_shelved(&mut self, id: &Name, error: impl Fn(Option<&Name>) -> Error, cx: &mut Context) {
+        let awaited = self.handlers_of(id).filter(|handler| handler.is_shelved() && handler.start.origin.is_some());
+        for handler in awaited.map(|handler| handler.id).collect::<Vec<_>>() {
+            self.work_on(handler, |owner, handler| {
+                let error = error(handler.start.event.from.as_ref().map(|from| &from.1));
+                owner.end(handler, Err(error), cx);
+                (false, 0)
+            });
+        }
+    }
+
+    /// Starts a handler that is shelved, or that an earlier owner had only begun, on code that fits its object.
+    pub(super) fn unshelve(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let Some(kind) = self.object_of(handler).map(|object| object.kind).filter(|_| !handler.start.is_init) else {
+            return self.restart(handler, engine, cx);
+        };
+        let (id, version) = (&handler.start.event.object, self.store.state_version_of(&handler.start.event.object));
+        if self.queues.is_parked(id) {
+            return (true, 0);
+        }
+        if handler.script.state_version() < version
+            && let Some(script) = self.scripts.kinds[kind as usize].script.clone()
+        {
+            if script.state_version() < version {
+                let error = too_old(id, version, &script);
+                self.fail(handler, error, None, cx);
+                return (false, 0);
+            }
+            (handler.start.kind, handler.start.script, handler.script) = (kind, script.hash, script);
+        }
+        self.restart(handler, engine, cx)
+    }
+}
