@@ -57,9 +57,18 @@ const SMALL: &str = "--rate 300 --seconds 1 --warm-up 0.2";
 #[test]
 fn every_workload_is_answered_rightly_on_one_cluster_and_again() {
     let cluster = Cluster::start(5);
-    for name in
-        ["world", "market", "hot-stall", "limited-stall", "cold", "key-check", "plain-loop", "many-scripts", "concert"]
-    {
+    for name in [
+        "world",
+        "market",
+        "hot-stall",
+        "limited-stall",
+        "edition",
+        "cold",
+        "key-check",
+        "plain-loop",
+        "many-scripts",
+        "concert",
+    ] {
         let objects = if matches!(name, "concert" | "many-scripts") { 100 } else { 2_000 };
         let report = run(&cluster, &shipped(name), &format!("{SMALL} --objects {objects}"));
         assert_right(&report);
