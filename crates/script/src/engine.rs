@@ -76,7 +76,7 @@ impl Handler {
 
     /// Whether it must be rebuilt by `Engine::replay_traced` before it goes on with this state.
     pub fn needs_trace(&self, state: &Packed) -> bool {
-        self.0.run.needs_trace(state)
+        self.0.run.needs_trace(state, |_, _| Packed::NIL)
     }
 
     /// Whether a paused turn has read something that is different in this state and version of its object.
@@ -266,13 +266,14 @@ impl Engine {
                 TurnEnd::Finished { result, patch, is_foregone }
             }
             Err(error) => {
-                let place = line.map(|line| format!("{}:{line}", handler.0.run.script));
-                self.retire(handler, false);
-                if stopped == Some(Stop::Restart) {
+                let end = if stopped == Some(Stop::Restart) {
                     TurnEnd::Restart
                 } else {
+                    let place = line.map(|line| format!("{}:{line}", handler.0.run.script));
                     TurnEnd::Failed { error, place, is_from_world }
-                }
+                };
+                self.retire(handler, false);
+                end
             }
         };
         Turn { end, cost, looks }

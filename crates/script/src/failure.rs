@@ -50,7 +50,7 @@ fn explain_readonly(text: &[u8], run: &Run) -> Option<Error> {
     Some(if run.state.has_frozen_tables {
         Code::Conflict.because(format!(
             "{place}this table is frozen: one kept from before a wait cannot be changed, so get it from self.state \
-             again after the wait. Read first, then change: `local n = world.count(...)` on one line, and \
+             again after the wait, or from its store. Read first, then change: `local n = world.count(...)` on one line, and \
              `self.state.scores[id] = n` on the next (module variables are frozen too)"
         ))
     } else {

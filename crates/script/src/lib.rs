@@ -32,6 +32,7 @@ mod prefetch;
 mod proxies;
 mod records;
 mod run;
+mod second_look;
 mod spelling;
 mod state;
 mod store;

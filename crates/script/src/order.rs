@@ -5,7 +5,7 @@
 
 use crate::context::Context;
 use crate::luau::{Flow, Kind, Known, Slot, Stack};
-use crate::value;
+use crate::{keyed, value};
 use lanternfall_model::{Code, Error};
 use smallvec::SmallVec;
 use std::cmp::Ordering;
@@ -142,6 +142,7 @@ pub fn iterate(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         Kind::Function if stack.is(1, Known::Next) && stack.kind(2) == Kind::Table && stack.kind(3) == Kind::Nil => 2,
         _ => return Ok(Flow::Return(3)),
     };
+    keyed::refuse_as_table(stack, table)?;
     match list_length(stack, table) {
         Some(length) => {
             stack.push_number(length as f64);
@@ -167,11 +168,23 @@ pub fn pairs(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
     Ok(Flow::Return(3))
 }
 
+pub fn ipairs(stack: Stack, _: &mut Context) -> Result<Flow, Error> {
+    if stack.kind(1) != Kind::Table {
+        return Ok(Flow::Builtin);
+    }
+    keyed::refuse_as_table(stack, 1)?;
+    stack.push_known(Known::NextInList);
+    stack.push_copy(1);
+    stack.push_number(0.0);
+    Ok(Flow::Return(3))
+}
+
 /// Called by hand it has no loop to remember, so it looks at every key.
 pub fn next(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
     if stack.kind(1) != Kind::Table {
         return Ok(Flow::Builtin);
     }
+    keyed::refuse_as_table(stack, 1)?;
     stack.set_top(2);
     let after = if stack.kind(2) == Kind::Nil { None } else { Some(Key::at(stack, 2)?) };
     let is_index = |key| matches!(key, Key::Number(index) if index == f64::from(index as u16));

@@ -3,6 +3,8 @@
 //! An update is lost if the handler overwrites a path that changed after it last read it. Changes are found by comparing
 //! a field's bytes from one turn to the next, so nothing is stored with the object.
 
+use crate::keyed::key_name;
+use crate::second_look::{Change, Reads};
 use crate::value::look_alike;
 use lanternfall_model::{Name, Value};
 use smallvec::SmallVec;
@@ -11,6 +13,8 @@ use std::collections::BTreeMap;
 /// A position in `Paths`.
 pub type Path = usize;
 pub const ROOT: Path = 0;
+/// Its children are the keys of all stores.
+pub const STORES: Path = 1;
 
 /// A turn, and a count that rises within it.
 pub type Moment = (u32, u32);
@@ -20,6 +24,8 @@ pub enum Key {
     /// Counted from 1.
     Index(usize),
     Field(Name),
+    /// A store and one of its keys.
+    Stored(Box<(Name, Name)>),
 }
 
 /// How much of a value a read has seen. Of a table, `Here` sees only that it is one.
@@ -38,6 +44,9 @@ struct Node {
     reads: SmallVec<[(u32, Depth, Moment); 1]>,
     /// The latest of each author, which is one of the handler's branches or else 0.
     changes: SmallVec<[(u32, Moment); 1]>,
+    /// Where the code has read this value, and where it has read those inside it all at once.
+    sites: Reads,
+    listing_sites: Reads,
 }
 
 /// A branch goes by its own last read of a value, and by anyone's if it has made none.
@@ -77,7 +86,7 @@ pub struct Paths {
 
 impl Paths {
     pub fn new() -> Paths {
-        Paths { nodes: vec![Node::default()], work: 0, bytes: 0 }
+        Paths { nodes: vec![Node::default(), Node::default()], work: 0, bytes: 0 }
     }
 
     pub fn child(&mut self, parent: Path, key: Key) -> Path {
@@ -101,6 +110,11 @@ impl Paths {
                 self.bytes += size_of_val(&reads[0]);
             }
         }
+    }
+
+    pub fn sites(&mut self, path: Path, depth: Depth) -> &mut Reads {
+        let node = &mut self.nodes[path];
+        if depth == Depth::Here { &mut node.sites } else { &mut node.listing_sites }
     }
 
     /// The handler knows all that is here and below now, so whatever it has read of that counts as read again.
@@ -156,28 +170,43 @@ impl Paths {
         }
     }
 
-    /// The path, at or below this one, whose update a write would lose.
-    pub fn lost_by_writing(&mut self, path: Path, branch: u32) -> Option<Path> {
+    /// The path, at or below this one, whose update a write would lose. One that has been read again since it changed
+    /// is lost only if the write `is_write_back`.
+    pub fn lost_by_writing(
+        &mut self,
+        path: Path,
+        branch: u32,
+        is_write_back: &mut dyn FnMut(Change) -> bool,
+    ) -> Option<Path> {
         let above = self.above(path, branch);
-        self.find_lost(path, above, branch)
+        self.find_lost(path, above, branch, is_write_back)
     }
 
-    /// Whether another has changed this path since the handler first had its field.
-    pub fn was_changed(&mut self, path: Path, branch: u32) -> bool {
-        self.above(path, branch).changed.or(self.changed(path, branch)).is_some()
-    }
-
-    fn find_lost(&mut self, path: Path, above: Above, branch: u32) -> Option<Path> {
+    fn find_lost(
+        &mut self,
+        path: Path,
+        above: Above,
+        branch: u32,
+        is_write_back: &mut dyn FnMut(Change) -> bool,
+    ) -> Option<Path> {
         let read = above.all.with(above.listed).with(self.last_read(path, Depth::Here, branch)).moment();
-        let is_lost = match read {
-            Some(read) => Some(read) < above.changed.max(self.changed(path, branch)),
-            None => above.fetched.is_some() && above.fetched < self.changed(path, branch),
+        let is_lost = match (read, above.changed.max(self.changed(path, branch))) {
+            (Some(read), Some(changed)) => read < changed || is_write_back(self.change_of(path, branch, changed.0)),
+            (Some(_), None) => false,
+            (None, _) => above.fetched.is_some() && above.fetched < self.changed(path, branch),
         };
         if is_lost {
             return Some(path);
         }
         let above = Above { fetched: read.or(above.fetched), ..self.below(path, above, branch) };
-        self.children(path).into_iter().find_map(|child| self.find_lost(child, above, branch))
+        self.children(path).into_iter().find_map(|child| self.find_lost(child, above, branch, is_write_back))
+    }
+
+    fn change_of(&self, path: Path, branch: u32, turn: u32) -> Change {
+        let parent = |node: &&Node| node.parent.as_ref().map(|(parent, _)| &self.nodes[*parent]);
+        let ancestors = std::iter::successors(Some(&self.nodes[path]), parent).skip(1);
+        let listings = ancestors.flat_map(|node| node.listing_sites.of(branch));
+        (self.nodes[path].sites.of(branch).chain(listings).collect(), turn)
     }
 
     fn above(&mut self, path: Path, branch: u32) -> Above {
@@ -218,6 +247,7 @@ impl Paths {
     pub fn name(&self, path: Path) -> String {
         match &self.nodes[path].parent {
             None => "self.state".to_owned(),
+            Some((_, Key::Stored(names))) => key_name(&names.0, &names.1),
             Some((parent, Key::Index(index))) => format!("{}[{index}]", self.name(*parent)),
             Some((parent, Key::Field(name))) => {
                 format!("{}.{}", self.name(*parent), crate::value::excerpt(name.as_bytes()))

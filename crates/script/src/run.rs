@@ -10,6 +10,7 @@ use crate::luau::{Flow, Frame, Ref, Resumed, Stack, Thread, Val, Wake};
 use crate::meter::{Stop, Usage};
 use crate::notes::{Notes, Tag};
 use crate::prefetch::Prefetch;
+use crate::second_look::Carries;
 use crate::state::State;
 use crate::trace::Trace;
 use crate::{
@@ -51,6 +52,12 @@ pub struct Run {
     pub next_ticket: Ticket,
     pub usage: Usage,
     pub random: Option<u64>,
+    /// Whether it has drawn a random number, and whether its event's offer wants anything.
+    pub has_drawn: bool,
+    pub is_wanted: bool,
+    /// The ticket and the length of each of its sleeps.
+    pub sleeps: Vec<(Ticket, u64)>,
+    pub carries: Option<Box<Carries>>,
     pub state: State,
     pub stores: Option<Box<Stores>>,
     pub trace: Option<Box<Trace>>,
@@ -91,12 +98,13 @@ impl Run {
     }
 
     /// Whether the next turn could lose an update inside a table, which only a trace would show.
-    pub fn needs_trace(&self, state: &Packed) -> bool {
+    pub fn needs_trace(&self, state: &Packed, stored: impl FnMut(&Name, &Name) -> Packed) -> bool {
         let open_turn = self.is_paused.then_some(self.turn);
         let has_rivals = self.is_forked() && !self.is_paused;
         self.trace.is_none()
             && !self.notes.has_first_rules
-            && self.state.has_contested_table(state, open_turn, has_rivals)
+            && (self.state.has_contested_table(state, open_turn, has_rivals)
+                || self.stores.as_ref().is_some_and(|it| it.has_contested_table(stored, open_turn, has_rivals)))
     }
 
     /// At most.
@@ -133,6 +141,7 @@ impl Run {
     #[inline]
     pub fn begin(&mut self, heap: &mut Heap, event: &Invocation, needs: Needs) -> Result<(), Error> {
         self.branches.push(Branch { thread: Some(heap.take_thread()), parent: None, join: None });
+        self.is_wanted = event.offer.as_ref().is_some_and(|offer| !offer.want.is_empty());
         if !event.args.is_nil() {
             self.prefetch.args = event.args.clone();
         }
@@ -166,7 +175,9 @@ impl Run {
         }
         self.forked.take().into_iter().for_each(|(functions, _)| heap.vm.main().release(functions));
         self.state.clear(heap.vm.main());
-        (self.stores, self.replayed_calls) = (None, None);
+        self.stores.take().into_iter().for_each(|stores| stores.release(heap.vm.main()));
+        (self.replayed_calls, self.carries, self.has_drawn) = (None, None, false);
+        self.sleeps.clear();
         self.trace.take().into_iter().for_each(|trace| trace.release(heap.vm.main()));
         self.notes.drop_held();
         self.ready.clear();
@@ -253,6 +264,7 @@ impl Context<'_> {
             if let Some(end) = self.run_branches(heap)? {
                 return Ok(end);
             }
+            self.settle_stores(heap.vm.main())?;
             if let Some(has_changes) = self.pause(heap.vm.main()) {
                 if self.run.notes.replaying() {
                     continue;
@@ -359,6 +371,7 @@ impl Context<'_> {
                 (_, None) if self.run.notes.replaying() => return Err(Stop::Diverged.into()),
                 (Resumed::Returned, None) => {
                     let result = self.encode(stack, 1, "the result")?;
+                    self.settle_stores(stack)?;
                     let Run { unguarded_at, notes, state, turn, .. } = &self.run;
                     let is_foregone = unguarded_at.is_some_and(|at| notes.ends_at(at) && !state.was_touched_in(*turn));
                     let (patch, _) = self.end_state_turn(stack, false)?;

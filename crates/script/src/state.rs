@@ -11,7 +11,7 @@ use crate::lookup::{Lookup, part};
 use crate::luau::{Kind, Known, Ref, Slot, Stack, ends};
 use crate::meter::Stop;
 use crate::notes::{Held, Tag};
-use crate::trace::lost_update;
+use crate::second_look::{History, Read, lost_update};
 use crate::value::{self, Met, look_alike};
 use lanternfall_model::limits::VALUE_BYTES;
 use lanternfall_model::{Code, Error, Name, Packed, Value};
@@ -43,8 +43,7 @@ struct Field {
     assigned: bool,
     /// None until the field is read: writing a field that was never read loses nothing.
     latest: Option<Sighting>,
-    /// Whether a turn has found another value than the turn before it left.
-    was_changed: bool,
+    history: History,
     /// Other branches' own sightings, so that two branches cannot lose each other's updates either.
     earlier: Vec<Sighting>,
 }
@@ -113,6 +112,16 @@ impl State {
             (field.key, field.ends) = (Name::new(key), ends(key.as_bytes()));
             at
         })
+    }
+
+    /// A field that is touched for the first time has been read as nil, if a listing lacked it.
+    #[inline(always)]
+    fn recall_listing(&mut self, stack: Stack, at: usize, branch: u32) {
+        if let (Some((turn, listed)), field @ Field { turn: None, .. }) = (&self.listing, &mut self.fields[at]) {
+            stack.meter().charge(listed.bytes().len() / 8);
+            let was_absent = listed.field(field.key.as_bytes()).is_empty();
+            field.latest = was_absent.then_some(Sighting { branch, turn: *turn, value: Packed::NIL });
+        }
     }
 
     /// The values that the handler has read or written so far.
@@ -192,6 +201,7 @@ impl Context<'_> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;
         let at = state.entry(stack, key);
+        state.recall_listing(stack, at, branch);
         let field = &mut state.fields[at];
         if field.turn != Some(turn) {
             let old = field.turn.is_some().then(|| field.value.clone());
@@ -213,7 +223,6 @@ impl Context<'_> {
             (field.turn, field.assigned) = (Some(turn), false);
             if let Some(old) = old.filter(|old| !look_alike(old.bytes(), field.value.bytes())) {
                 let new = field.value.clone();
-                field.was_changed = true;
                 self.run.trace_change(stack, key, old.bytes(), new.bytes());
             }
         }
@@ -221,8 +230,14 @@ impl Context<'_> {
         if !field.latest.as_ref().is_some_and(|seen| seen.turn == turn && seen.branch == branch) {
             stack.meter().allocated_outside(field.earlier.len().min(1) * size_of::<Sighting>());
             stack.meter().charge(field.earlier.len());
+            let is_outdated =
+                |seen: &Sighting| seen.turn < turn && !look_alike(seen.value.bytes(), field.value.bytes());
+            if field.sighting_of(branch).is_some_and(is_outdated) {
+                field.history.changed_turn = Some(turn);
+            }
             field.sight(Sighting { branch, turn, value: field.value.clone() });
         }
+        field.history.reads.note(stack, Read::here(stack, branch, turn));
         Ok(field)
     }
 
@@ -254,20 +269,16 @@ impl Context<'_> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
         let state = &mut self.run.state;
         let at = state.entry(stack, key);
-        if let (None, Some((turn, listed))) = (state.fields[at].turn, &state.listing) {
-            stack.meter().charge(listed.bytes().len() / 8);
-            let was_absent = listed.field(key.as_bytes()).is_empty();
-            state.fields[at].latest = was_absent.then_some(Sighting { branch, turn: *turn, value: Packed::NIL });
-        }
+        state.recall_listing(stack, at, branch);
         if let Some(seen) = self.run.state.fields[at].sighting_of(branch).filter(|seen| seen.turn < turn) {
             let seen = seen.value.clone();
             self.refuse_lost_update(stack, key, &seen)?;
             self.run.state.fields[at].found = Some(seen);
         }
-        if self.run.state.fields[at].was_changed && stack.is_write_back() {
-            self.restart_if_harmless(stack)?;
-        }
         self.trace_assignment(stack, key, stack.at(slot))?;
+        if let Some(change) = self.run.state.fields[at].history.change(branch) {
+            self.judge_second_look(stack, change, || field_name(key))?;
+        }
         let field = &mut self.run.state.fields[at];
         if field.latest.is_some() {
             field.sight(Sighting { branch, turn, value: value.clone() });
@@ -294,18 +305,7 @@ impl Context<'_> {
         });
         self.run.state.lookup = lookup;
         if clashes? {
-            return Err(lost_update(&format!("self.state.{}", value::excerpt(key.as_bytes()))));
-        }
-        Ok(())
-    }
-
-    /// For a write-back whose path the handler has read again, but at most to print it. That read lifts the rule, so
-    /// the write may not fail. Still, it would lose an update, and a handler that has had no effect can start again.
-    #[cold]
-    pub fn restart_if_harmless(&mut self, stack: Stack) -> Result<(), Stop> {
-        let can_restart = !self.run.notes.replaying() && !self.run.notes.has_first_rules;
-        if can_restart && self.host.as_deref().is_some_and(|host| !host.has_had_effect()) {
-            return Err(stack.meter().stop(Stop::Restart));
+            return Err(lost_update(&field_name(key)));
         }
         Ok(())
     }
@@ -423,7 +423,7 @@ impl Context<'_> {
         let (turn, state) = (self.run.turn, &mut self.run.state);
         stack.meter().charge(state.fields.len() * 4);
         let (mut fingerprint, mut bytes, mut any_assigned) = (Fingerprint(0), 0, false);
-        let mut met = Met::default();
+        let (mut met, mut changes_contested) = (Met::default(), false);
         for field in state.fields.iter_mut().filter(|field| field.turn == Some(turn)) {
             if field.table.is_some() {
                 let value = field.current(stack, &mut met)?;
@@ -441,6 +441,7 @@ impl Context<'_> {
                 fingerprint = fingerprint.bytes(field.key.as_bytes()).bytes(field.value.bytes());
             }
             any_assigned |= field.assigned;
+            changes_contested |= field.assigned && field.history.changed_turn.is_some();
             field.found = None;
             if let Some(table) = field.table.take() {
                 if will_resume {
@@ -466,8 +467,15 @@ impl Context<'_> {
             })
         });
         state.forget_turn();
+        if changes_contested {
+            self.restart_unless_bound(stack)?;
+        }
         Ok((patch, fingerprint.finish()))
     }
+}
+
+fn field_name(key: &str) -> String {
+    format!("self.state.{}", value::excerpt(key.as_bytes()))
 }
 
 fn check_state_size(bytes: usize) -> Result<(), Error> {

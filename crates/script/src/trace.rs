@@ -1,16 +1,15 @@
-//! Follows a handler's reads and writes inside the state's tables, so that `paths` can judge them.
+//! Follows a handler's reads and writes inside the tables of its state and stores, so that `paths` can judge them.
 //!
 //! Those tables are plain ones, and nothing sees what is done to them. So a handler runs untraced until another changes
 //! a table that it had in an earlier turn. Its host then replays it, and from there on Luau shows each instruction.
 
 use crate::context::Context;
 use crate::luau::{Callee, Ref, Stack, Step, Table, Val};
-use crate::meter::Stop;
-use crate::notes::Tag;
-use crate::paths::{Depth, Key, Moment, Path, Paths, ROOT};
+use crate::paths::{Depth, Key, Moment, Path, Paths, ROOT, STORES};
 use crate::run::Run;
+use crate::second_look::{Carries, Read};
 use lanternfall_model::limits::{VALUE_BYTES, VALUE_DEPTH};
-use lanternfall_model::{Code, Error, Map, Name};
+use lanternfall_model::{Error, Map, Name};
 use smallvec::{SmallVec, smallvec};
 
 /// For each step in `Paths`.
@@ -52,6 +51,7 @@ pub struct Trace {
     places: Map<usize, Place>,
     kept: Vec<Ref>,
     clock: u32,
+    carries: Carries,
 }
 
 /// A trace, and the turn and branch that are running.
@@ -60,11 +60,6 @@ struct Tracer<'a, 't> {
     trace: &'t mut Trace,
     turn: u32,
     branch: u32,
-}
-
-pub fn lost_update(path: &str) -> Error {
-    let advice = "read it again after the wait, or use world.lock";
-    Code::Conflict.because(format!("{path} changed while this handler waited; {advice}"))
 }
 
 fn key_of(key: Val) -> Option<Key> {
@@ -79,7 +74,7 @@ fn entries<'a>(table: Table<'a>) -> impl Iterator<Item = (Val<'a>, Val<'a>)> {
 
 impl Trace {
     pub fn new() -> Trace {
-        Trace { paths: Paths::new(), places: Map::default(), kept: Vec::new(), clock: 0 }
+        Trace { paths: Paths::new(), places: Map::default(), kept: Vec::new(), clock: 0, carries: Carries::default() }
     }
 
     pub fn release(self, stack: Stack) {
@@ -101,6 +96,7 @@ impl<'a> Tracer<'a, '_> {
     fn read(&mut self, place: Place, depth: Depth) {
         let at = self.moment_of(place);
         self.trace.paths.read(place.path, depth, self.branch, at);
+        self.trace.paths.sites(place.path, depth).note(self.stack, Read::here(self.stack, self.branch, place.turn));
     }
 
     fn inside(&mut self, place: Place, key: Key) -> Place {
@@ -201,8 +197,10 @@ impl<'a> Tracer<'a, '_> {
             Some(old) if old.turn < self.turn => self.read(old, Depth::All),
             _ => {}
         }
-        let lost = self.trace.paths.lost_by_writing(place.path, self.branch)?;
-        Some(self.trace.paths.name(lost))
+        let Trace { paths, carries, .. } = &mut *self.trace;
+        let lost =
+            paths.lost_by_writing(place.path, self.branch, &mut |change| carries.is_write_back(self.stack, change))?;
+        Some(paths.name(lost))
     }
 
     fn write(&mut self, place: Place, value: Val<'a>) {
@@ -266,7 +264,7 @@ impl<'a> Tracer<'a, '_> {
     fn step(&mut self, step: Step<'a>) -> Writes<'a> {
         match step {
             Step::Get { table, key } => self.get(self.behind(table, key, "__index"), key),
-            Step::Set { table, key, value, .. } => return self.set(self.behind(table, key, "__newindex"), key, value),
+            Step::Set { table, key, value } => return self.set(self.behind(table, key, "__newindex"), key, value),
             Step::Length(table) => self.measure(table),
             Step::Call { callee, arguments } => return self.call(callee, &arguments),
         }
@@ -275,6 +273,10 @@ impl<'a> Tracer<'a, '_> {
 
     fn field(&mut self, key: &str) -> Place {
         self.inside(Place { path: ROOT, turn: self.turn }, Key::Field(Name::new(key)))
+    }
+
+    fn stored(&mut self, (store, key): (&Name, &Name)) -> Place {
+        self.inside(Place { path: STORES, turn: self.turn }, Key::Stored(Box::new((store.clone(), key.clone()))))
     }
 }
 
@@ -310,6 +312,21 @@ impl Run {
         }
     }
 
+    /// The same two for a key of a store, whose own guard judges a `set`.
+    pub fn trace_key_change(&mut self, stack: Stack, key: (&Name, &Name), old: &[u8], new: &[u8]) {
+        if let Some(mut tracer) = self.tracer(stack) {
+            let place = tracer.stored(key);
+            tracer.trace.paths.compare(place.path, old, new, (place.turn, 0));
+        }
+    }
+
+    pub fn trace_key<'a>(&mut self, stack: Stack<'a>, key: (&Name, &Name), table: Val<'a>) {
+        if let Some(mut tracer) = self.tracer(stack) {
+            let place = tracer.stored(key);
+            tracer.fetch(place, table);
+        }
+    }
+
     pub fn trace_whole_state(&mut self, stack: Stack) {
         if let Some(mut tracer) = self.tracer(stack) {
             tracer.read(Place { path: ROOT, turn: tracer.turn }, Depth::All);
@@ -327,15 +344,8 @@ impl Run {
 impl Context<'_> {
     /// An error is raised in place of the step.
     pub fn trace_step<'a>(&mut self, stack: Stack<'a>, step: Step<'a>) -> Result<(), Error> {
-        let is_write_back = matches!(step, Step::Set { is_write_back: true, .. });
-        for (place, value) in self.run.tracer(stack).map(|mut tracer| tracer.step(step)).unwrap_or_default() {
-            let was_changed = |tracer: Tracer| tracer.trace.paths.was_changed(place.path, tracer.branch);
-            if is_write_back && self.run.tracer(stack).is_some_and(was_changed) {
-                self.restart_if_harmless(stack)?;
-            }
-            self.trace_write(stack, place, value)?;
-        }
-        Ok(())
+        let writes = self.run.tracer(stack).map(|mut tracer| tracer.step(step)).unwrap_or_default();
+        writes.into_iter().try_for_each(|(place, value)| self.trace_write(stack, place, value))
     }
 
     #[inline(always)]
@@ -346,11 +356,8 @@ impl Context<'_> {
 
     #[cold]
     fn trace_write<'a>(&mut self, stack: Stack<'a>, place: Place, value: Val<'a>) -> Result<(), Error> {
-        let lost = self.run.tracer(stack).and_then(|mut tracer| tracer.judge(place, value));
-        // A turn that first ran untraced refused nothing, so its replay must not either.
-        if let Some(path) = lost.filter(|_| !self.run.notes.replaying() || self.run.notes.is_next(Tag::Lost)) {
-            self.input(stack, Tag::Lost, |host| if host.has_had_effect() { Ok(()) } else { Err(Stop::Restart) })?;
-            return Err(lost_update(&path));
+        if let Some(path) = self.run.tracer(stack).and_then(|mut tracer| tracer.judge(place, value)) {
+            self.refuse_write(stack, &path)?;
         }
         self.run.tracer(stack).iter_mut().for_each(|tracer| tracer.write(place, value));
         Ok(())

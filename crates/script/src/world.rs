@@ -204,6 +204,11 @@ fn trade(stack: Stack, context: &mut Context) -> Called {
     let mut side = |slot: Option<Slot>, what| slot.map_or(Ok(Items::NONE), |slot| arguments.items(context, slot, what));
     let (give, take) = (side(give, "give")?, side(take, "take")?);
     let timeout_ms = arguments.options(context, 2, ["timeout_ms"])?.timeout_ms;
+    // The offer would let the winning rolls through and stop the others, which would then be free.
+    if context.run.has_drawn && context.run.is_wanted && !take.is_empty() && !stack.has_older_rules() {
+        let problem = "after math.random, an offer with `want` covers no trade; send one with only `give`";
+        return Err(arguments.refuse(Code::Denied, problem));
+    }
     context.call(stack, Call::Trade { with, give, take, timeout_ms })
 }
 
@@ -248,6 +253,7 @@ fn lock(stack: Stack, context: &mut Context) -> Called {
 
 fn sleep(stack: Stack, context: &mut Context) -> Called {
     let ms = waiting_arguments(stack, "sleep", 1)?.milliseconds(1, "ms", budget::SLEEP_MS)?;
+    context.run.sleeps.push((context.run.next_ticket, ms));
     context.call(stack, Call::Sleep { ms })
 }
 

@@ -4,6 +4,7 @@
 //! instruction that this code does not know is refused.
 
 pub mod ahead;
+pub mod carry;
 pub mod hazards;
 pub mod op;
 pub mod parameters;

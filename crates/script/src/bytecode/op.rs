@@ -66,6 +66,8 @@ pub const IDIV: u8 = 81;
 pub const IDIVK: u8 = 82;
 pub const FASTPCALL: u8 = 89;
 
+/// The operand of a fast call of `table.insert`.
+pub const FAST_INSERT: u8 = 52;
 /// The operand of a `CAPTURE` that shares a register with the closure.
 pub const CAPTURE_VARIABLE: u8 = 1;
 /// The operand of a `CAPTURE` that passes on one of the function's own upvalues.

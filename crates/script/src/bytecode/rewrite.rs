@@ -1,16 +1,13 @@
-//! Makes four changes to compiled code, so that Luau itself needs no patch:
+//! Makes three changes to compiled code, so that Luau itself needs no patch:
 //!
 //! - A `for ... in` loop passes its iterator through `order::iterate`, which fixes the order.
 //! - Straight code gets a safepoint every few instructions. Luau has them only at calls and loops, so a thousand
 //!   comparisons of long strings in a row could not be stopped.
 //! - A function with a loop keeps a list of its variables, iterated tables first, for `prefetch`. Others keep none.
-//! - A `NOP` follows a store that writes back an old value and has used no newer one, for `State` to see.
 
-use super::hazards::{Hazard, hazards};
 use super::op::{self, Instruction};
 use super::{Chunk, Constant, Function, Local};
 use crate::order::ITERATE;
-use std::collections::BTreeMap;
 
 /// Costly instructions between two safepoints.
 const STRAIGHT_RUN: u8 = 8;
@@ -19,12 +16,7 @@ const STRAIGHT_RUN: u8 = 8;
 pub fn rewrite(chunk: &mut Chunk) -> Result<(), u32> {
     chunk.strings.push(ITERATE.as_bytes());
     let iterate = chunk.strings.len();
-    let hazards = hazards(chunk);
-    chunk
-        .functions
-        .iter_mut()
-        .zip(hazards)
-        .try_for_each(|(function, found)| rewrite_function(function, iterate, &found))
+    chunk.functions.iter_mut().try_for_each(|function| rewrite_function(function, iterate))
 }
 
 /// Says before which instructions a safepoint goes. Every backward jump is one already, so one pass finds the longest
@@ -59,7 +51,7 @@ fn call_iterate(first: u8, constant: usize) -> [Instruction; 6] {
     [shift(2), shift(1), shift(0), fetch, Instruction(constant as u32), Instruction::new(op::CALL, first, 4, 4)]
 }
 
-fn rewrite_function(function: &mut Function, iterate: usize, hazards: &BTreeMap<usize, Hazard>) -> Result<(), u32> {
+fn rewrite_function(function: &mut Function, iterate: usize) -> Result<(), u32> {
     let (safepoints, constant) = (plan_safepoints(function), function.constants.len());
     let (mut code, mut lines, mut jumps, mut loops) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     // Where a jump to each old position now lands.
@@ -84,9 +76,6 @@ fn rewrite_function(function: &mut Function, iterate: usize, hazards: &BTreeMap<
         }
         code.push(instruction);
         code.extend(&function.code[position + 1..position + instruction.words()]);
-        if let Some(Hazard::WriteBack { was_consulted: false, .. }) = hazards.get(&position) {
-            code.push(Instruction::new(op::NOP, 0, 0, 0));
-        }
         lines.resize(code.len(), function.lines[position]);
     }
     moved[function.code.len()] = code.len();

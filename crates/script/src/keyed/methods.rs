@@ -3,13 +3,37 @@
 use crate::arguments::Arguments;
 use crate::context::Context;
 use crate::library::{define, names_in};
-use crate::luau::{Flow, Kind, Known, Slot, Stack};
+use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
 use crate::{lint, records, value};
 use lanternfall_model::limits::{LIST_PAGE, STORE_PAGE};
 use lanternfall_model::stores::{Entry, check_key};
 use lanternfall_model::{Code, Error, Name};
 
 type Called = Result<Flow, Error>;
+
+const METHODS: &str =
+    "store:get(key), store:set(key, value), store:count(), store:page({ after, limit }) and store:top(n)";
+
+#[inline(always)]
+fn store_in(stack: Stack<'_>, slot: Slot) -> Option<Table<'_>> {
+    stack.at(slot).table().filter(|table| table.metatable().is_some_and(|it| stack.is_known(it, Known::StoreMeta)))
+}
+
+/// For what measures a table or loops over it, which would find only a store's name.
+#[inline(always)]
+pub fn refuse_as_table(stack: Stack, slot: Slot) -> Result<(), Error> {
+    if store_in(stack, slot).is_some() && !stack.has_older_rules() {
+        let advice = "count its keys with store:count(), and list them with store:page({ after, limit })";
+        return Err(Code::Invalid.because(format!("a store is not a table; {advice}")));
+    }
+    Ok(())
+}
+
+fn measure(stack: Stack, _: &mut Context) -> Called {
+    refuse_as_table(stack, 1)?;
+    stack.push_number(0.0);
+    Ok(Flow::Return(1))
+}
 
 pub fn open(arguments: Arguments) -> Called {
     arguments.name(1, "store")?;
@@ -25,10 +49,12 @@ pub fn open(arguments: Arguments) -> Called {
 /// The method's `count` arguments, of which the first is the store, and the store's name.
 fn method<'a>(stack: Stack<'a>, call: &'static str, count: Slot) -> Result<(Arguments<'a>, Name), Error> {
     let arguments = Arguments { stack, call };
+    let store = store_in(stack, 1)
+        .ok_or_else(|| arguments.refuse(Code::Invalid, format_args!("write {call}(...), with a colon")))?;
+    if (count + 1..=stack.top()).any(|slot| stack.kind(slot) != Kind::Nil) && !stack.has_older_rules() {
+        return Err(arguments.refuse(Code::Invalid, format_args!("it has too many arguments; a store has {METHODS}")));
+    }
     stack.set_top(count);
-    let store = stack.at(1).table().filter(|it| it.metatable().is_some_and(|it| stack.is_known(it, Known::StoreMeta)));
-    let store =
-        store.ok_or_else(|| arguments.refuse(Code::Invalid, format_args!("write {call}(...), with a colon")))?;
     stack.push(store.field(stack.known(Known::Name)));
     Ok((arguments, arguments.name(count + 1, "store")?))
 }
@@ -47,12 +73,12 @@ fn length(arguments: Arguments, slot: Slot, what: &str) -> Result<usize, Error> 
     }
 }
 
-fn push_entries(stack: Stack, entries: &[Entry]) -> Called {
+fn push_entries(stack: Stack, context: &mut Context, store: &Name, entries: &[Entry]) -> Called {
     let list = records::list(stack, entries.len());
     for (at, (key, value)) in entries.iter().enumerate() {
         let entry = records::map(stack, 2);
         entry.insert(stack, stack.key(b"key"), stack.new_text(key.as_bytes()));
-        entry.insert(stack, stack.key(b"value"), value::decode(stack, value.bytes())?);
+        entry.insert(stack, stack.key(b"value"), context.hand_out(stack, (store, key), value)?);
         list.set_element(stack, at, entry.value());
         stack.meter().work(100)?;
     }
@@ -62,7 +88,9 @@ fn push_entries(stack: Stack, entries: &[Entry]) -> Called {
 
 fn get(stack: Stack, context: &mut Context) -> Called {
     let (arguments, store) = method(stack, "store:get", 2)?;
-    value::push(stack, context.get_key(stack, &store, &key(arguments, 2, "key")?)?.bytes())?;
+    let key = key(arguments, 2, "key")?;
+    let value = context.get_key(stack, &store, &key)?;
+    stack.push(context.hand_out(stack, (&store, &key), &value)?);
     Ok(Flow::Return(1))
 }
 
@@ -73,7 +101,7 @@ fn set(stack: Stack, context: &mut Context) -> Called {
         return Err(arguments.refuse(Code::Invalid, "it takes a key and a value, which is nil to remove the key"));
     }
     let (key, value) = (key(arguments, 2, "key")?, arguments.value(context, 3, "value")?);
-    context.set_key(stack, &store, key, value).map(|()| Flow::Return(0))
+    context.set_key(stack, (&store, &key), 3, value).map(|()| Flow::Return(0))
 }
 
 fn count(stack: Stack, context: &mut Context) -> Called {
@@ -88,12 +116,14 @@ fn page(stack: Stack, context: &mut Context) -> Called {
     let after = after.filter(|slot| stack.text(*slot) != Some(b""));
     let after = after.map_or(Ok(Name::default()), |slot| key(arguments, slot, "opts.after"))?;
     let limit = limit.map_or(Ok(STORE_PAGE), |slot| length(arguments, slot, "opts.limit"))?;
-    push_entries(stack, &context.list_keys(stack, &store, Some(after), limit)?)
+    let entries = context.list_keys(stack, &store, Some(after), limit)?;
+    push_entries(stack, context, &store, &entries)
 }
 
 fn top(stack: Stack, context: &mut Context) -> Called {
     let (arguments, store) = method(stack, "store:top", 2)?;
-    push_entries(stack, &context.list_keys(stack, &store, None, length(arguments, 2, "n")?)?)
+    let entries = context.list_keys(stack, &store, None, length(arguments, 2, "n")?)?;
+    push_entries(stack, context, &store, &entries)
 }
 
 /// `store[key]` would otherwise be nil for every key.
@@ -107,7 +137,8 @@ fn missing(stack: Stack, _: &mut Context) -> Called {
 }
 
 pub fn install(stack: Stack) {
-    stack.push_table(0, 2);
+    stack.push_table(0, 3);
+    define(stack, c"__len", measure);
     stack.push_table(0, 8);
     define(stack, c"get", get);
     define(stack, c"set", set);

@@ -3,19 +3,21 @@
 //! The host answers for a store as the turn found it, and each answer is noted. A `set` is one of the turn's actions,
 //! which the host does if the turn ends well. Until then it is a draft here, and is laid over the host's answers.
 
+mod live;
 mod methods;
 
-pub use methods::{install, open};
+pub use methods::{install, open, refuse_as_table};
 
 use crate::Call;
 use crate::context::Context;
-use crate::luau::Stack;
+use crate::luau::{Slot, Stack};
 use crate::meter::Stop;
 use crate::notes::Tag;
-use crate::trace::lost_update;
+use crate::second_look::{History, Read, lost_update};
 use crate::value::{self, look_alike};
 use lanternfall_model::stores::{Entry, Found, StoreQuery, rank_of};
 use lanternfall_model::{Error, Name, Packed, Value};
+use live::Live;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -50,6 +52,14 @@ struct Notebook {
     /// The latest of each branch, and the latest of all last.
     sightings: BTreeMap<Name, SmallVec<[Sighting; 1]>>,
     spans: Vec<Span>,
+    histories: BTreeMap<Name, History>,
+    tables: BTreeMap<Name, Live>,
+    /// The first turn that asked for the count, and what the host said.
+    first_count: Option<(u32, Found)>,
+}
+
+pub fn key_name(store: &Name, key: &Name) -> String {
+    format!("key \"{}\" of store {store}", value::excerpt(key.as_bytes()))
 }
 
 impl Notebook {
@@ -66,6 +76,19 @@ impl Notebook {
         all.push(sighting);
         stack.meter().charge(before);
         stack.meter().allocated_outside((all.len() - before) * (2 * size_of::<Sighting>() + key.len()));
+    }
+
+    /// Call it before the read becomes a sighting.
+    fn note_read(&mut self, stack: Stack, key: &Name, value: &Packed, branch: u32) {
+        let (turn, belief) = (self.turn, (self.turn > 0).then(|| self.belief(stack, key, branch)).flatten());
+        let history = self.histories.entry(key.clone()).or_insert_with(|| {
+            stack.meter().allocated_outside(size_of::<History>() + key.len());
+            History::default()
+        });
+        if belief.is_some_and(|seen| seen.turn < turn && !look_alike(seen.value.bytes(), value.bytes())) {
+            history.changed_turn = Some(turn);
+        }
+        history.reads.note(stack, Read::here(stack, branch, turn));
     }
 
     /// The value that a `set` by this branch would be taken to replace, if the handler has read the key at all.
@@ -146,37 +169,85 @@ impl Context<'_> {
         Ok(value)
     }
 
+    /// And with them.
+    fn current(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<Packed, Error> {
+        let draft = self.notebook(stack, store).drafts.get(key).cloned();
+        draft.map_or_else(|| self.stored(stack, store, key), Ok)
+    }
+
     fn get_key(&mut self, stack: Stack, store: &Name, key: &Name) -> Result<Packed, Error> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
-        let draft = self.notebook(stack, store).drafts.get(key).cloned();
-        let value = draft.map_or_else(|| self.stored(stack, store, key), Ok)?;
-        let sighting = Sighting { branch, turn, value: value.clone(), is_listed: false };
-        self.notebook(stack, store).sight(stack, key, sighting);
+        self.save_older_table(stack, store, key)?;
+        let value = self.current(stack, store, key)?;
+        let notebook = self.notebook(stack, store);
+        notebook.note_read(stack, key, &value, branch);
+        notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), is_listed: false });
         Ok(value)
     }
 
-    fn set_key(&mut self, stack: Stack, store: &Name, key: Name, value: Packed) -> Result<(), Error> {
+    /// `value` is the encoding of `slot`.
+    fn set_key(&mut self, stack: Stack, (store, key): (&Name, &Name), slot: Slot, value: Packed) -> Result<(), Error> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
-        let belief = self.notebook(stack, store).belief(stack, &key, branch);
-        if let Some(seen) = belief.as_ref().filter(|seen| seen.turn < turn)
-            && !look_alike(self.stored(stack, store, &key)?.bytes(), seen.value.bytes())
+        if let Some(seen) = self.notebook(stack, store).belief(stack, key, branch).filter(|seen| seen.turn < turn)
+            && !look_alike(self.stored(stack, store, key)?.bytes(), seen.value.bytes())
         {
             self.input(stack, Tag::Clash, |host| if host.has_had_effect() { Ok(true) } else { Err(Stop::Restart) })?;
-            return Err(lost_update(&format!("key \"{}\" of store {store}", value::excerpt(key.as_bytes()))));
+            return Err(lost_update(&key_name(store, key)));
+        }
+        // What went into a table that this turn has got is for the trace to judge.
+        if let Some(change) = self.notebook(stack, store).histories.get(key).and_then(|it| it.change(branch))
+            && !self.is_fresh_table(stack, (store, key), slot)
+        {
+            self.judge_second_look(stack, change, || key_name(store, key))?;
+        }
+        self.draft_key(stack, store, key, value.clone())?;
+        self.follow_set(stack, (store, key), slot, value);
+        Ok(())
+    }
+
+    fn draft_key(&mut self, stack: Stack, store: &Name, key: &Name, value: Packed) -> Result<(), Error> {
+        let (turn, branch, top) = (self.run.turn, self.run.branch_id(), stack.top());
+        if self.notebook(stack, store).histories.get(key).is_some_and(|history| history.changed_turn.is_some()) {
+            self.restart_unless_bound(stack)?;
         }
         self.call(stack, Call::Set { store: store.clone(), key: key.clone(), value: value.clone() })?;
+        stack.set_top(top);
         stack.meter().allocated_outside(2 * size_of::<Entry>() + key.len() + value.bytes().len());
         let notebook = self.notebook(stack, store);
-        if let Some(seen) = belief {
-            notebook.sight(stack, &key, Sighting { branch, turn, value: value.clone(), ..seen });
+        if let Some(seen) = notebook.belief(stack, key, branch) {
+            notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), ..seen });
         }
-        notebook.drafts.insert(key, value);
+        notebook.drafts.insert(key.clone(), value);
+        Ok(())
+    }
+
+    /// When the handler waits or ends: saves the tables that it has edited, and starts it again if it has changed a
+    /// store whose count is no longer what an earlier turn read.
+    #[inline(always)]
+    pub fn settle_stores(&mut self, stack: Stack) -> Result<(), Error> {
+        if self.run.stores.is_none() { Ok(()) } else { self.settle_each_store(stack) }
+    }
+
+    #[inline(never)]
+    fn settle_each_store(&mut self, stack: Stack) -> Result<(), Error> {
+        let stores: SmallVec<[Name; 2]> = self.run.stores.iter().flat_map(|it| it.notebooks.keys().cloned()).collect();
+        for store in &stores {
+            self.save_tables(stack, store)?;
+            let Notebook { turn, drafts, first_count, .. } = self.notebook(stack, store);
+            if let Some((_, count)) = first_count.clone().filter(|(first, _)| first < turn && !drafts.is_empty())
+                && self.host.as_deref().is_some_and(|host| host.read_store(store, &StoreQuery::Count) != count)
+            {
+                self.restart_unless_bound(stack)?;
+            }
+        }
         Ok(())
     }
 
     fn count_keys(&mut self, stack: Stack, store: &Name) -> Result<f64, Error> {
-        let count = self.ask_value(stack, store, StoreQuery::Count)?;
-        let Value::Number(mut count) = count.value() else { return Err(Stop::Diverged.into()) };
+        let stored = self.ask_value(stack, store, StoreQuery::Count)?;
+        let Value::Number(mut count) = stored.value() else { return Err(Stop::Diverged.into()) };
+        let notebook = self.notebook(stack, store);
+        notebook.first_count.get_or_insert((notebook.turn, Found::Value(stored)));
         for (key, value) in self.notebook(stack, store).drafts.clone() {
             count += f64::from(self.stored(stack, store, &key)?.is_nil()) - f64::from(value.is_nil());
         }
@@ -186,6 +257,9 @@ impl Context<'_> {
     /// A page, or with no `after` the top.
     fn list_keys(&mut self, stack: Stack, store: &Name, after: Option<Name>, most: usize) -> Result<Vec<Entry>, Error> {
         let (turn, branch) = (self.run.turn, self.run.branch_id());
+        if after.is_some() {
+            self.save_tables(stack, store)?;
+        }
         // Each draft may take one of the host's entries out of the list.
         let drafts = &self.notebook(stack, store).drafts;
         let limit = most + drafts.values().filter(|value| after.is_none() || value.is_nil()).count();
@@ -209,6 +283,7 @@ impl Context<'_> {
         }
         entries.truncate(most);
         for (key, value) in &entries {
+            notebook.note_read(stack, key, value, branch);
             // Showing the top ten must not let a score from before a wait be written back.
             if notebook.sighting(key, branch).is_none_or(|seen| seen.is_listed) {
                 notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), is_listed: true });

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
 use crate::meter::Stop;
 use crate::value::marks::Mark;
-use crate::{failure, value};
+use crate::{failure, keyed, value};
 use lanternfall_model::{Code, Error, whole};
 
 type Guarded = Result<Flow, Error>;
@@ -18,6 +18,12 @@ type Guarded = Result<Flow, Error>;
 fn afford(stack: Stack, cost: usize) -> Guarded {
     stack.meter().work(cost.saturating_add(20))?;
     Ok(Flow::Builtin)
+}
+
+/// For a builtin that measures its table or goes through it.
+fn survey(stack: Stack, cost: usize) -> Guarded {
+    keyed::refuse_as_table(stack, 1)?;
+    afford(stack, cost)
 }
 
 fn within(amount: usize, limit: usize, what: &str) -> Result<(), Error> {
@@ -182,7 +188,7 @@ fn sort(stack: Stack, _: &mut Context) -> Guarded {
 fn unpack(stack: Stack, _: &mut Context) -> Guarded {
     let count = span(stack, 2, 3);
     within(count, UNPACKED_VALUES, "the number of values from unpack")?;
-    afford(stack, count * 4)
+    survey(stack, count * 4)
 }
 
 fn shift(stack: Stack, has_position: bool) -> Guarded {
@@ -260,16 +266,17 @@ fn guard_tables(stack: Stack) {
     guard(stack, c"clear", clear);
     guard(stack, c"clone", clone);
     guard(stack, c"concat", |stack: Stack, _: &mut Context| {
-        afford(stack, span(stack, 3, 4).min(BLOCK_BYTES / 16) * 40)
+        survey(stack, span(stack, 3, 4).min(BLOCK_BYTES / 16) * 40)
     });
     guard(stack, c"create", |stack: Stack, _: &mut Context| {
         let count = stack.coerced_integer(1).unwrap_or(0).max(0) as usize;
         within(count, BLOCK_BYTES / 16, "the length of a list in memory")?;
         afford(stack, count)
     });
-    guard(stack, c"find", |stack: Stack, _: &mut Context| afford(stack, list_length(stack, 1) * 5));
-    guard(stack, c"foreachi", |stack: Stack, _: &mut Context| afford(stack, list_length(stack, 1) * 30));
-    guard(stack, c"maxn", |stack: Stack, _: &mut Context| afford(stack, stack.at(1).table().map_or(0, Table::places)));
+    guard(stack, c"find", |stack: Stack, _: &mut Context| survey(stack, list_length(stack, 1) * 5));
+    guard(stack, c"foreachi", |stack: Stack, _: &mut Context| survey(stack, list_length(stack, 1) * 30));
+    guard(stack, c"getn", |stack: Stack, _: &mut Context| survey(stack, 0));
+    guard(stack, c"maxn", |stack: Stack, _: &mut Context| survey(stack, stack.at(1).table().map_or(0, Table::places)));
     guard(stack, c"insert", |stack: Stack, _: &mut Context| shift(stack, stack.top() > 2));
     guard(stack, c"move", |stack: Stack, _: &mut Context| afford(stack, span(stack, 2, 3) * 20));
     guard(stack, c"remove", |stack: Stack, _: &mut Context| shift(stack, true));
@@ -292,6 +299,7 @@ fn guard_buffers(stack: Stack) {
 pub fn install(stack: Stack) {
     guard(stack, c"getmetatable", getmetatable);
     guard(stack, c"rawget", rawget);
+    guard(stack, c"rawlen", |stack: Stack, _: &mut Context| survey(stack, 0));
     guard(stack, c"setmetatable", setmetatable);
     guard(stack, c"tonumber", tonumber);
     guard(stack, c"tostring", tostring);

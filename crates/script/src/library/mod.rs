@@ -24,8 +24,17 @@ const KEPT: [(&str, &str); 4] = [
 ];
 
 /// Builtins that the compiler must not turn into fast calls, which would skip their guards.
-pub const GUARDED_FAST_CALLS: [&str; 8] =
-    ["getmetatable", "rawget", "setmetatable", "tonumber", "unpack", "table.clear", "table.create", "table.unpack"];
+pub const GUARDED_FAST_CALLS: [&str; 9] = [
+    "getmetatable",
+    "rawget",
+    "rawlen",
+    "setmetatable",
+    "tonumber",
+    "unpack",
+    "table.clear",
+    "table.create",
+    "table.unpack",
+];
 
 /// Adds a function to the table on top.
 pub fn define(stack: Stack, name: &'static CStr, native: impl Native) {
@@ -62,6 +71,11 @@ pub fn names_in(stack: Stack) -> Vec<String> {
 }
 
 fn install_globals(stack: Stack) {
+    stack.get_field("ipairs");
+    assert!(stack.push_upvalue_of(-1, 1), "ipairs holds the function that it returns");
+    stack.make_known(Known::NextInList);
+    stack.pop(1);
+    guard(stack, c"ipairs", order::ipairs);
     guard(stack, c"pairs", order::pairs);
     guard(stack, c"next", order::next);
     stack.get_field("next");

@@ -34,12 +34,13 @@ fn step_as_at_first(state: &mut u64) -> u64 {
     bits ^ (bits >> 31)
 }
 
-/// The host gives the seed at first use.
+/// For a draw. The host gives the seed at first use.
 fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Error> {
     if context.run.random.is_none() {
         let seed = context.input(stack, Tag::Seed, |host| Ok(host.random_seed()))?;
         context.run.random = Some(if context.run.notes.has_first_rules { seed } else { seeded(seed) });
     }
+    context.run.has_drawn = true;
     Ok(context.run.random.get_or_insert_default())
 }
 

@@ -30,6 +30,9 @@ pub(super) struct RawThread {
     pub strings: *const Strings,
     /// Its base, its function, and the end of its room.
     pub frame: *const [*mut Val<'static>; 3],
+    unused: [usize; 3],
+    /// It belongs to no function.
+    pub first_frame: *const u8,
 }
 
 #[repr(C)]

@@ -14,6 +14,7 @@ mod collisions;
 mod functions;
 mod keys;
 mod layout;
+mod sites;
 mod stack;
 mod steps;
 mod vm;
@@ -21,6 +22,7 @@ mod vm;
 pub use functions::{Frame, Function};
 pub use keys::ends;
 pub use layout::{Room, Table, Val};
+pub use sites::Sites;
 pub use stack::{Kind, Ref, Slot, Stack};
 pub use steps::{Callee, Step};
 pub use vm::{Flow, Native, Resumed, Thread, Vm, Wake};
@@ -57,6 +59,8 @@ pub enum Known {
     ErrorMeta,
     StoreMeta,
     World,
+    /// The function that `ipairs` returns.
+    NextInList,
     Next,
 }
 

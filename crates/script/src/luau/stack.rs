@@ -85,7 +85,7 @@ impl<'a> Stack<'a> {
         self.shared.is_lenient.set(is_lenient);
     }
 
-    /// Whether the running handler was begun by an earlier release, and must replay as it ran there.
+    /// Whether the running code must do as it did in release 76422ca, or before: the same two kinds.
     #[inline]
     pub fn has_older_rules(self) -> bool {
         self.shared.has_older_rules.get()

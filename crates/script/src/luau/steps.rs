@@ -18,7 +18,7 @@ const FAST_CALLS: [(u8, &str); 9] = [
     (44, "typeof"),
     (49, "rawset"),
     (51, "rawequal"),
-    (52, "insert"),
+    (op::FAST_INSERT, "insert"),
     (57, "select"),
     (58, "rawlen"),
     (63, "tostring"),
@@ -26,38 +26,29 @@ const FAST_CALLS: [(u8, &str); 9] = [
 
 /// A `CallInfo`.
 #[repr(C)]
-struct RawFrame {
+pub(super) struct RawFrame {
     room: [usize; 3],
-    prototype: *const RawPrototype,
+    /// Null for a native function.
+    pub prototype: *const RawPrototype,
     /// In the hook, this is one word past the start of the instruction.
-    next_word: *const u32,
+    pub next_word: *const u32,
     results_and_flags: [u32; 2],
 }
 
 #[repr(C)]
-struct RawPrototype {
+pub(super) struct RawPrototype {
     header: [u8; 8],
     constants: *const Val<'static>,
-    code: *const u32,
+    pub code: *const u32,
+    unused: [usize; 15],
+    pub code_words: u32,
 }
 
 pub enum Step<'a> {
-    Get {
-        table: Val<'a>,
-        key: Val<'a>,
-    },
-    /// `is_write_back` is the compiler's mark on a store of a value from an earlier turn.
-    Set {
-        table: Val<'a>,
-        key: Val<'a>,
-        value: Val<'a>,
-        is_write_back: bool,
-    },
+    Get { table: Val<'a>, key: Val<'a> },
+    Set { table: Val<'a>, key: Val<'a>, value: Val<'a> },
     Length(Val<'a>),
-    Call {
-        callee: Callee<'a>,
-        arguments: SmallVec<[Val<'a>; 4]>,
-    },
+    Call { callee: Callee<'a>, arguments: SmallVec<[Val<'a>; 4]> },
 }
 
 #[derive(Clone, Copy)]
@@ -102,9 +93,7 @@ impl<'a> Stack<'a> {
         Some(match instruction.op() {
             op::GETTABLE | op::GETTABLEKS | op::GETTABLEN => Step::Get { table: self.at(b), key: key() },
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
-                let is_write_back =
-                    Instruction(unsafe { *frame.next_word.add(instruction.words() - 1) }).op() == op::NOP;
-                Step::Set { table: self.at(b), key: key(), value: self.at(a), is_write_back }
+                Step::Set { table: self.at(b), key: key(), value: self.at(a) }
             }
             op::LENGTH => Step::Length(self.at(b)),
             op::CALL => Step::Call { callee: Callee::Value(self.at(a)), arguments: arguments_of(instruction) },
@@ -121,13 +110,6 @@ impl<'a> Stack<'a> {
             }
             _ => return None,
         })
-    }
-
-    /// In a `__newindex`: whether the compiler has marked its store as one of a value from an earlier turn.
-    pub fn is_write_back(self) -> bool {
-        let is_called_by_luau = self.info(1, c"l").is_some_and(|info| info.currentline >= 0);
-        let caller = unsafe { (*self.raw.cast::<RawThread>()).frame.cast::<RawFrame>().wrapping_sub(1) };
-        is_called_by_luau && Instruction(unsafe { *(*caller).next_word }).op() == op::NOP
     }
 
     /// Whether a waiting thread is inside a `pcall`, or any other builtin than the one that waits.

@@ -119,29 +119,11 @@ fn branches_cannot_lose_each_others_updates_inside_a_table() {
         )
     };
     let [mut same, mut other] = ["ada", "bo"].map(|second| Rig::new(&body(second), before()));
-    same.host.had_effect = true;
+    // The first branch to wake has one.
+    (same.host.had_effect, other.host.had_effect) = (true, true);
     assert_error(same.run(), Code::Conflict, "self.state.scores.ada");
     other.run().unwrap();
     assert_eq!(other.state()["scores"], json!({"ada": 20, "bo": 2}));
-}
-
-#[test]
-fn a_read_that_is_only_printed_does_not_lose_an_update_that_a_restart_would_save() {
-    for (path, pointer) in [("total", "/total"), ("scores.ada", "/scores/ada")] {
-        let run = |look: &str, had_effect| {
-            let body = format!("local n = self.state.PATH; world.sleep(1); {look}; self.state.PATH = n + 10");
-            let mut rig = Rig::new(&body.replace("PATH", path), json!({"total": 1, "scores": {"ada": 1}}));
-            rig.host.had_effect = had_effect;
-            let handler = rig.start().waits();
-            rig.set(json!({"total": 2, "scores": {"ada": 2}}));
-            let step = rig.resume(handler, 0);
-            (!matches!(step, Step::Restart)).then(|| (step.outcome().unwrap(), rig.state().pointer(pointer).cloned()).1)
-        };
-        assert_eq!(run("print(`it is {self.state.PATH}`)", false), None, "{path}");
-        // The handler has seen the new value, and means to replace it.
-        assert_eq!(run("if self.state.PATH > 5 then return end", false), Some(Some(json!(11))), "{path}");
-        assert_eq!(run("print(self.state.PATH)", true), Some(Some(json!(11))), "{path}");
-    }
 }
 
 #[test]

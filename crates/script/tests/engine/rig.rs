@@ -1,5 +1,6 @@
 //! One scripted object on a mock host.
 
+use lanternfall_model::stores::{Found, Store, StoreQuery};
 use lanternfall_model::{Code, Error, Items, Name, Packed};
 use lanternfall_script::*;
 use serde_json::{Value as Json, json};
@@ -15,6 +16,10 @@ pub fn packed(json: Json) -> Packed {
 pub struct Mock {
     pub state: Packed,
     pub version: u64,
+    /// It stands for every store.
+    pub store: Store,
+    /// Those of a turn that has not ended.
+    pub sets: Vec<(Name, Packed)>,
     pub had_effect: bool,
     /// Whether reads wait.
     pub cold: bool,
@@ -58,7 +63,14 @@ impl Host for Mock {
         (&self.state, self.version)
     }
 
+    fn read_store(&self, _: &Name, query: &StoreQuery) -> Found {
+        self.store.answer(query)
+    }
+
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
+        if let Call::Set { key, value, .. } = &call {
+            self.sets.push((key.clone(), value.clone()));
+        }
         self.calls.push(call.clone());
         let waits = match call {
             Call::Read { .. } => self.cold,
@@ -187,6 +199,7 @@ impl Rig {
                 TurnEnd::Restart => return Step::Restart,
             }
         };
+        self.host.sets.drain(..).for_each(|(key, value)| self.host.store.set(key, value));
         if patch.has_fields() {
             self.patches.push(patch.to_json());
             self.host.state = self.host.state.patched(&patch);
@@ -198,6 +211,7 @@ impl Rig {
 
     pub fn start(&mut self) -> Step {
         self.notes.clear();
+        self.host.sets.clear();
         let turn = self.engine.start(&self.script, &self.event, &mut self.host);
         self.settle(turn)
     }

@@ -200,7 +200,10 @@ local function run_handler(self: Self, event: Event): { Note }
     assert(self.state._shape > EDITION, "an event ran before _upgrade had succeeded")
     local handler, began = event.args, world.now()
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
-    local run: Run = { self = self, signature = math.random(99999) * 10 + EDITION, notes = {} }
+    -- After a draw, an offer that wants anything would cover no trade. Such a handler signs with its start.
+    local is_wanted = event.offer and event.offer.want and next(event.offer.want)
+    local dice = if is_wanted then began % 99999 + 1 else math.random(99999)
+    local run: Run = { self = self, signature = dice * 10 + EDITION, notes = {} }
     run_steps(actions, run, handler.steps)
     if handler.closes then
         mark(run, handler.tag)

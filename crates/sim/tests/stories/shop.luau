@@ -16,7 +16,7 @@ function shop.buy(self: any, event: any)
         assert(world.count(event.avatar, "coins", { fresh = true }) >= 10, "too poor")
     end
     local left = self.state.stock.left
-    print(left, math.random(1e9))
+    print(left)
     if left == 0 then
         return "sold out"
     end

@@ -1,0 +1,52 @@
+//! Where in a script's code a thread stands.
+
+use super::Stack;
+use super::layout::RawThread;
+use super::steps::{RawFrame, RawPrototype};
+use std::{ptr, slice};
+
+/// How many of a thread's innermost calls `Sites` holds.
+const DEPTH: usize = 4;
+
+/// One function's place. It is empty for a native function, and past the thread's first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Site {
+    prototype: usize,
+    next_word: usize,
+}
+
+/// Innermost first. They are good only while the handler lives, since that keeps its script loaded.
+pub type Sites = [Site; DEPTH];
+
+impl Site {
+    /// The function's code, and the position of one of the words of the instruction that is running.
+    pub fn code(&self) -> Option<(&[u32], usize)> {
+        let prototype = unsafe { ptr::with_exposed_provenance::<RawPrototype>(self.prototype).as_ref() }?;
+        let code = unsafe { slice::from_raw_parts(prototype.code, prototype.code_words as usize) };
+        Some((code, ((self.next_word - code.as_ptr().addr()) / size_of::<u32>()).checked_sub(1)?))
+    }
+}
+
+impl Stack<'_> {
+    /// From the innermost function that is written in Luau.
+    #[inline]
+    pub fn sites(self) -> Sites {
+        let thread = unsafe { &*self.raw.cast::<RawThread>() };
+        let (mut frame, first) = (thread.frame.cast::<RawFrame>(), thread.first_frame.cast::<RawFrame>());
+        let mut sites = Sites::default();
+        while frame > first && unsafe { (*frame).prototype.is_null() } {
+            frame = frame.wrapping_sub(1);
+        }
+        for site in &mut sites {
+            if frame <= first {
+                break;
+            }
+            let RawFrame { prototype, next_word, .. } = unsafe { &*frame };
+            if !prototype.is_null() {
+                *site = Site { prototype: prototype.expose_provenance(), next_word: next_word.addr() };
+            }
+            frame = frame.wrapping_sub(1);
+        }
+        sites
+    }
+}

@@ -1,0 +1,134 @@
+//! A handler that has read a value, waited, and read it again after another changed it.
+//!
+//! If it then writes there and has had no effect, it starts again. Otherwise the second look lifts the guard against
+//! lost updates, unless the write is made from the first look and not from the second. Numbers carry no history, so
+//! that is judged on the code: each read leaves its place in the code, and `carry` follows the value from there.
+
+use crate::bytecode::carry::can_carry;
+use crate::context::Context;
+use crate::luau::{Sites, Stack};
+use crate::meter::Stop;
+use crate::notes::Tag;
+use lanternfall_model::{Code, Error, Map};
+use smallvec::SmallVec;
+
+/// For each step of `can_carry`.
+const STEP_COST: usize = 40;
+
+#[derive(Clone, Copy)]
+pub struct Read {
+    sites: Sites,
+    branch: u32,
+    turn: u32,
+}
+
+/// Where the code has read one value, and the last turn in which each place did.
+#[derive(Default)]
+pub struct Reads(SmallVec<[Read; 1]>);
+
+/// What a handler knows of a field's or a key's past.
+#[derive(Default)]
+pub struct History {
+    pub reads: Reads,
+    /// The last turn that found another value than its branch had last seen.
+    pub changed_turn: Option<u32>,
+}
+
+/// The reads that a write may be made from, and the turn that found a change.
+pub type Change = (SmallVec<[Read; 4]>, u32);
+
+/// What `can_carry` has said of a read and a write.
+#[derive(Default)]
+pub struct Carries(Map<(Sites, Sites), bool>);
+
+impl Read {
+    /// By the instruction that is running.
+    #[inline(always)]
+    pub fn here(stack: Stack, branch: u32, turn: u32) -> Read {
+        Read { sites: stack.sites(), branch, turn }
+    }
+}
+
+impl Reads {
+    #[inline(always)]
+    pub fn note(&mut self, stack: Stack, read: Read) {
+        if self.0.is_empty() { self.0.push(read) } else { self.note_another(stack, read) }
+    }
+
+    fn note_another(&mut self, stack: Stack, read: Read) {
+        stack.meter().charge(self.0.len());
+        match self.0.iter_mut().find(|known| known.branch == read.branch && known.sites == read.sites) {
+            Some(known) => known.turn = known.turn.max(read.turn),
+            None => {
+                stack.meter().allocated_outside(size_of::<Read>());
+                self.0.push(read);
+            }
+        }
+    }
+
+    /// Those that a branch may have the value of. It can have been handed the first branch's.
+    pub fn of(&self, branch: u32) -> impl Iterator<Item = Read> {
+        self.0.iter().copied().filter(move |read| read.branch == branch || read.branch == 0 || branch == 0)
+    }
+}
+
+impl History {
+    #[inline(always)]
+    pub fn change(&self, branch: u32) -> Option<Change> {
+        self.changed_turn.map(|turn| (self.reads.of(branch).collect(), turn))
+    }
+}
+
+impl Carries {
+    /// Whether the running write is made from a read before the change, and from none since.
+    pub fn is_write_back(&mut self, stack: Stack, (reads, changed_turn): Change) -> bool {
+        let write = stack.sites();
+        let mut reaches = |read: &Read| {
+            stack.meter().charge(STEP_COST);
+            // Each search is paid for, and a script that is out of budget is about to be stopped.
+            stack.meter().work(0).is_ok()
+                && *self.0.entry((read.sites, write)).or_insert_with(|| {
+                    let [read, write] = [&read.sites, &write].map(|sites| sites.each_ref().map(|site| site.code()));
+                    let (carries, steps) = can_carry(&read, &write);
+                    stack.meter().charge(steps * STEP_COST);
+                    stack.meter().allocated_outside(2 * size_of::<Sites>());
+                    carries
+                })
+        };
+        reads.iter().filter(|read| read.turn < changed_turn).any(&mut reaches)
+            && !reads.iter().filter(|read| read.turn >= changed_turn).any(reaches)
+    }
+}
+
+pub fn lost_update(path: &str) -> Error {
+    let advice = "use only what you read after the wait, or take world.lock first";
+    Code::Conflict.because(format!("{path} changed while this handler waited; {advice}"))
+}
+
+impl Context<'_> {
+    /// For a change to something that another has changed since an earlier turn read it. A replay never starts again.
+    #[cold]
+    pub fn restart_unless_bound(&mut self, stack: Stack) -> Result<(), Stop> {
+        let is_free = self.host.as_deref().is_some_and(|host| !host.has_had_effect());
+        if is_free && !self.run.notes.has_first_rules { Err(stack.meter().stop(Stop::Restart)) } else { Ok(()) }
+    }
+
+    /// For a write to a field or a key in which the handler has seen a change.
+    #[cold]
+    pub fn judge_second_look(&mut self, stack: Stack, change: Change, path: impl Fn() -> String) -> Result<(), Error> {
+        self.restart_unless_bound(stack)?;
+        let is_write_back = self.run.carries.get_or_insert_default().is_write_back(stack, change);
+        if is_write_back { self.refuse_write(stack, &path()) } else { Ok(()) }
+    }
+
+    /// Stops a write that would lose an update. A replay stops only those that its first run did, which may have been
+    /// untraced, or by an earlier release.
+    #[cold]
+    pub fn refuse_write(&mut self, stack: Stack, path: &str) -> Result<(), Error> {
+        if self.run.notes.replaying() && !self.run.notes.is_next(Tag::Lost) {
+            return Ok(());
+        }
+        self.input(stack, Tag::Lost, |host| if host.has_had_effect() { Ok(()) } else { Err(Stop::Restart) })?;
+        Err(lost_update(path))
+    }
+}

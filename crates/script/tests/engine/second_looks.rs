@@ -1,0 +1,141 @@
+//! A handler reads a value, waits, and looks again after another has changed it.
+
+use crate::rig::*;
+use lanternfall_model::Code;
+use serde_json::{Value as Json, json};
+
+/// How a script reads and writes one number, wherever that lives. `VALUE` stands for what it writes.
+const PLACES: [(&str, &str); 5] = [
+    ("self.state.n", "self.state.n = VALUE"),
+    ("self.state.t.n", "self.state.t.n = VALUE"),
+    ("store:get('n')", "store:set('n', VALUE)"),
+    ("store:get('t').n", "store:get('t').n = VALUE"),
+    ("store:page()[1].value", "store:set('n', VALUE)"),
+];
+
+/// The number is 1, and another makes it 2 during the first `wait()`. Returns how the handler ended and the number.
+fn contested(body: &str, (read, write): (&str, &str), had_effect: bool) -> (Step, Json) {
+    let mut source = body.replace("READ", read);
+    while let Some((before, rest)) = source.split_once("WRITE<") {
+        let (value, after) = rest.split_once('>').unwrap();
+        source = format!("{before}{}{after}", write.replace("VALUE", value));
+    }
+    let helpers = "local store = world.store('s'); local function wait() world.sleep(1) end";
+    let mut rig = Rig::new(&format!("{helpers}; {source}"), json!({}));
+    let set_all = |rig: &mut Rig, n: u8| {
+        rig.set(json!({"n": n, "t": {"n": n}}));
+        rig.host.store.set("n".into(), packed(json!(n)));
+        rig.host.store.set("t".into(), packed(json!({"n": n})));
+    };
+    set_all(&mut rig, 1);
+    rig.host.had_effect = had_effect;
+    let mut step = rig.start();
+    set_all(&mut rig, 2);
+    while let Step::Waits(mut handler) = step {
+        // As after a failover.
+        rig.engine.take_notes(&mut handler, &mut rig.notes);
+        rig.engine.discard(handler);
+        let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
+        step = rig.resume(handler, 0);
+    }
+    let [n, t] = ["n", "t"].map(|key| rig.host.store.get(&key.into()).to_json());
+    let numbers = [rig.state()["n"].clone(), rig.state()["t"]["n"].clone(), n, t["n"].clone()];
+    (step, numbers.into_iter().find(|number| *number != 2).unwrap_or(json!(2)))
+}
+
+#[test]
+fn a_second_look_does_not_let_the_first_value_be_written_back() {
+    for body in [
+        "local n = READ; wait(); if READ < 100 then WRITE<n + 1> end",
+        "local n = READ or 0; wait(); print('so far', READ); WRITE<n + 10>",
+        "local later = math.min(READ + 1, 99); wait(); assert(READ); wait(); WRITE<later>",
+        "local kept = { n = READ }; wait(); assert(READ); WRITE<kept.n + 1>",
+        "local kept = {}; table.insert(kept, (READ)); wait(); assert(READ); WRITE<kept[1] + 1>",
+        "local function get() return READ end; local n = get(); wait(); assert(get()); WRITE<n + 1>",
+        "local function put(_, n) WRITE<n> end; local n = READ; wait(); assert(READ); put(0, n + 1)",
+        "local function put(n) wait(); assert(READ); WRITE<n + 1> end; put(READ)",
+        "local n = READ; wait(); world.all({ function() end }); (function() assert(READ); WRITE<n + 1> end)()",
+        "local n = READ; world.all({ function() wait(); assert(READ); WRITE<n + 1> end })",
+        "local n; pcall(function() n = READ end); wait(); assert(READ); WRITE<n + 1>",
+    ] {
+        for place in PLACES {
+            assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
+            let (step, number) = contested(body, place, true);
+            let code = step.outcome().map_err(|error| error.code);
+            assert_eq!((code, number), (Err(Code::Conflict), json!(2)), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
+    for (body, expected) in [
+        ("if READ < 10 then wait(); WRITE<READ + 1> end", 3),
+        ("local paid = READ; wait(); WRITE<READ - paid * 2>", 0),
+        ("if READ == 7 then return end; wait(); if READ ~= 7 then WRITE<7> end", 7),
+        ("local n = READ; wait(); n = READ; WRITE<n + 1>", 3),
+        ("local n = READ; wait(); if READ ~= n then WRITE<9> end", 9),
+        ("for round = 1, 2 do local n = READ; if round == 2 then WRITE<n + 1> end; wait() end", 3),
+        (
+            "local function get() return READ end; local function put(n) WRITE<n> end
+            local n = get(); print(n); wait(); put(get() + 1)",
+            3,
+        ),
+    ] {
+        for place in PLACES {
+            // Starting again is always right, and no one can tell.
+            assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
+            let (step, number) = contested(body, place, true);
+            assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
+fn a_handler_that_changes_nothing_which_it_had_read_goes_on() {
+    for body in ["local n = READ; wait(); self.state.other = n + READ", "wait(); WRITE<READ + 1>"] {
+        for place in PLACES {
+            assert_eq!(contested(body, place, false).0.outcome(), Ok(Json::Null), "{body} on {place:?}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_write_back_can_be_caught_and_the_handler_replayed() {
+    let body = "local n = READ; wait(); assert(READ); local _, problem = pcall(function() WRITE<n + 10> end)
+        wait(); WRITE<READ + 1>; return problem.code";
+    for place in PLACES {
+        let (step, number) = contested(body, place, true);
+        assert_eq!((step.outcome(), number), (Ok(json!("conflict")), json!(3)), "{place:?}");
+    }
+}
+
+#[test]
+fn a_branch_cannot_write_back_over_its_sibling() {
+    let body = "wait(); local function add() local n = READ; wait(); if READ < 9 then WRITE<n + 1> end end
+        world.all({ add, add })";
+    for place in PLACES {
+        let (step, number) = contested(body, place, true);
+        assert_eq!((step.outcome().map_err(|error| error.code), number), (Err(Code::Conflict), json!(3)), "{place:?}");
+    }
+}
+
+#[test]
+fn a_field_that_a_listing_lacked_has_been_read() {
+    let mut rig = Rig::new("local _ = next(self.state); world.sleep(1); self.state.n += 1", json!({}));
+    let handler = rig.start().waits();
+    rig.set(json!({"n": 1}));
+    assert!(matches!(rig.resume(handler, 0), Step::Restart));
+}
+
+#[test]
+fn a_count_from_before_a_sleep_guards_its_store() {
+    for (rival, restarts) in [("a", false), ("ticket 2", true)] {
+        let body = "local s = world.store('s'); local n = s:count() + 1; world.sleep(1); s:set(`ticket {n}`, 'mine')";
+        let mut rig = Rig::new(body, json!({}));
+        rig.host.store.set("a".into(), packed(json!(1)));
+        let handler = rig.start().waits();
+        rig.host.store.set(rival.into(), packed(json!("theirs")));
+        assert_eq!(matches!(rig.resume(handler, 0), Step::Restart), restarts, "{rival}");
+    }
+}
