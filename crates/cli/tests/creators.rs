@@ -149,12 +149,14 @@ fn handlers_that_the_first_version_suspended_keep_its_rules_for_turns() {
 }
 
 #[test]
-fn a_warning_fails_neither_check_nor_deploy() {
+fn warnings_and_notes_fail_neither_check_nor_deploy() {
     let cluster = Cluster::start(4);
-    let source = "return { go = function(self)\nlocal n = self.state.n; world.sleep(1)\nself.state.n = n + 1\nend }";
+    let source = "return { go = function(self)\nlocal n = self.state.n; world.sleep(1)\nself.state.n = n + 1\n\
+                  world.call('a', 'f')\nreturn self.state.n\nend }";
     save(cluster.dir(), &[("s", source)]);
     let (lines, is_clean) = run(cluster.dir(), "check s.luau");
     assert_eq!((is_clean, &lines[0]["problems"], &lines[0]["warnings"][0]["line"]), (true, &json!([]), &json!(3)));
+    assert_eq!(lines[0]["notes"][0]["line"], 4);
     assert!(run(cluster.dir(), "deploy s.luau").1);
 }
 

@@ -46,5 +46,5 @@ pub use compile::compile;
 pub use engine::{Engine, Handler};
 pub use isolated::{Compiler, serve_compiles};
 pub use keyed::StoreRead;
-pub use lint::{Finding, lint, warnings};
+pub use lint::{Finding, lint, notes, warnings};
 pub use parameters::Needs;

@@ -1,5 +1,8 @@
 //! Finds a script's mistakes without deploying it.
 
+use crate::ahead::STEPS_MAX;
+use crate::bytecode::ahead::rivals::Claimed;
+use crate::bytecode::ahead::{Analysis, Program};
 use crate::bytecode::hazards::{Hazard, hazards};
 use crate::bytecode::{Chunk, scan};
 use crate::compile::{self, Unit};
@@ -47,7 +50,7 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
     findings
 }
 
-/// Code that may be deployed, but probably counts on one turn and gets two. In order of line.
+/// Code that may be deployed, but counts on a value that a sleep or a lock lets others change. In order of line.
 pub fn warnings(source: &str) -> Vec<Finding> {
     let mut findings = Vec::new();
     for unit in &compile::to_units(source).unwrap_or_default() {
@@ -63,28 +66,51 @@ pub fn warnings(source: &str) -> Vec<Finding> {
 }
 
 fn explain(hazard: Hazard) -> String {
-    match hazard {
-        Hazard::WriteBack { path, .. } => {
+    let place = match hazard {
+        Hazard::WriteBack(path) => {
             let steps = path.split('[').map(|step| match step.split_once(']') {
                 Some((key, rest)) if key.parse::<u32>().is_err() => format!("...]{rest}"),
                 _ => step.to_owned(),
             });
-            format!(
-                "this writes back a value of self.state{} from before a wait, and another handler may have changed it \
-                 since; work it out after the wait, or use world.lock",
-                steps.collect::<Vec<_>>().join("[")
-            )
+            format!("self.state{}", steps.collect::<Vec<_>>().join("["))
         }
-        Hazard::KeyWriteBack => {
-            "this writes back a store's value from before a wait, and another handler may have changed it since; get it \
-             after the wait, or use world.lock"
-                .to_owned()
-        }
-        Hazard::ReadBeforeRecord => {
-            "this read ends the turn between a trade and its record, so other handlers can run or the read can fail \
-             before the state says what was traded; read before the trade, or change the state first"
-                .to_owned()
-        }
+        Hazard::KeyWriteBack => "a store's key".to_owned(),
+    };
+    format!(
+        "this writes back a value of {place} from before a sleep or a lock, and another handler may have changed it \
+         since; work it out after the wait"
+    )
+}
+
+/// The calls at which a handler makes other runs of itself wait, in order of line.
+pub fn notes(source: &str) -> Vec<Finding> {
+    let units = compile::to_units(source).unwrap_or_default();
+    let program = Program::read(units.iter().map(|unit| (unit.module, &unit.bytecode[..])));
+    let Some(program) = program.filter(|_| !units.is_empty()) else { return Vec::new() };
+    let mut analysis = Analysis::of(&program, STEPS_MAX);
+    if analysis.is_spent() {
+        let message = "this script is too intricate to tell what its handlers use after a wait, so they may run one at a \
+                       time around every call, write, read and trade";
+        return vec![Finding { module: None, line: 1, message: message.into() }];
+    }
+    let notes = analysis.claims().into_iter().map(|((module, line), claimed)| {
+        let claimed = claimed.into_iter().map(name_of).collect::<Vec<_>>().join(", ");
+        let message =
+            format!("rivals for {claimed} wait until this call is answered, since the handler has work left after it");
+        Finding { module: module.map(Name::new), line, message }
+    });
+    notes.collect()
+}
+
+fn name_of(claimed: Claimed) -> String {
+    match claimed {
+        Claimed::Field(Some(field)) => format!("self.state.{field}"),
+        Claimed::Field(None) => "the same field of self.state[...]".into(),
+        Claimed::Store(Some(store)) => format!("the same key or list of the store `{store}`"),
+        Claimed::Store(None) => "the same key or list of a store".into(),
+        Claimed::WholeState => "any field of self.state".into(),
+        Claimed::Items => "the items that it has counted".into(),
+        Claimed::Object => "this object (which it may destroy)".into(),
     }
 }
 

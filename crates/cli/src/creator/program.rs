@@ -61,6 +61,11 @@ impl Program {
         self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::warnings(bundle)))
     }
 
+    /// Where handlers will run one at a time.
+    pub fn notes(&self) -> Vec<Problem<'_>> {
+        self.bundle.as_ref().map_or(Vec::new(), |bundle| self.found_by(|| lanternfall_script::notes(bundle)))
+    }
+
     fn found_by(&self, search: impl FnOnce() -> Vec<Finding> + Send) -> Vec<Problem<'_>> {
         self.located(with_room_to_compile(search).iter().map(|finding| finding.to_error(&self.name)).collect())
     }

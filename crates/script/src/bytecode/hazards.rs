@@ -1,6 +1,6 @@
-//! Finds code that counts on one turn and gets two.
+//! Finds values that are read before a sleep or a lock, which lets other handlers in, and written back after it.
 //!
-//! It follows values through one function at a time, so it misses a wait inside a helper. Running is safe without it.
+//! It follows values through one function at a time, so it misses a sleep inside a helper. Running is safe without it.
 
 use super::op::{self, Instruction};
 use super::{Chunk, Function, scan};
@@ -13,16 +13,10 @@ const SOURCES: usize = 8;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hazard {
-    /// A store to a path, such as `.scores.ada`, of a value that came from it in an earlier turn.
-    WriteBack {
-        path: Rc<str>,
-        /// Whether anything but a `print` may have used the path's value in this turn.
-        was_consulted: bool,
-    },
+    /// A store to a path, such as `.scores.ada`, of a value that came from it before a sleep or a lock.
+    WriteBack(Rc<str>),
     /// The same for a key of a store.
     KeyWriteBack,
-    /// A read after a trade, before any change of state.
-    ReadBeforeRecord,
 }
 
 /// What is known of a register.
@@ -30,20 +24,14 @@ pub enum Hazard {
 struct Fact {
     /// How its value was reached, such as `r0.state.n` or `world.read`.
     name: Rc<str>,
-    /// The paths of the state that it came from, and whether each was read in an earlier turn.
+    /// The paths of the state that it came from, and whether each was read before a sleep or a lock.
     sources: BTreeSet<(Rc<str>, bool)>,
 }
 
 #[derive(Clone, Default)]
 struct Flow {
     registers: Vec<Fact>,
-    consulted: BTreeSet<Rc<str>>,
-    has_changes: bool,
-    had_effect: bool,
     has_lock: bool,
-    awaits_record: bool,
-    /// The position of a read that has come between a trade and its record.
-    early_read: Option<usize>,
 }
 
 /// The path in a name that leads through some value's `state`.
@@ -81,12 +69,8 @@ impl Flow {
                 fact.name = "".into();
             }
         }
-        self.consulted.extend(other.consulted.iter().cloned());
-        self.has_changes |= other.has_changes;
-        self.had_effect |= other.had_effect;
         self.has_lock &= other.has_lock;
-        self.awaits_record |= other.awaits_record;
-        Flow { early_read: self.early_read.or(other.early_read), ..self }
+        self
     }
 
     /// A new value, made at `position` from these registers.
@@ -96,16 +80,10 @@ impl Flow {
         fact
     }
 
-    fn consult(&mut self, fact: &Fact) {
-        self.consulted.extend(fact.sources.iter().filter(|(_, is_kept)| !is_kept).map(|(path, _)| path.clone()));
-    }
-
-    fn end_turn(&mut self) {
+    fn let_others_in(&mut self) {
         for fact in &mut self.registers {
             fact.sources = std::mem::take(&mut fact.sources).into_iter().map(|(path, _)| (path, true)).collect();
         }
-        self.consulted.clear();
-        self.had_effect |= self.has_changes;
     }
 }
 
@@ -130,23 +108,15 @@ impl Search<'_> {
         }
     }
 
-    fn change(&mut self, flow: &mut Flow) {
-        (flow.has_changes, flow.awaits_record) = (true, false);
-        self.found.extend(flow.early_read.take().map(|read| (read, Hazard::ReadBeforeRecord)));
-    }
-
-    fn store(&mut self, flow: &mut Flow, position: usize, path: &str, value: &Fact) {
+    fn store(&mut self, position: usize, path: &str, value: &Fact) {
         let comes_from = |was_kept| value.sources.iter().any(|it| it.1 == was_kept && is_within(&it.0, path));
         if comes_from(true) && !comes_from(false) {
-            let was_consulted = flow.consulted.iter().any(|read| is_within(read, path));
-            self.found.insert(position, Hazard::WriteBack { path: path.into(), was_consulted });
+            self.found.insert(position, Hazard::WriteBack(path.into()));
         }
-        flow.consult(value);
-        self.change(flow);
     }
 
     /// Follows a call of `get` or `set`, whose key has a path like a field's.
-    fn use_store(&mut self, flow: &mut Flow, position: usize, callee: usize, result: &mut Fact) {
+    fn use_store(&mut self, flow: &Flow, position: usize, callee: usize, result: &mut Fact) {
         let [method, store, key, value, ..] = &flow.registers[callee..] else { return };
         let path = || format!(":{}[{}]", store.name, key.name);
         match &*method.name {
@@ -156,7 +126,6 @@ impl Search<'_> {
                 if value.only_kept().any(|kept| **kept == path) {
                     self.found.insert(position, Hazard::KeyWriteBack);
                 }
-                self.change(flow);
             }
             _ => {}
         }
@@ -168,33 +137,13 @@ impl Search<'_> {
         let mut result = flow.derived(position, a + 1..end);
         self.use_store(flow, position, a, &mut result);
         let is_protected = matches!(&*flow.registers[a].name, "pcall" | "xpcall");
-        let [callee, first] = [0, 1].map(|at| flow.registers[a + usize::from(is_protected) + at].name.clone());
-        if instruction.c() == 1 && &*callee != "print" {
-            flow.consult(&result);
-        }
+        let callee = flow.registers[a + usize::from(is_protected)].name.clone();
         let results = if instruction.c() == 0 { 1 } else { usize::from(instruction.c()) - 1 };
         flow.registers[a..].fill(Fact::default());
         flow.registers[a..a + results].fill(result);
-        let had_effect = flow.had_effect;
-        match &*callee {
-            "table.insert" | "table.remove" | "table.clear" if state_path(&first).is_some() => self.change(flow),
-            "world.read" | "world.read_all" | "world.count" | "world.items" if had_effect => {
-                flow.early_read = flow.early_read.or(flow.awaits_record.then_some(position));
-                flow.end_turn();
-            }
-            "world.all" if had_effect => flow.end_turn(),
-            "world.trade" => {
-                (flow.had_effect, flow.awaits_record) = (true, true);
-                if had_effect {
-                    flow.end_turn();
-                }
-            }
-            "world.write" | "world.call" | "world.sleep" | "world.lock" => {
-                flow.had_effect |= matches!(&*callee, "world.write" | "world.call");
-                flow.has_lock |= &*callee == "world.lock";
-                flow.end_turn();
-            }
-            _ => {}
+        if matches!(&*callee, "world.sleep" | "world.lock") {
+            flow.has_lock |= &*callee == "world.lock";
+            flow.let_others_in();
         }
     }
 
@@ -219,7 +168,7 @@ impl Search<'_> {
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
                 let value = flow.registers[a].clone();
                 return match state_path(&self.place(flow, position, instruction)) {
-                    Some(path) => self.store(flow, position, path, &value),
+                    Some(path) => self.store(position, path, &value),
                     None => flow.registers[b].absorb(&value),
                 };
             }
@@ -228,11 +177,6 @@ impl Search<'_> {
                 flow.registers[a + 1] = flow.registers[b].clone();
                 let method = self.chunk.text_constant(self.function, self.function.code[position + 1].0);
                 if self.has_stores { Fact::named(format!(":{method}")) } else { Fact::default() }
-            }
-            op::JUMPIF..=op::JUMPIFNOTLT | op::JUMPXEQKNIL..=op::JUMPXEQKS => {
-                let is_comparison = matches!(instruction.op(), op::JUMPIFEQ..=op::JUMPIFNOTLT);
-                let other = is_comparison.then(|| self.function.code[position + 1].0 as usize);
-                return flow.consult(&flow.derived(position, [a].into_iter().chain(other)));
             }
             op::ADD..op::ADDK | op::AND | op::OR | op::IDIV => flow.derived(position, [b, c]),
             op::ADDK..=op::POWK | op::ANDK | op::ORK | op::NOT..=op::LENGTH | op::IDIVK => flow.derived(position, [b]),
@@ -259,7 +203,7 @@ pub fn hazards(chunk: &Chunk) -> Vec<BTreeMap<usize, Hazard>> {
 fn hazards_in(chunk: &Chunk, function: &Function, has_stores: bool) -> BTreeMap<usize, Hazard> {
     let mut search = Search { chunk, function, found: BTreeMap::new(), has_stores };
     let mut globals = function.instructions().filter_map(|(at, _)| scan::global_path(chunk, function, at));
-    if !globals.any(|path| matches!(path[..], ["world", "trade" | "write" | "call" | "sleep" | "lock"])) {
+    if !globals.any(|path| matches!(path[..], ["world", "sleep" | "lock"])) {
         return search.found;
     }
     // The spare registers are for a call's missing arguments and a loop's missing variables.

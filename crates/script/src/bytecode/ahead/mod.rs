@@ -10,6 +10,7 @@
 
 mod builtins;
 mod flow;
+pub mod rivals;
 mod sets;
 mod values;
 
