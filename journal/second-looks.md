@@ -1,0 +1,47 @@
+# Hidden reads and second looks
+
+## The problem
+
+The guard against lost updates compares what a handler read with what is there when it writes. Two kinds of script got past it, and
+each turned three successes into one change:
+
+- One that measured a list with `rawlen`, `table.getn` or `table.maxn`. The trace knew a list of builtins, and ignored all others.
+- One that read a value, slept, looked at it again in an `if`, and wrote back the first value plus one. Any new read lifted the guard.
+
+## Builtins
+
+The list is now of what may be ignored, and any other builtin reads all of each table that it gets. A test calls every builtin in nine
+ways, each as a fast call, a plain call and under `pcall` and `xpcall`. If the results differ between two states, a later write must be refused.
+`foreachi`, `gsub`, any builtin under `pcall`, `__index` and `__newindex` tables and the target of `table.move` had the same hole.
+
+## With no effect yet
+
+The handler starts again if it changes a field, key or count that has changed since it read it. No look is judged at all.
+
+| Its sleeps and locks | Result |
+|---|---|
+| Are waited for again, as in 76422ca | One of a crowd gets through for each sleep |
+| End the turn, and are answered at once | Not built. "Check, sleep, trade, record" would drop its vote at each new start. |
+| **Are passed inside one turn, and the locks stay held** | The new run is a plain draft. Thirty handlers that sleep 500 ms all end within a second. |
+
+Only a sleep of the same length is passed. Crediting the time slept would let `sleep(ends - now)` close an auction whose end had been put off.
+The lengths come from the engine, since a replay rebuilds them after a failover.
+
+## After an effect
+
+The handler cannot start again, so a false alarm is a visible error. `sold += 1` must pass, and `sold = before + 1` must not, though both
+have looked twice.
+
+| Option | Why not |
+|---|---|
+| No look lifts the guard | `sold += 1` after a sleep would fail whenever a rival sold one |
+| Search the coroutine for the old value | Misses `get(key) or 0` and `n + 1`, and takes a loop's counter for the value |
+| Marks from the compiler, as in 76422ca | They see one function, and only its own waits. Deployed bytecode would keep its old marks. |
+| Tag values under the single-step hook | Exact, but every handler whose counter changed during a wait would be replayed and run 4 to 12 times slower |
+| **Note where each read stood, and follow the bytecode from there** | Chosen, and the only one built |
+
+A read copies four return addresses. Only a write to a value in which the handler has seen a change starts a search, whose answer is kept.
+The write is refused if an older read can reach it and no newer one can. Fields, paths inside tables and stores' keys share this.
+
+It follows data and not branches, on purpose: "check, wait, check again, take it" is right, and must pass. So `if before == 0 then n = 1 end`
+after a second look is missed, as is a value that a helper leaves in its caller's table. Claims keep rival handlers out of all of these, except across a sleep or a lock.
