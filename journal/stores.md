@@ -40,12 +40,27 @@ preempted, so past about 5,000 entries (6 ms) any change to the object outdates 
 
 Two rules differ from those of state:
 
-- `get` returns a copy. Tables of state are encoded again at the end of each turn to find changes in place; a store has `set`.
+- A table from `get` stays live across waits. See below.
 - A list does not renew what `get` has read. Otherwise "get my score, wait, show the top ten, set my score" would lose an
   update exactly for the best players.
 
 A change raises the object's version. So a reader waits for the commit as it does for a field, and a watcher learns that there is
 something new. The price is that followers are sent an unchanged state.
+
+## Live tables
+
+At first `get` returned a copy, so `players:get(id).gold += 1` was silently dropped, while the same line on `self.state` worked.
+
+| Option | Why not |
+|---|---|
+| Freeze the copy | An error is better than silence, but "get, edit, set" is how released scripts change a table |
+| Live until the turn ends, then frozen, as in state | "Get, call, edit, set" was allowed, and would always fail |
+| A table given to `set` becomes live too | A loop that reuses one table for many keys would set them all alike |
+| **Live until the key is set to another value, or got in a later turn** | Chosen |
+
+Each live table is encoded again at every wait and at the end, and a difference becomes an ordinary `set`. So the owner has no new path.
+The price is that a page of tables is encoded once more, even if it was only read. A table from an earlier turn is saved only if
+its key is unchanged. Inside a table, the trace that guards state guards stores too.
 
 ## The quota
 

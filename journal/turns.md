@@ -89,7 +89,8 @@ Only the last was built. A loop of 200,000 table reads took 2 ms untraced, 9 ms 
 A turn of 17 ms then failed with `limit` whenever a rival touched its table, so a traced handler's budgets are 12 times larger.
 
 A new read of a path lifts its guard, so a `print` of the value did too. The compiler already follows values for `check`'s
-warnings. It marks a write-back whose path was at most printed, and a handler with no effect starts again there.
+warnings. It marked a write-back whose path was at most printed, and a handler with no effect started again there.
+[second-looks.md](second-looks.md) says what replaced that.
 
 ## Handlers of 0.1
 

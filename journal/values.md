@@ -47,6 +47,28 @@ a list. The form is `{"$vector": [x, y, z]}`. At first scripts were forbidden to
 state can be brought to that shape a field at a time, and one creator could then have made a whole backup fail to restore.
 Such a table is now escaped with another `$`.
 
+A malformed vector, such as the `[1, null, 3]` that a JSON encoder makes of a NaN, used to become a table. It now becomes a vector of
+NaNs, which every door already refuses, so no door needed a check of its own. Backups of 0.1.0 had no vectors, and their tables stay tables.
+
+## The sign of zero
+
+`-0` was stored as the integer 0, so `math.atan2(y, -1)` gave -3.14 in one event and 3.14 in the next. It is now stored as a float,
+and counts as a change from 0. A suspended handler's notes hold fingerprints of what it wrote, so one that had written `-0` would
+have diverged in its replay. Notes therefore have a new format, and older handlers still drop the sign.
+
+## Private names
+
+Only top-level fields were private, so `seats[1]._hand` reached everyone. All views already went through one function, which now
+descends. A store's keys count as names too. Filtering a public `top` would let a million private scores stall the core, so private keys
+rank apart, and a page jumps over them, since they lie together.
+
+## Odds
+
+A gacha that draws a prize and then trades it got nothing for a losing roll under `want = { dragon = 1 }`: the offer refused the
+pebble, and the buyer rolled again. Ignoring `want` would break the buyer's guarantee, and denying only losing rolls is the fault itself.
+So the trade is denied whatever was drawn. The engine decides, and not the owner, which keeps a seed from earlier runs that this run
+may not have used yet, and loses it in a failover. A replay draws again, and so knows.
+
 ## A view's creator
 
 Suspended handlers hold views in the log, in a record with no spare field. The creator is therefore saved after the id,
