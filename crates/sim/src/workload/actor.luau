@@ -3,13 +3,15 @@
 -- what each one got and when. It records facts and judges nothing.
 
 local EDITION = 0
+-- Each three editions after the first share a shape of state.
+local SHAPE = (EDITION + 2) // 3 + 1
 local WALL_STEP_MS = 4194304
 
 type Step = { [string]: any }
 type Note = { [string]: any }
 type Run = { self: Self, signature: number, notes: { Note } }
 
-local actor = { state_version = EDITION + 1 }
+local actor = { state_version = SHAPE }
 
 local function field_of(tag: number): string
     return string.format("t-%05d", tag)
@@ -23,6 +25,9 @@ local function mark(run: Run, tag: number)
     local state, field = run.self.state, field_of(tag)
     state[field] = (state[field] or 0) + 1
     write_diary(run.self, tag, run.signature)
+    if state._shape ~= SHAPE then
+        state.misfits = 1
+    end
 end
 
 -- Each mark is one character, its tag's distance from the one before, so that any answer stays within its limit.
@@ -197,7 +202,7 @@ end
 
 local function run_handler(self: Self, event: Event): { Note }
     assert(self.state.is_ready, "an event ran before _init had succeeded")
-    assert(self.state._shape > EDITION, "an event ran before _upgrade had succeeded")
+    assert(self.state._shape == SHAPE, "an event ran before _upgrade had succeeded")
     local handler, began = event.args, world.now()
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
     -- After a draw, an offer that wants anything would cover no trade. Such a handler signs with its start.
@@ -222,19 +227,25 @@ actor._alarm = run_handler
 actor._bell = run_handler
 
 function actor._init(self: Self)
-    local fails = (self.state.failures or 0) > 0
-    if fails then
-        self.state.failures -= 1
+    local failures, began = self.state.failures or 0, world.now()
+    if failures < 0 then
+        self.state.repeats = 1
+    elseif failures > 0 then
+        self.state.failures = -1
     end
     world.sleep(5)
     write_diary(self, 0, 0)
-    self.state.is_ready, self.state._shape = true, EDITION + 1
-    assert(not fails, "not yet")
+    self.state.is_ready, self.state._shape = true, SHAPE
+    assert((world.now() - began) % WALL_STEP_MS >= failures * 700, "not yet")
 end
 
 function actor._upgrade(self: Self, event: Event)
+    local shape = self.state._shape
+    if self.state.total % 2 == 0 then
+        self.state._shape = 0
+    end
     world.sleep(2)
-    if event.args.from ~= self.state._shape or event.args.to ~= EDITION + 1 then
+    if event.args.from ~= shape or event.args.to ~= SHAPE then
         self.state.wrong_upgrades = 1
     end
     self.state._shape = event.args.to

@@ -225,7 +225,7 @@ impl Generator<'_> {
             RequestKind::Haunt => return self.haunt(&host),
             RequestKind::Transfer => return self.gift(&host, None),
             RequestKind::Deploy => {
-                let action = Action::Deploy { edition: self.rng.u8(..3) };
+                let action = Action::Deploy { edition: self.rng.u8(1..=3) };
                 return self.plan.add(&script_object_id(OPERATOR, "actor"), None, action);
             }
             RequestKind::Write => Action::Write { id: host.clone(), guarded: false, bumps: self.rng.bool(), coins: 0 },

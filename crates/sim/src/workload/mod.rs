@@ -116,7 +116,7 @@ pub enum Action {
     Destroy,
     Create {
         gems: u64,
-        /// How many times its `_init` fails.
+        /// For how many spells of 700 ms its `_init` fails.
         failures: u8,
     },
     Delete,

@@ -30,7 +30,7 @@ fn without_blanks(mut table: Json) -> Json {
 }
 
 impl Plan {
-    /// The object's `_init` fails this many times before it succeeds.
+    /// The object's `_init` fails for this many spells before it succeeds.
     pub fn creation(creator: &Name, items: &Items, failures: u8) -> Op {
         let state = Packed::from_json(&json!({ "total": 0, "diary": "", SECRET: 1, "failures": failures }));
         let (script, creator) = (Some("actor".into()), Some(creator.clone()));

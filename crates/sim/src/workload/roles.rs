@@ -25,9 +25,12 @@ impl Plan {
             if place == 0 || self.sendings[place - 1].tag != tag {
                 let host = self.steps[tag].host.clone();
                 clients = match self.action(tag) {
-                    Action::Deploy { .. } => {
+                    &Action::Deploy { edition } => {
                         let creator = self.creators[rng.usize(..self.creators.len())].clone();
                         self.steps[tag].host = script_object_id(&creator, "actor");
+                        // A creator's script hides the operator's, so it can have a later shape and none goes back.
+                        self.steps[tag].action =
+                            Action::Deploy { edition: edition + if creator == OPERATOR { 0 } else { 3 } };
                         self.clients_of_creator(&creator)
                     }
                     // A ghost's creator changes with each life, so no one could say who may do what to it.
