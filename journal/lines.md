@@ -17,3 +17,17 @@ them go in the wrong order, so a burn that begins to wait moves its client's ava
 
 **The checkers.** `isolation` has lost both excuses. `order` lets a client's request be passed only if some handler of its
 object that can wait was under way at the time, and never by the same avatar's event. Two in three simulated events now have an avatar.
+
+## Deadlines
+
+**Problem.** An owner did not know when its client gave up. A stall that got 200 purchases a second and could make 45 never
+refused one, and went on charging buyers long after they had timed out.
+
+| Question | Choice | Why |
+|---|---|---|
+| What does the request carry? | The time left at each sending | A moment on the shard's clock would be up to 30 s off, since clients never extrapolate it. The owner's deadline is later than the client's by one trip. |
+| What is the answer? | `timeout`, with the key left free | It is what the client has already reported. A saved error would make the resend under that key fail for a day. |
+| HTTP moves a slow request to another session after 1 s | The first try names the whole time, and a resend that joins it extends that | Otherwise every HTTP request would lose its place after a second |
+| A handler that sleeps? | It is not dropped | `world.sleep(5000)` before closing a door works in 76422ca with the default 2 s, and is no backlog |
+| A script's write or call? | It is not dropped | It is an effect of its handler, which may already have taken payment |
+| How are waiting handlers found? | A look before each turn, and a sweep when the earliest deadline has passed | An ordered set would cost every purchase an insertion and a removal |

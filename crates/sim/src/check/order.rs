@@ -83,6 +83,11 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
         return false;
     }
     let [attempt] = &history.attempts[request][..] else { return true };
+    // The `_upgrade` that a deploy brings sleeps.
+    let upgrades = plan.tags().filter(|tag| matches!(plan.action(*tag), Action::Deploy { edition: 1.. }));
+    if upgrades.flat_map(|tag| &history.attempts[tag]).any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended) {
+        return true;
+    }
     let waits = plan.tags().filter(|tag| {
         let Step { host, parent, action, .. } = &plan.steps[*tag];
         let is_wait =

@@ -297,7 +297,6 @@ fn a_trade_that_lacked_goods_is_made_again_after_a_restock() {
 }
 
 #[test]
-#[ignore = "needs deadlines on handlers"]
 fn a_line_that_is_too_long_to_be_served_in_time_refuses_the_excess_and_times_out_no_one() {
     let mut shop = Shop::new(&[]);
     let client = shop.cluster.add_client(Principal::operator(), false);

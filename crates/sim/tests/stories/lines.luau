@@ -27,6 +27,17 @@ function door.buy(self, event)
     self.state.touches += 1
 end
 
+function door.buy_counted(self, event)
+    self.state.touches += 1
+    world.trade({ with = event.avatar, take = { coins = 1 } })
+end
+
+function door.count_slowly(self, event)
+    local touches = self.state.touches
+    world.call(event.args, "later", 1000)
+    self.state.touches = touches + 100
+end
+
 function door.hold(_, event)
     world.lock("till")
     world.sleep(event.args)

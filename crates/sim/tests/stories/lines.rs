@@ -3,8 +3,8 @@
 use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Op, Supply, Write};
-use lanternfall_model::{Code, Items, MS, Name, NodeId, Packed, SECOND};
+use lanternfall_model::protocol::{Key, Op, Supply, Write};
+use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, SECOND};
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -29,6 +29,10 @@ fn touch(avatar: Option<&str>, read: &str, note: &str) -> Op {
     event_op("touch", json!({ "read": read, "note": note }), avatar, None)
 }
 
+fn buy(handler: &str, buyer: &str, lock: Option<&str>) -> Op {
+    event_op(handler, json!(lock), Some(buyer), Some(Offer { give: Items::of([("coins", 1)]), want: Items::NONE }))
+}
+
 impl Hall {
     fn new() -> Hall {
         let mut cluster = world_of(Setup::new(9, 1));
@@ -51,6 +55,14 @@ impl Hall {
 
     fn begin_within(&mut self, timeout_ms: u32, op: Op) -> RequestId {
         self.cluster.submit(0, Call::new(self.door.clone(), op).timeout_ms(timeout_ms))
+    }
+
+    fn begin_keyed(&mut self, timeout_ms: u32, op: Op) -> RequestId {
+        self.cluster.submit(0, Call::new(self.door.clone(), op).timeout_ms(timeout_ms).key(Key::Caller("order".into())))
+    }
+
+    fn suspended(&self) -> u64 {
+        self.cluster.host(1).status().unwrap().gauges.suspended_handlers
     }
 
     fn assert_prompt(&mut self, request: RequestId) {
@@ -98,8 +110,7 @@ fn an_avatars_events_keep_their_order_when_a_burn_waits_among_them() {
     for ends_first in ["burn", "handler"] {
         let mut hall = Hall::new();
         hall.cluster.hold(|it| matches!(it, PeerMessage::Commit { .. }));
-        let offer = lanternfall_model::Offer { give: Items::of([("coins", 1)]), want: Items::NONE };
-        hall.cluster.call(&hall.near, event_op("buy", json!(null), Some(&hall.door), Some(offer))).unwrap();
+        hall.cluster.call(&hall.near, buy("buy", &hall.door, None)).unwrap();
         let is_far = |it: &PeerMessage| matches!(it, PeerMessage::Fetched { view, .. } if view.id.starts_with("far"));
         let is_commit = |it: &PeerMessage| matches!(it, PeerMessage::Commit { .. });
         hall.cluster.steer(move |it| if is_far(it) || is_commit(it) { Fate::Hold } else { Fate::Pass });
@@ -142,4 +153,89 @@ fn a_line_refuses_at_once_those_that_it_could_not_serve_in_time() {
     assert!(refused.count() >= 70);
     let served = sent.iter().filter(|it| hall.cluster.wait(**it).is_ok()).count();
     assert!(served >= 20, "{served}");
+}
+
+#[test]
+fn a_buyer_is_not_charged_after_its_deadline_whatever_it_waited_for() {
+    for awaited in ["a vote", "a lock", "a claim"] {
+        let mut hall = Hall::new();
+        match awaited {
+            "a vote" => hall.cluster.hold(|it| matches!(it, PeerMessage::Vote { .. })),
+            "a lock" => _ = hall.begin(event_op("hold", json!(1_000), None, None)),
+            _ => _ = hall.begin(event_op("count_slowly", json!(hall.near), None, None)),
+        }
+        let op = buy("buy", &hall.far, (awaited == "a lock").then_some("till"));
+        let hasty = hall.begin_keyed(300, op.clone());
+        hall.cluster.run_for(250 * MS);
+        let suspended = hall.suspended();
+        assert_eq!(code(hall.cluster.wait(hasty)), Some(Code::Timeout), "{awaited}");
+        hall.cluster.run_for(50 * MS);
+        assert_eq!(hall.suspended(), suspended - 1, "{awaited}");
+        hall.cluster.let_go();
+        assert_eq!(hall.cluster.count(&hall.far, "coins"), 10, "{awaited}");
+
+        let again = hall.begin_keyed(300, op);
+        hall.assert_prompt(again);
+        assert_eq!(hall.cluster.count(&hall.far, "coins"), 9, "{awaited}");
+    }
+}
+
+#[test]
+fn a_resend_under_the_same_key_keeps_its_request_alive() {
+    let mut hall = Hall::new();
+    hall.cluster.hold(|it| matches!(it, PeerMessage::Vote { .. }));
+    let [_, patient] = [300, 5_000].map(|timeout_ms| hall.begin_keyed(timeout_ms, buy("buy", &hall.far, None)));
+    hall.cluster.run_for(SECOND);
+    hall.cluster.let_go();
+    hall.assert_prompt(patient);
+    assert_eq!(hall.cluster.count(&hall.far, "coins"), 9);
+}
+
+#[test]
+fn a_handler_that_sleeps_or_has_had_an_effect_outlives_its_deadline() {
+    let mut hall = Hall::new();
+    hall.begin_within(100, event_op("later", json!(500), None, None));
+    hall.begin_within(100, event_op("count_slowly", json!(hall.near), None, None));
+    hall.cluster.run_for(2 * SECOND);
+    assert_eq!((hall.trail(), hall.cluster.field(&hall.door, "touches")), ("woke".into(), json!(100)));
+}
+
+#[test]
+fn a_stall_that_cannot_keep_up_sheds_load_and_sells_nothing_late() {
+    let mut hall = Hall::new();
+    let buyers: Vec<_> = (0..60).map(|n| object(&mut hall.cluster, 7, &format!("buyer{n}-"))).collect();
+    hall.cluster.network.slow(&[1], &[7], 20 * MS);
+    hall.begin(event_op("count_slowly", json!(hall.near), None, None));
+    let mut sent = Vec::new();
+    for buyer in buyers.iter().cycle().take(600) {
+        sent.push(hall.begin_within(500, buy("buy_counted", buyer, None)));
+        hall.cluster.run_for(5 * MS);
+    }
+    hall.cluster.run_for(600 * MS);
+    assert_eq!(hall.suspended(), 0);
+    let sold = hall.cluster.count(&hall.door, "coins") - 10;
+    hall.cluster.run_for(5 * SECOND);
+    assert_eq!(hall.cluster.count(&hall.door, "coins") - 10, sold);
+    let served = sent.iter().filter(|it| hall.cluster.wait(**it).is_ok()).count() as u64;
+    assert!(served >= 40 && (served..=served + 10).contains(&sold), "{served} served, {sold} sold");
+}
+
+#[test]
+fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
+    for (waits, trail) in [(false, "written"), (true, "writtennoted")] {
+        let mut hall = Hall::new();
+        let body = if waits { format!("world.read('{}')", hall.far) } else { String::new() };
+        let upgrade = format!("door.state_version = 2 function door._upgrade() {body} end return door");
+        hall.cluster.deploy("door", &include_str!("lines.luau").replace("return door", &upgrade)).unwrap();
+        hall.cluster.run_for(SECOND);
+        hall.hold_reads_of_far();
+        hall.begin(event_op("note", json!("noted"), None, None));
+        for _ in 0..2 {
+            let write = Write { set: Packed::from_json(&json!({ "trail": "written" })), ..Write::default() };
+            let write = hall.begin(Op::Write(write));
+            hall.assert_prompt(write);
+        }
+        hall.cluster.let_go();
+        assert_eq!(hall.trail(), trail);
+    }
 }

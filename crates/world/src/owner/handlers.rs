@@ -30,7 +30,7 @@ pub struct Handler {
     pub script: Arc<Script>,
     /// Its client's, if that client's requests to an object are in order.
     pub session: Option<u64>,
-    /// When its caller gives up, on the shard's clock.
+    /// When its caller gives up, on the shard's clock, for as long as it may be dropped then.
     pub due_ms: Option<u64>,
     pub progress: Progress,
     pub frame: Frame,
@@ -73,6 +73,9 @@ pub struct Handlers {
     pub last_id: u64,
     /// Every wait, by its deadline on the shard's clock.
     pub deadlines: BTreeSet<(u64, u64, Ticket)>,
+    /// When to look for those whose callers have given up.
+    pub next_sweep_ms: Option<u64>,
+    pub no_sweep_before_ms: u64,
     /// For each held lock, who waits for it.
     pub locks: Map<LockKey, VecDeque<(u64, Ticket)>>,
     pub claims: Claims,
@@ -132,7 +135,8 @@ impl Handlers {
     }
 
     pub fn next_ms(&self) -> Option<u64> {
-        self.deadlines.first().map(|(due_ms, ..)| *due_ms)
+        let sweep_ms = self.next_sweep_ms.filter(|_| !self.by_id.is_empty());
+        self.deadlines.first().map(|(due_ms, ..)| *due_ms).into_iter().chain(sweep_ms).min()
     }
 }
 
@@ -165,10 +169,14 @@ impl Owner {
         handlers.filter(move |handler| handler.start.event.object == *id)
     }
 
-    pub(super) fn keep(&mut self, handler: Box<Handler>) {
+    pub(super) fn keep(&mut self, mut handler: Box<Handler>) {
+        self.watch_deadline(&mut handler);
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended += 1;
         self.handlers.by_life.insert((handler.start.life, handler.id));
+        if handler.start.is_init && self.queues.all[queue].preempted.is_none() {
+            self.let_plain_requests_go(&handler.start.event.object);
+        }
         self.handlers.by_id.insert(handler.id, handler);
     }
 
@@ -214,6 +222,7 @@ impl Owner {
     /// Gives a suspended handler the answer to one call, if that has come, and returns the cost.
     pub(super) fn resume(&mut self, id: u64, ticket: Ticket, engine: &mut Engine, cx: &mut Context) -> u64 {
         self.work_on(id, |owner, handler| match ticket {
+            _ if owner.drop_if_overdue(handler, cx) => (false, 0),
             START_AGAIN => owner.unshelve(handler, engine, cx),
             RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
             _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),

@@ -7,16 +7,17 @@
 //! | A client's event for an avatar, whose turn has paused with changes | That client's events for that avatar |
 //! | A send, likewise | The same object's sends |
 //! | A client's burn or delete, for verdicts | All of that client's requests |
+//! | A client's request, for its object to start | The same, except plain reads and writes once the start itself has to wait |
 //!
 //! And a request for an object that does not exist has no queue, so it would pass those that are still in the queue of
 //! a deleted object, or of one that is about to be made.
 
 use super::Owner;
 use super::handlers::Handler;
-use super::queue::{Caller, Job};
+use super::queue::{Caller, Job, Work};
 use crate::context::Context;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Map, Micros, Name, format_name};
+use lanternfall_model::{Map, Micros, Name, Set, format_name};
 
 #[derive(Default)]
 pub struct Order {
@@ -51,6 +52,15 @@ fn line_of_sends(sender: &Name, object: &Name) -> Name {
 }
 
 impl Job {
+    fn is_plain(&self) -> bool {
+        self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_))
+    }
+
+    /// Whether even its client's plain requests stay behind it while its object starts.
+    fn is_firm(&self) -> bool {
+        !matches!(self.op, Op::Event { .. })
+    }
+
     /// The line that it heads if it waits for verdicts.
     fn line_behind(&self) -> Option<Name> {
         (self.is_ordered && !self.op.is_read()).then(|| line_of_client(self.origin.session, &self.object))
@@ -139,6 +149,37 @@ impl Owner {
         }
         let queue = self.requeue(name, &creator, now);
         self.note_orphans(object, queue, now);
+    }
+
+    /// Whether the request must stay behind one of its client's that waits for the object to start.
+    pub(super) fn is_behind_parked(&self, job: &Job) -> bool {
+        let has_code = self.store.objects.get(&job.object).is_some_and(|it| self.scripts.kinds[it.kind as usize].script.is_some());
+        let has_begun = has_code && self.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.clock_ms);
+        let is_ahead = |it: &Job| it.origin.session == job.origin.session && (it.is_firm() || !has_begun || !job.is_plain());
+        job.is_ordered && self.queues.parked[&job.object].iter().any(|work| matches!(work, Work::Request(it) if is_ahead(it)))
+    }
+
+    /// The object's start has to wait, so the plain requests that stood behind its events go on.
+    pub(super) fn let_plain_requests_go(&mut self, id: &Name) {
+        let (Some(parked), Some(object)) = (self.queues.parked.get_mut(id), self.store.objects.get(id)) else { return };
+        let mut held = Set::default();
+        let passes = |work: &mut Work| {
+            let Work::Request(job) = work else { return false };
+            if !job.is_plain() && job.is_firm() {
+                held.insert(job.origin.session);
+            }
+            job.is_plain() && !held.contains(&job.origin.session)
+        };
+        let (plain, creator): (Vec<_>, _) = (parked.extract_if(.., passes).collect(), self.store.kind_of(object).creator.clone());
+        if !plain.is_empty() {
+            let name = format_name!("{id} plain");
+            for work in &plain {
+                let Work::Request(job) = work else { unreachable!("only requests pass") };
+                self.queues.uncount_parked(id, job);
+            }
+            *self.queues.park(&name) = plain;
+            self.requeue(&name, &creator, self.queues.rounds.now);
+        }
     }
 
     pub(super) fn note_orphans(&mut self, id: &Name, queue: usize, now: Micros) {

@@ -197,15 +197,6 @@ impl Owner {
         }
     }
 
-    /// Whether the same client has an earlier request waiting for the object to start.
-    fn is_behind_parked(&self, job: &Job) -> bool {
-        let is_same_session =
-            |work: &Work| matches!(work, Work::Request(it) if it.origin.session == job.origin.session);
-        job.is_ordered
-            && !self.is_upgrade_held_up(&job.object)
-            && self.queues.parked[&job.object].iter().any(is_same_session)
-    }
-
     /// Does an allowed request that runs no script. Its items are known as of `age_ms` ago.
     pub(super) fn perform(&mut self, job: Job, age_ms: u32, cx: &mut Context) {
         let (id, before) = (&job.object, self.store.revision);
@@ -288,7 +279,7 @@ impl Owner {
             self.refuse(job, no_such_script(&script.name), self.store.revision, cx);
             return None;
         }
-        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, .. } = job else {
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, due_ms, .. } = job else {
             unreachable!()
         };
         let (from, depth, callers, is_send) = match caller {
@@ -308,7 +299,7 @@ impl Owner {
         };
         let start = Start { event, life, kind, script: script.hash, origin, depth, is_init: false };
         let mut handler = Handler::new(start, script, is_send);
-        (handler.session, handler.progress.callers) = (session, callers);
+        (handler.session, handler.due_ms, handler.progress.callers) = (session, due_ms, callers);
         Some(handler)
     }
 

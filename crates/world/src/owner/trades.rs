@@ -217,7 +217,10 @@ impl Owner {
             return self.refuse(job, Code::Invalid.because("an object cannot transfer to itself"), 0, cx);
         }
         let timeout_ms = timeout_ms.unwrap_or(limits::DEFAULT_TIMEOUT_MS).min(limits::TIMEOUT_MS);
-        let asker = Asker::Transfer { origin: job.origin, deadline: cx.link.now + u64::from(timeout_ms) * MS };
+        // A resend under its key may wait for longer than the first caller.
+        let given_up = job.due_ms.filter(|_| job.origin.key.is_none()).map_or(Micros::MAX, |ms| self.time_of(ms));
+        let deadline = given_up.min(cx.link.now + u64::from(timeout_ms) * MS);
+        let asker = Asker::Transfer { origin: job.origin, deadline };
         let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
         let life = self.life_of(&job.object).expect("the request found it");
         self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None), asker, cx);

@@ -12,7 +12,7 @@ use super::handlers::{Handler, Lived};
 use super::init::UPGRADE;
 use super::waits::START_AGAIN;
 use crate::context::Context;
-use crate::ledger::{Awaited, Object, Start, UPGRADE_TIMER, Wait};
+use crate::ledger::{Awaited, Start, UPGRADE_TIMER, Wait};
 use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
 use lanternfall_script::{Engine, Script};
 use std::sync::Arc;
@@ -101,11 +101,6 @@ impl Owner {
         self.holding_up_upgrade(id).find(is_calling).map(|handler| handler.script.clone())
     }
 
-    /// Whether the object's events wait for a handler that is waiting itself. Plain requests do not.
-    pub(super) fn is_upgrade_held_up(&self, id: &Name) -> bool {
-        let is_other = |object: &Object| self.has_other_version(id, object.kind);
-        self.store.objects.get(id).is_some_and(is_other) && self.handlers_of(id).next().is_some()
-    }
 
     /// The handlers that must finish on the state as it is.
     fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
@@ -131,6 +126,7 @@ impl Owner {
         self.queues.charge(LOOK_COST * self.handlers_of(id).count());
         if self.holding_up_upgrade(id).next().is_some() {
             self.wait_for_handlers(id, kind, cx);
+            self.let_plain_requests_go(id);
             return None;
         }
         self.upgrades.forget(id);

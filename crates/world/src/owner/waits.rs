@@ -126,6 +126,7 @@ impl Owner {
     }
 
     pub(super) fn expire_waits(&mut self, cx: &mut Context) {
+        self.drop_overdue_handlers(cx);
         for _ in 0..self.capacities.due_per_step {
             let due = self.handlers.deadlines.first().filter(|(due_ms, ..)| *due_ms <= self.clock_ms);
             let Some(&(_, id, ticket)) = due else { return };
