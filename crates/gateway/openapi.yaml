@@ -249,6 +249,55 @@ paths:
                         version: { type: integer }
                         unix_ms: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/failed:
+    get:
+      operationId: listFailed
+      summary: The object's sends, timers and watches whose handlers have failed. For its creator and operators.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200":
+          description: Those that have failed for good, oldest first, and the first of those that will be tried again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [failed, retrying, waiting]
+                properties:
+                  failed: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
+                  retrying: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
+                  waiting: { type: integer, description: How many are retried or queued behind those. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: clearFailed
+      summary: Forget all that have failed for good.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200": { $ref: "#/components/responses/Count" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/failed/retry:
+    post:
+      operationId: retryFailed
+      summary: Run again all that have failed with no effect.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200": { $ref: "#/components/responses/Count" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/failed/{number}:
+    delete:
+      operationId: clearOneFailed
+      summary: Forget one, even if it is still retried. Later sends then go on.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/number", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200": { $ref: "#/components/responses/Count" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/objects/{id}/failed/{number}/retry:
+    post:
+      operationId: retryOneFailed
+      summary: Run one again now, from its start, even if it had an effect.
+      parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/number", $ref: "#/components/parameters/key", $ref: "#/components/parameters/timeout"]
+      responses:
+        "200": { $ref: "#/components/responses/Count" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/objects/{id}/stores:
     get:
       operationId: listStores
@@ -623,6 +672,7 @@ components:
     store: { name: store, in: path, required: true, description: A name that begins with `_` is private to the object's creator., schema: { type: string } }
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    number: { name: number, in: path, required: true, schema: { type: integer } }
     region: { name: region, in: path, required: true, schema: { type: string } }
     token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
     resume: { name: Last-Event-ID, in: header, description: "Any value says that this is a reconnection, so each object gets `missed`.", schema: { type: string } }
@@ -654,6 +704,11 @@ components:
         Server-sent events. `view` is an Object, or `{id, version, deleted: true}`. `emit` is `{id, name, data}`.
         `missed` is `{id}`, and says that some emits may have been lost.
       content: { text/event-stream: { schema: { type: string } } }
+    Count:
+      description: Saved. It says how many entries this was done to.
+      content:
+        application/json:
+          schema: { type: object, required: [count], properties: { count: { type: integer } } }
     Error:
       description: Any failure.
       headers: { Retry-After: { description: "Seconds, with 429 and 503.", schema: { type: integer } } }
@@ -673,6 +728,22 @@ components:
           enum: [invalid, denied, not_found, exists, conflict, insufficient, expired, limit, script_error, overloaded, refused, stale, timeout, partial]
         message: { type: string }
     Items: { type: object, additionalProperties: { type: integer, minimum: 0, maximum: 9007199254740991 } }
+    Delivery:
+      type: object
+      required: [number, stage, kind, source, creator, handler, args, tries, error, unix_ms, had_effect, gives_up_ms]
+      properties:
+        number: { type: integer }
+        stage: { enum: [failed, retrying] }
+        kind: { enum: [send, refused_send, timer, watch] }
+        source: { type: string, description: "The sender, the receiver that refused, the timer's name, or the watched object." }
+        creator: { type: string, description: "Of the script that sent, set or watched." }
+        handler: { type: string }
+        args: {}
+        tries: { type: integer }
+        error: { $ref: "#/components/schemas/Error" }
+        unix_ms: { type: integer, description: When it last failed. }
+        had_effect: { type: boolean, description: "Its earlier turns stand, so running it again repeats them." }
+        gives_up_ms: { type: integer, description: For how much longer it is retried. }
     Holder:
       type: object
       required: [role, name]

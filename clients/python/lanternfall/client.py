@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 from .keys import BriefKeys, lasting_key
 from .transport import FIRST_ATTEMPT_S, Transport
-from .values import Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
+from .values import Delivery, Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
 
 
 def _present(**values: Any) -> dict[str, Any]:
@@ -19,6 +19,10 @@ def _present(**values: Any) -> dict[str, Any]:
 
 def _path(template: str, *names: str) -> str:
     return template.format(*(quote(name, safe=":") for name in names))
+
+
+def _failed_path(id: str, number: int | None) -> str:
+    return _path("/v1/objects/{}/failed", id) + ("" if number is None else f"/{number:d}")
 
 
 def _plain(value: object) -> dict[Any, Any]:
@@ -149,6 +153,19 @@ class Client:
         """The object's recent transfers, newest first."""
         records = self._read(_path("/v1/objects/{}/transfers", id), limit=limit)["transfers"]
         return [Transfer(one["with"], one["gave"], one["got"], one["version"], one["unix_ms"]) for one in records]
+
+    def failed(self, id: str) -> list[Delivery]:
+        """The object's sends, timers and watches that have failed for good, and then those that are still retried."""
+        answer = self._read(_failed_path(id, None))
+        return [Delivery.from_json(one) for one in answer["failed"] + answer["retrying"]]
+
+    def retry_failed(self, id: str, number: int | None = None, *, key: str | None = None) -> int:
+        """Runs one again, or all that had no effect, and returns how many."""
+        return int(self._change("POST", _failed_path(id, number) + "/retry", None, key, id)["count"])
+
+    def clear_failed(self, id: str, number: int | None = None, *, key: str | None = None) -> int:
+        """Forgets one, or all that have failed for good, and returns how many."""
+        return int(self._change("DELETE", _failed_path(id, number), None, key, id)["count"])
 
     def list_region(self, region: str) -> Iterator[str]:
         """The ids of all the region's objects, in order."""

@@ -67,6 +67,22 @@ class Transfer:
 
 
 @dataclass(frozen=True)
+class Delivery(_Answer):
+    """A send, timer or watch whose handler has failed. Its `stage` is `failed`, or `retrying` if it will run again."""
+
+    number: int
+    stage: str
+    kind: str
+    source: str
+    handler: str
+    args: Any
+    tries: int
+    error: dict[str, str]
+    unix_ms: int
+    had_effect: bool
+
+
+@dataclass(frozen=True)
 class View:
     """A watched object as of `version`. `object` is None if it does not exist."""
 

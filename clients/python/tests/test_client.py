@@ -30,6 +30,20 @@ class HealthyCluster(unittest.TestCase):
         cls.cluster = cls.enterClassContext(running_cluster())
         cls.client = cls.enterClassContext(Client.from_cluster_file(cls.cluster.file, timeout_s=30))
 
+    def test_failed_sends_are_listed_retried_and_cleared(self) -> None:
+        take = "function(self, event) self.state.n += event.args end"
+        order = "function(self) world.send(self.id, 'take', 1) world.send(self.id, 'take', 10) end"
+        self.client.deploy("depot", f"return {{ take = {take}, order = {order} }}")
+        self.client.create("yard:depot", script="depot")
+        self.client.send("yard:depot", "order")
+        while len(failed := self.client.failed("yard:depot")) < 2:
+            pass
+        self.assertEqual([(one.args, one.error["code"]) for one in failed], [(1, "script_error"), (10, "script_error")])
+        self.client.write("yard:depot", set={"n": 0})
+        self.assertEqual(self.client.clear_failed("yard:depot", failed[0].number), 1)
+        self.assertEqual(self.client.retry_failed("yard:depot"), 1)
+        self.assertEqual((self.client.get("yard:depot").state, self.client.failed("yard:depot")), ({"n": 10}, []))
+
     def test_objects_are_made_changed_listed_and_deleted(self) -> None:
         made = self.client.create("shed:lamp", state={"colour": "red", "old": 1})
         self.client.create("shed:axe")

@@ -6,6 +6,7 @@
 mod bulk;
 mod caller;
 mod cluster;
+mod failed;
 mod failure;
 mod gather;
 mod keys;

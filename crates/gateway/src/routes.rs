@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::failure::Failure;
 use crate::objects::Id;
-use crate::{Gateway, bulk, cluster, keys, logs, metrics, objects, register, scripts, stores, watch};
+use crate::{Gateway, bulk, cluster, failed, keys, logs, metrics, objects, register, scripts, stores, watch};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request};
@@ -30,6 +30,10 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/objects/{id}/stores", get(stores::names))
         .route("/v1/objects/{id}/stores/{store}", get(stores::list))
         .route("/v1/objects/{id}/stores/{store}/{key}", get(stores::get))
+        .route("/v1/objects/{id}/failed", get(failed::list).delete(failed::clear))
+        .route("/v1/objects/{id}/failed/retry", post(failed::retry))
+        .route("/v1/objects/{id}/failed/{number}", delete(failed::clear))
+        .route("/v1/objects/{id}/failed/{number}/retry", post(failed::retry))
         .route("/v1/objects/{id}/key", get(objects::key))
         .route("/v1/objects/{id}/owner", get(objects::owner))
         .route("/v1/objects/{id}/transfers", get(objects::transfers))

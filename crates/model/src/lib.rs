@@ -1,6 +1,7 @@
 //! What every part of Lanternfall agrees on: ids, values, errors, limits, the shard map and the client protocol.
 
 pub mod backup;
+pub mod deliveries;
 pub mod directory;
 mod error;
 mod hashing;

@@ -33,6 +33,10 @@ pub const SUSPENDED_HANDLERS: usize = 100_000;
 pub const CREATOR_BYTES: usize = 64 << 20;
 /// And the keys and values of their stores.
 pub const CREATOR_STORE_BYTES: usize = 256 << 20;
+/// And its objects' sends, timers and watches that wait for another try, or have failed.
+pub const CREATOR_UNDELIVERED_BYTES: usize = 64 << 20;
+pub const FAILED_PER_OBJECT: usize = 1_000;
+pub const FAILED_BYTES_PER_OBJECT: usize = 1 << 20;
 pub const STORES_PER_OBJECT: usize = 64;
 /// How many entries a page of a store has unless asked, and the most that they may take.
 pub const STORE_PAGE: usize = 100;
@@ -56,6 +60,8 @@ pub const TIMEOUT_MS: u32 = 60_000;
 /// How long, on the shard's clock, a session's request can be resent.
 pub const RESEND_WINDOW_MS: u64 = 10 * 60 * 1_000;
 pub const MADE_KEY_LIFE_MS: u64 = 3 * 60 * 1_000;
+/// How long a send, timer or watch is tried again.
+pub const RETRY_SPAN_MS: u64 = 24 * 60 * 60 * 1_000;
 pub const CALLER_KEY_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;
 
 /// How much a node's queues, windows and buffers hold. Filling one may delay or refuse work, and never changes an answer.
@@ -87,6 +93,8 @@ pub struct Capacities {
     pub queued_message_bytes: usize,
     /// How many of them may be on their way at once.
     pub letter_window: usize,
+    /// One object's deliveries that wait for another try. Sends that queue behind those stop at half of it.
+    pub undelivered_bytes: usize,
     /// Checking a trade reads all of its object's holds, so more than this wait their turn. Gifts wait from half as
     /// many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
@@ -118,6 +126,7 @@ impl Default for Capacities {
             queued_messages: 20_000,
             queued_message_bytes: 32 << 20,
             letter_window: 4_096,
+            undelivered_bytes: 32 << 20,
             holds_per_object: 1_024,
             settling_requests: 100_000,
             deferred_messages: 200_000,

@@ -12,6 +12,7 @@
 //!    it answers `Gap`, and the client resends all that is unanswered there, in order.
 //! 5. `heard` promises that no request below it will be sent to that shard again, which frees their outcomes.
 
+use crate::deliveries::{FailedOp, Failures};
 use crate::directory::MapNews;
 use crate::stores::{Found, StoreQuery};
 use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, Slot, backup};
@@ -225,6 +226,8 @@ pub enum Op {
     RestoreScript {
         source: String,
     },
+    /// The object's list of failed sends, timers and watches.
+    Failed(FailedOp),
 }
 
 impl Op {
@@ -239,6 +242,7 @@ impl Op {
                 | Op::Transfers { .. }
                 | Op::Store(_)
                 | Op::Stores
+                | Op::Failed(FailedOp::List)
         )
     }
 }
@@ -336,6 +340,8 @@ pub enum Reply {
         count: u64,
         version: u64,
     },
+    Failed(Box<Failures>),
+    Count(u64),
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

@@ -167,6 +167,9 @@ pub struct Gauges {
     pub gated_outputs: u64,
     pub unsaved_bytes: u64,
     pub queued_messages: u64,
+    /// Sends, timers and watches that will be tried again or wait behind one, and those that have failed for good.
+    pub waiting_deliveries: u64,
+    pub failed_deliveries: u64,
     /// Live trades, logged reservations and undelivered verdicts.
     pub open_trades: u64,
     pub locks: u64,

@@ -81,6 +81,18 @@ export type SimObject = { id: string, script: string?, creator: string, state: S
 export type SimEvent = { avatar: string?, args: any?, offer: Offer? }
 export type SimPending = { ticket: number }
 
+export type SimDelivery = {
+    number: number,
+    stage: "failed" | "retrying",
+    kind: "send" | "refused_send" | "timer" | "watch",
+    source: string,
+    handler: string,
+    args: any,
+    tries: number,
+    error: WorldError,
+    had_effect: boolean,
+}
+
 declare function test(name: string, body: () -> ()): ()
 declare function expect(actual: any, expected: any): ()
 declare function expect_error(codes: ErrorCode | { ErrorCode }, body: (...any) -> ...any, ...: any): WorldError
@@ -95,6 +107,8 @@ declare sim: {
     store: (id: string, name: string) -> { [string]: any },
     write: (id: string, change: Change & { mint: Items?, burn: Items? }) -> number,
     transfer: (transfer: { from: string, to: string, give: Items?, take: Items? }) -> (),
+    failed: (id: string) -> { SimDelivery },
+    retry_failed: (id: string, number: number?) -> number,
     emits: (id: string) -> { { name: string, data: any } },
     logs: () -> { { object: string, text: string, is_error: boolean } },
     advance: (ms: number) -> (),

@@ -7,6 +7,7 @@ use super::program::Program;
 use super::source::Source;
 use crate::everyday::objects::write_op;
 use lanternfall_client::session::Event;
+use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::protocol::{Create, Op, Reply, Supply, Transfer, Write};
 use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::*;
@@ -39,6 +40,8 @@ pub enum Step {
     Store { id: Name, name: Name },
     Write { id: Name, change: Change },
     Transfer { transfer: TransferFields },
+    Failed { id: Name },
+    RetryFailed { id: Name, number: Option<u64> },
     Emits { id: Name },
     Logs {},
     Print { text: String },
@@ -180,6 +183,17 @@ impl SimWorld {
             Step::Transfer { transfer: TransferFields { from, to, give, take } } => {
                 self.cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take })))?;
                 self.cluster.run_for(AFTERMATH);
+            }
+            Step::Failed { id } => {
+                if let Reply::Failed(list) = self.cluster.call(&id, Op::Failed(FailedOp::List))? {
+                    return Ok(json!([list.failed, list.retrying].concat()));
+                }
+            }
+            Step::RetryFailed { id, number } => {
+                if let Reply::Count(count) = self.cluster.call(&id, Op::Failed(FailedOp::Retry(number)))? {
+                    self.cluster.run_for(SETTLE);
+                    return Ok(count.into());
+                }
             }
             Step::Emits { id } => return self.emits(id),
             Step::Logs {} => return Ok(json!(self.cluster.logs)),

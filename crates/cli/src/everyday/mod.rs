@@ -6,6 +6,7 @@
 mod backup;
 mod deploy;
 mod drain;
+mod failed;
 pub mod http;
 pub mod load;
 mod logs;
@@ -53,6 +54,8 @@ pub enum Command {
     List(With<objects::List>),
     /// Print an object's recent transfers, newest first
     Transfers(With<objects::Transfers>),
+    /// Print an object's failed sends, timers and watches, or run them again
+    Failed(With<failed::Args>),
     /// Make many objects from a JSON Lines file
     Load(With<load::Args>),
     /// Print scripts' prints and errors, from all nodes
@@ -176,6 +179,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Delete(with) => with.run(objects::delete),
         Command::List(with) => with.run(objects::list),
         Command::Transfers(with) => with.run(objects::transfers),
+        Command::Failed(with) => with.run(failed::run),
         Command::Load(with) => with.run(load::run),
         Command::Logs(with) => with.run(logs::run),
         Command::Status(with) => with.run(status::run),

@@ -6,6 +6,7 @@ mod cluster;
 mod backup;
 mod bulk;
 mod crashes;
+mod failed;
 mod input;
 mod keys;
 mod library;

@@ -1,3 +1,4 @@
+use crate::cluster::wait_for;
 use crate::world::{self, DOOR, PURCHASE, Visitor};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -20,7 +21,24 @@ fn every_documented_operation_answers_as_documented() {
     let (operator, stranger) = (Visitor::operator(&cluster, 1), Visitor::stranger(&cluster, 1));
     let document: Value = serde_norway::from_str(stranger.get("/openapi.yaml").as_str().unwrap()).unwrap();
     let changed_door = format!("{DOOR} -- changed");
+    cluster.ok(
+        1,
+        "PUT",
+        "/v1/scripts/lost",
+        "return { go = function() for _ = 1, 3 do world.send('nobody', 'go') end end }",
+    );
+    cluster.ok(1, "PUT", "/v1/objects/lost", json!({ "script": "lost" }));
+    cluster.ok(1, "POST", "/v1/objects/lost/events/go", "{}");
+    let list =
+        wait_for("refusals", || Some(operator.get("/v1/objects/lost/failed")).filter(|it| it["failed"][2].is_object()));
+    let [cleared, retried] = [(0, ""), (1, "/retry")]
+        .map(|(at, verb)| format!("/v1/objects/lost/failed/{}{verb}", list["failed"][at]["number"]));
     let examples = [
+        ("get", "/v1/objects/{id}/failed", "/v1/objects/lost/failed", ""),
+        ("delete", "/v1/objects/{id}/failed/{number}", cleared.as_str(), ""),
+        ("post", "/v1/objects/{id}/failed/{number}/retry", retried.as_str(), ""),
+        ("post", "/v1/objects/{id}/failed/retry", "/v1/objects/lost/failed/retry", ""),
+        ("delete", "/v1/objects/{id}/failed", "/v1/objects/lost/failed", ""),
         ("put", "/v1/scripts/{name}", "/v1/scripts/door", changed_door.as_str()),
         ("get", "/v1/scripts/{name}", "/v1/scripts/door", ""),
         ("post", "/v1/scripts/{name}/rollback", "/v1/scripts/door/rollback", ""),

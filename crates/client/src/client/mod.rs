@@ -12,6 +12,7 @@ use crate::transport::Dialer;
 use crate::{Call, ClusterFile, Endpoint, Peek, Session, session};
 use driver::{Command, Driver, Mailbox, Waiter};
 use lanternfall_grid::{Settings, Uplink};
+use lanternfall_model::deliveries::{FailedOp, Failures};
 use lanternfall_model::protocol::*;
 use lanternfall_model::*;
 use link::{Links, Network};
@@ -250,6 +251,20 @@ impl Client {
     /// The object's recent transfers, newest first.
     pub fn transfers(&self, id: &str, limit: u32) -> Answer<Vec<TransferRecord>> {
         self.call(id, Op::Transfers { limit }, pick!(Reply::Transfers(records) => records))
+    }
+
+    /// The object's sends, timers and watches whose handlers have failed.
+    pub fn failed(&self, id: &str) -> Answer<Failures> {
+        self.call(id, Op::Failed(FailedOp::List), pick!(Reply::Failed(failures) => *failures))
+    }
+
+    /// Runs one of those again, or all that had no effect. Answers with their count, as does `clear_failed`.
+    pub fn retry_failed(&self, id: &str, number: Option<u64>) -> Answer<u64> {
+        self.call(id, Op::Failed(FailedOp::Retry(number)), pick!(Reply::Count(count) => count))
+    }
+
+    pub fn clear_failed(&self, id: &str, number: Option<u64>) -> Answer<u64> {
+        self.call(id, Op::Failed(FailedOp::Clear(number)), pick!(Reply::Count(count) => count))
     }
 
     /// The node that owns the object now, or would if it existed.

@@ -7,7 +7,7 @@
 //! A trade goes: hold (participant), `Vote`, verdict (coordinator), `Commit`, release (participant), `Settled`, and
 //! the verdict is dropped. A hold therefore counts exactly if some capture has its verdict. A send goes: outbox,
 //! `Letters`, outcome (receiver), `Receipts`, out of the outbox, and only then is the outcome dropped. A send in an
-//! outbox is therefore undelivered exactly if no capture has its outcome.
+//! outbox is therefore undelivered exactly if no capture has its receipt.
 //!
 //! A write or a call has a handler to answer, so a restore posts it again even if it had arrived, under an idempotency
 //! key. Its receiver gets that key beforehand, with the outcome or with the handler that is still working on it.
@@ -19,6 +19,7 @@ mod restoring;
 
 pub use restoring::{Mail, Round, history_rounds, pieces_of};
 
+use crate::deliveries::Delivery;
 use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
 use crate::{Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
@@ -59,6 +60,8 @@ pub enum Backup {
     Piece { hash: u128, at: usize, is_last: bool, bytes: Vec<u8> },
     /// Gives a dormant object some keys of one of its stores.
     RestoreStore(StorePart),
+    /// Gives a dormant object a send, timer or watch that waits for another try, or has failed.
+    RestoreDelivery(Box<Delivery>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +70,7 @@ pub struct Captured {
     pub last_slot: Slot,
     /// The holds that are committed: each participant, and its hold's number.
     pub verdicts: Vec<(Name, u64)>,
-    /// The letters that have an outcome here.
+    /// The letters that have been taken here. A send that was refused goes again, so that its sender learns of that.
     pub received: Vec<LetterId>,
     pub objects: u64,
     /// From the directory's shard, for its revocations.
@@ -88,6 +91,7 @@ pub struct Page {
     pub sources: Vec<Source>,
     /// Each with its object.
     pub stores: Vec<(Name, StorePart)>,
+    pub deliveries: Vec<(Name, Delivery)>,
     /// The time of the shard's latest change.
     pub unix_ms: u64,
     pub next: Option<u64>,

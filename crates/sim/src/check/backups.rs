@@ -9,6 +9,7 @@ use crate::backups::Taken;
 use crate::history::{History, diary_of, view_of};
 use crate::workload::{Action, GEMS};
 use lanternfall_model::backup::Row;
+use lanternfall_model::deliveries::{Kind, Stage};
 use lanternfall_model::{MS, OPERATOR, Set};
 use std::collections::BTreeSet;
 
@@ -85,7 +86,10 @@ fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
     require!(kept == watched, "{} has the watches {kept:?}, and set {watched:?}", row.id);
     let armed: Vec<_> = timers::alarms_left(history, &diary)?.into_keys().map(|(name, _)| name).collect();
     let one_time = plans.timers.iter().filter(|it| it.every_ms.is_none());
-    let kept: Vec<_> = one_time.filter_map(|it| it.name.split('#').next()).collect();
+    let deliveries = backup.pages.iter().flat_map(|page| &page.deliveries).filter(|(id, _)| *id == row.id);
+    let retried = deliveries.map(|(_, it)| it).filter(|it| (it.kind, it.stage) == (Kind::Timer, Stage::Retrying));
+    let names = one_time.map(|it| &it.name).chain(retried.map(|it| &it.source));
+    let kept: Vec<_> = names.filter_map(|name| name.split('#').next()).collect();
     let count = |names: &[&str], name: &str| names.iter().filter(|it| **it == name).count();
     // A timer that has just fired is a suspended handler until its first turn ends.
     let running = backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id).count();

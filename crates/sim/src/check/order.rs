@@ -85,7 +85,10 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
     let [attempt] = &history.attempts[request][..] else { return true };
     // The `_upgrade` that a deploy brings sleeps.
     let upgrades = plan.tags().filter(|tag| matches!(plan.action(*tag), Action::Deploy { edition: 1.. }));
-    if upgrades.flat_map(|tag| &history.attempts[tag]).any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended) {
+    if upgrades
+        .flat_map(|tag| &history.attempts[tag])
+        .any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended)
+    {
         return true;
     }
     let waits = plan.tags().filter(|tag| {

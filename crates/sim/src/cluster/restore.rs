@@ -47,6 +47,7 @@ impl Cluster {
         }
         dormant.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
         dormant.extend(pages.iter().flat_map(|page| &page.stores).map(|(object, _)| object.clone()));
+        dormant.extend(pages.iter().flat_map(|page| &page.deliveries).map(|(object, _)| object.clone()));
         let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
         for page in pages.iter().cloned() {
             for row in page.rows {
@@ -57,6 +58,7 @@ impl Cluster {
                 starts.extend(is_dormant.then_some((row.id, Backup::Start { awaits_init, watches })));
             }
             handlers.extend(page.stores.into_iter().map(|(object, part)| (object, Backup::RestoreStore(part))));
+            handlers.extend(page.deliveries.into_iter().map(|(id, it)| (id, Backup::RestoreDelivery(Box::new(it)))));
             for key in page.keys {
                 objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));
             }

@@ -13,6 +13,7 @@ mod order;
 mod overload;
 mod quiet;
 mod quotas;
+mod redelivery;
 mod remade;
 mod replicas;
 mod resends;

@@ -4,6 +4,7 @@ use super::*;
 use bytes::Bytes;
 use lanternfall_model::Packed;
 use lanternfall_model::backup::Transfer;
+use lanternfall_model::deliveries::Delivery;
 use lanternfall_model::protocol::{Outcome, Reply};
 
 /// An entry's first byte. Followers look inside only the first kind, which 0.1.0 wrote for every entry.
@@ -172,6 +173,14 @@ pub enum Effect {
         key: Name,
         value: Packed,
     },
+    Undelivered {
+        id: Name,
+        delivery: Box<Delivery>,
+    },
+    ForgetUndelivered {
+        id: Name,
+        place: Box<Place>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -321,6 +330,7 @@ impl Ledger {
                     self.state_versions.remove(&id);
                 }
                 self.remove_stores(&id, object.kind)?;
+                self.remove_all_undelivered(&id, object.kind)?;
                 let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
                 self.resize(object.kind, object_bytes(&object.state) + plans, 0)?;
             }
@@ -359,6 +369,8 @@ impl Ledger {
 
             Effect::Post(letter) => self.outbox.insert(revision, letter),
             Effect::Delivered { letter } => drop(self.outbox.remove(&letter)),
+            Effect::Undelivered { id, delivery } => self.add_undelivered(&id, *delivery)?,
+            Effect::ForgetUndelivered { id, place } => self.remove_undelivered(&id, &place)?,
 
             Effect::Hold { id, trade, coordinator, debit, credit } => {
                 self.objects.get_mut(&id)?.revision = revision;
@@ -474,6 +486,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
             rows.iter().map(|row| 160 + row.gave.0.bytes().len() + row.got.0.bytes().len()).sum()
         }
         Ok(Reply::Stored { found, .. }) => found.bytes(),
+        Ok(Reply::Failed(list)) => list.failed.iter().chain(&list.retrying).map(Delivery::bytes).sum(),
         Ok(Reply::Page(page)) => page.bytes,
         Ok(_) => 0,
         Err(error) => error.message.len(),

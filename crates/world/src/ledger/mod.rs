@@ -15,12 +15,14 @@ mod stores;
 #[cfg(test)]
 mod tests;
 mod timer_set;
+mod undelivered;
 
 pub use claim::{Claim, Mode, Part, Uses};
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes, split_in};
 pub use records::*;
 pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};
 pub use timer_set::TimerSet;
+pub use undelivered::{Lane, Place, Undelivered, lane_of};
 
 use crate::table::Table;
 use crate::{Contents, Letter, TradeId, View};
@@ -34,8 +36,10 @@ use std::{io, ops::RangeInclusive, sync::Arc};
 
 /// The first byte of the snapshots of 0.1.0, which end before `state_versions`.
 pub const FORMAT: u8 = 1;
-/// And of today's.
+/// Of those of 76422ca, which end before `undelivered`.
 const WITH_STATE_VERSIONS: u8 = 2;
+/// And of today's.
+const WITH_UNDELIVERED: u8 = 3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -66,6 +70,9 @@ pub struct Ledger {
     /// The `state_version` that each object has reached, unless that is 1.
     state_versions: Table<Name, u32>,
     pub(crate) stores: Table<Name, stores::Stores>,
+    pub(crate) undelivered: Table<Name, Undelivered>,
+    #[serde(skip)]
+    undelivered_sizes: Map<Name, usize>,
     #[serde(skip)]
     sizes: Map<Name, usize>,
     #[serde(skip)]
@@ -158,15 +165,16 @@ impl lanternfall_log::Machine for Box<Ledger> {
         let mut bytes = Vec::with_capacity(
             self.sizes.values().chain(self.store_sizes.values()).sum::<usize>() + self.history.bytes(),
         );
-        wire::put(&mut bytes, &(WITH_STATE_VERSIONS, self));
+        wire::put(&mut bytes, &(WITH_UNDELIVERED, self));
         bytes
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         let decoded = match bytes {
-            [WITH_STATE_VERSIONS, ledger @ ..] => wire::decode(ledger),
+            [WITH_UNDELIVERED, ledger @ ..] => wire::decode(ledger),
             // An empty table is one zero.
-            _ => wire::decode(&[check_format(bytes, FORMAT..=FORMAT)?, &[0, 0]].concat()),
+            [WITH_STATE_VERSIONS, ledger @ ..] => wire::decode(&[ledger, &[0]].concat()),
+            _ => wire::decode(&[check_format(bytes, FORMAT..=WITH_UNDELIVERED)?, &[0, 0, 0]].concat()),
         };
         let mut ledger: Self = decoded.map_err(io::Error::other)?;
         ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))

@@ -49,6 +49,7 @@ impl Ledger {
             *by_kind.get_mut(kind as usize)? += bytes;
         }
         self.count_store_sizes()?;
+        self.count_undelivered_sizes()?;
         self.sizes.clear();
         (0..).zip(by_kind).try_for_each(|(kind, bytes)| self.resize(kind, 0, bytes))
     }

@@ -120,6 +120,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         | Op::Delete
         | Op::Get { .. }
         | Op::Stores
+        | Op::Failed(_)
         | Op::List { .. }
         | Op::Transfers { .. } => Ok(()),
     }

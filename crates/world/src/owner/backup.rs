@@ -104,7 +104,11 @@ impl Owner {
             verdicts: ledger.verdicts.iter().map(|(_, verdict)| (verdict.participant.clone(), verdict.hold)).collect(),
             received: of_letters
                 .flat_map(|(id, session)| {
-                    session.outcomes.iter().map(|(seq, _)| LetterId { session: *id, number: *seq })
+                    session
+                        .outcomes
+                        .iter()
+                        .filter(|(_, outcome)| outcome.is_ok())
+                        .map(|(seq, _)| LetterId { session: *id, number: *seq })
                 })
                 .collect(),
             objects: count(&ledger),

@@ -47,7 +47,9 @@ impl Owner {
     #[inline]
     pub(super) fn watch_deadline(&mut self, handler: &mut Handler) {
         let progress = &handler.progress;
-        handler.due_ms.take_if(|_| progress.had_effect || progress.waits.iter().any(|it| matches!(it.on, Awaited::Sleep)));
+        handler
+            .due_ms
+            .take_if(|_| progress.had_effect || progress.waits.iter().any(|it| matches!(it.on, Awaited::Sleep)));
         if let Some(due_ms) = handler.due_ms {
             let sweep_ms = due_ms.max(self.handlers.no_sweep_before_ms);
             self.handlers.next_sweep_ms = Some(self.handlers.next_sweep_ms.map_or(sweep_ms, |ms| ms.min(sweep_ms)));
@@ -57,7 +59,8 @@ impl Owner {
     /// Ends a waiting handler if it is overdue, and says whether it was.
     #[inline]
     pub(super) fn drop_if_overdue(&mut self, handler: &mut Handler, cx: &mut Context) -> bool {
-        let Some(origin) = handler.start.origin.as_mut().filter(|origin| self.is_overdue(handler.due_ms, origin)) else {
+        let Some(origin) = handler.start.origin.as_mut().filter(|origin| self.is_overdue(handler.due_ms, origin))
+        else {
             return false;
         };
         self.free_key(origin, &too_late(), cx);

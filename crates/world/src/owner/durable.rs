@@ -50,7 +50,7 @@ impl Owner {
     /// Nothing would start a detached handler again after a failover, and what started it is already in this entry.
     #[inline]
     pub(super) fn log_start(&mut self, handler: &mut Handler, cx: &Context) {
-        if handler.is_detached && !handler.logged.is_there {
+        if handler.is_detached && !handler.logged.is_there && !handler.is_kept_for_retry() {
             self.log_turns(handler, Progress::default(), cx);
         }
     }
@@ -75,6 +75,7 @@ impl Owner {
 
     /// Logs the turns that have ended since the last call.
     pub(super) fn log_turns(&mut self, handler: &mut Handler, progress: Progress, cx: &Context) {
+        self.release_retry(handler, cx);
         let start = (handler.logged.bytes == 0).then(|| Arc::new(handler.start.clone()));
         if let Some(origin) = start.as_ref().and_then(|start| start.origin.as_ref()) {
             self.log_session(origin, cx);

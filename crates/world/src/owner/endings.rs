@@ -247,6 +247,7 @@ impl Owner {
             self.release_all(handler, cx);
         }
         self.forget_turns(handler, cx);
+        self.delivery_ended(handler, outcome.as_ref().err(), cx);
         self.timer_ended(&handler.start, outcome.as_ref().err(), cx);
         if let Some(origin) = handler.start.origin.take() {
             let outcome = outcome.map_err(|error| if had_effect { error.after_effect() } else { error });

@@ -14,7 +14,7 @@ use lanternfall_model::{Code, Error, Name, format_name, slot_of, wire};
 use std::sync::Arc;
 
 const PAGE_BYTES: usize = 256 << 10;
-const TABLES: u64 = 7;
+const TABLES: u64 = 8;
 
 /// `at` is a part of one of the tables, and a position in it.
 pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
@@ -30,6 +30,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
             3 => export.part(verdicts, from, |export, _, verdict| export.transfer(verdict)),
             4 => export.part(outbox, from, Export::letter),
             5 => export.part(sessions, from, Export::answers),
+            6 => export.deliveries(from),
             _ => export.part(handlers, from, |export, _, handler| export.handler(handler)),
         }
         if export.page.next.is_some() {
@@ -122,6 +123,15 @@ impl Export<'_> {
             },
             plans,
             holds: ledger.holds_on(id).iter().cloned().map(hold).collect(),
+        });
+    }
+
+    fn deliveries(&mut self, from: u64) {
+        let objects = self.ledger.undelivered.iter_part((from >> 32) as usize);
+        let rows = objects.flat_map(|(id, kept)| kept.all().map(move |delivery| (id, delivery)));
+        self.rows(rows, from, |Export { ledger, page, .. }, (id, delivery)| {
+            page.bytes += delivery.bytes();
+            page.deliveries.push((id.clone(), delivery.as_of(ledger.clock_ms)));
         });
     }
 

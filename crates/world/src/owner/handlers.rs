@@ -10,6 +10,7 @@ use super::drafts::Draft;
 use super::durable::Logged;
 use super::firings::Firings;
 use super::recall::{Opening, Recall};
+use super::redelivery::Retry;
 use super::requests::no_such_object;
 use super::turn::{Actions, Waiting};
 use super::waits::{LockKey, RUN_AGAIN, START_AGAIN};
@@ -38,6 +39,7 @@ pub struct Handler {
     pub notes: Vec<u8>,
     /// Nothing would start it again after a failover, so it is durable from its first suspension.
     pub is_detached: bool,
+    pub retry: Option<Box<Retry>>,
     pub logged: Logged,
     /// The newest revision that it has read in this shard. An answer that logs nothing waits for that.
     pub needs: u64,
@@ -96,6 +98,7 @@ impl Handler {
             frame: Frame::Dropped,
             notes: Vec::new(),
             is_detached,
+            retry: None,
             logged: Logged::default(),
             needs: 0,
             draft: None,

@@ -23,6 +23,7 @@ mod drafts;
 mod durable;
 mod endings;
 mod export;
+mod failed;
 mod firings;
 mod gate;
 mod guests;
@@ -42,6 +43,7 @@ mod quotas;
 mod readers;
 mod reads;
 mod recall;
+mod redelivery;
 mod requests;
 mod rescript;
 mod restore;
@@ -108,6 +110,7 @@ pub struct Owner {
     timers: timers::Timers,
     upgrades: upgrades::Upgrades,
     watches: watches::Watches,
+    redelivery: redelivery::Redelivery,
     outbox: outbox::Outbox,
     trades: trades::Trades,
     readers: readers::Readers,
@@ -144,6 +147,7 @@ impl Owner {
             timers: Default::default(),
             upgrades: Default::default(),
             watches: Default::default(),
+            redelivery: Default::default(),
             outbox: Default::default(),
             trades: Default::default(),
             readers: Default::default(),
@@ -157,6 +161,7 @@ impl Owner {
         owner.restore_handlers(cx);
         owner.restore_timers();
         owner.restore_watches(cx);
+        owner.restore_redelivery();
         owner
     }
 
@@ -242,6 +247,7 @@ impl Owner {
     /// Queues or does whatever has come due.
     pub fn tick(&mut self, cx: &mut Context) {
         self.fire_timers(cx);
+        self.fire_retries(cx);
         self.expire_waits(cx);
         self.check_watches(cx);
         self.check_scripts(cx);
@@ -281,7 +287,13 @@ impl Owner {
         if self.has_work() || self.readers.may_wake() || self.has_more_to_send || self.store.has_open_entry() {
             return 0;
         }
-        let on_shard_clock = [self.timers.next_ms(), self.handlers.next_ms(), self.clock_due(), self.watches.next_ms()];
+        let on_shard_clock = [
+            self.timers.next_ms(),
+            self.handlers.next_ms(),
+            self.clock_due(),
+            self.watches.next_ms(),
+            self.redelivery.next_ms(),
+        ];
         let on_node_clock = [
             self.trades.deadline(),
             self.outbox.deadline(),
@@ -309,6 +321,8 @@ impl Owner {
         gauges.locks += count(self.handlers.locks());
         gauges.unheard_outcomes += count(self.sessions.unheard());
         gauges.timers += count(plans.iter().map(|(_, plans)| plans.timers.len()).sum());
+        gauges.waiting_deliveries += count(self.store.undelivered.iter().map(|(_, kept)| kept.waiting.count).sum());
+        gauges.failed_deliveries += count(self.store.undelivered.iter().map(|(_, kept)| kept.failed.count).sum());
         gauges.watches += count(self.watches.len());
         OwnedShard { shard: self.shard, objects: count(objects.len()), requests: self.requests }
     }

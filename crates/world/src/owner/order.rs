@@ -72,12 +72,16 @@ impl Order {
         self.lines.get(&line).is_some_and(|line| line.heads > 0).then_some(line)
     }
 
+    pub fn line_ahead_of_sends(&self, sender: &Name, object: &Name) -> Option<Name> {
+        self.if_headed(line_of_sends(sender, object))
+    }
+
     /// The line that the request must join, if any.
     #[inline]
     pub fn line_ahead_of(&self, Job { origin, object, op, caller, is_ordered, .. }: &Job) -> Option<Name> {
         match (caller, op) {
             _ if self.lines.is_empty() => None,
-            (Caller::Script { sender, is_send: true }, _) => self.if_headed(line_of_sends(&sender.object, object)),
+            (Caller::Script { sender, is_send: true }, _) => self.line_ahead_of_sends(&sender.object, object),
             _ if !is_ordered => None,
             (_, Op::Event { avatar: Some(avatar), .. }) => self
                 .if_headed(line_of_client(origin.session, object))
@@ -153,10 +157,13 @@ impl Owner {
 
     /// Whether the request must stay behind one of its client's that waits for the object to start.
     pub(super) fn is_behind_parked(&self, job: &Job) -> bool {
-        let has_code = self.store.objects.get(&job.object).is_some_and(|it| self.scripts.kinds[it.kind as usize].script.is_some());
+        let has_code =
+            self.store.objects.get(&job.object).is_some_and(|it| self.scripts.kinds[it.kind as usize].script.is_some());
         let has_begun = has_code && self.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.clock_ms);
-        let is_ahead = |it: &Job| it.origin.session == job.origin.session && (it.is_firm() || !has_begun || !job.is_plain());
-        job.is_ordered && self.queues.parked[&job.object].iter().any(|work| matches!(work, Work::Request(it) if is_ahead(it)))
+        let is_ahead =
+            |it: &Job| it.origin.session == job.origin.session && (it.is_firm() || !has_begun || !job.is_plain());
+        job.is_ordered
+            && self.queues.parked[&job.object].iter().any(|work| matches!(work, Work::Request(it) if is_ahead(it)))
     }
 
     /// The object's start has to wait, so the plain requests that stood behind its events go on.
@@ -170,7 +177,8 @@ impl Owner {
             }
             job.is_plain() && !held.contains(&job.origin.session)
         };
-        let (plain, creator): (Vec<_>, _) = (parked.extract_if(.., passes).collect(), self.store.kind_of(object).creator.clone());
+        let (plain, creator): (Vec<_>, _) =
+            (parked.extract_if(.., passes).collect(), self.store.kind_of(object).creator.clone());
         if !plain.is_empty() {
             let name = format_name!("{id} plain");
             for work in &plain {

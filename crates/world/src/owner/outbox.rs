@@ -185,6 +185,7 @@ impl Owner {
         let Some((handler, ticket)) = letter.waiter else {
             if let Err(error) = outcome {
                 self.report_undelivered(&letter, &error, cx);
+                self.add_refused_send(&letter, &error, cx);
             }
             return self.remove_letter(number, cx);
         };

@@ -7,7 +7,7 @@ use super::actions::limit;
 use super::turn::TurnHost;
 use crate::context::Context;
 use crate::ledger::{Timer, TimerSet, Watch, timer_bytes};
-use lanternfall_model::{Error, Map, Name, OPERATOR, Packed, handler_of, limits, unnamed_timer};
+use lanternfall_model::{Error, Map, Name, OPERATOR, Packed, handler_of, is_unnamed_timer_of, limits, unnamed_timer};
 use lanternfall_script::{Call, Host};
 
 fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
@@ -92,6 +92,7 @@ impl Owner {
                     name = self.free_timer_name(own, &name);
                 } else {
                     self.drop_firings(own, &name, Some(ms), cx);
+                    self.drop_retries_of_timer(own, &name, cx);
                 }
                 let timer =
                     Timer { name, due_ms: self.due_in(ms), every_ms: repeats.then_some(ms), args, alarm_lead_ms: 0 };
@@ -99,9 +100,12 @@ impl Owner {
             }
             Call::Cancel { name } => {
                 let set = self.store.plans.get(own).into_iter().flat_map(|plans| plans.timers.unnamed(&name));
-                let unnamed: Vec<Name> = set.chain(self.handlers.firings.unnamed(own, &name)).cloned().collect();
+                let retried = self.retried_timers(own).filter(|timer| is_unnamed_timer_of(timer, &name));
+                let unnamed: Vec<Name> =
+                    set.chain(self.handlers.firings.unnamed(own, &name)).chain(retried).cloned().collect();
                 for name in unnamed.iter().chain([&name]) {
                     self.drop_firings(own, name, None, cx);
+                    self.drop_retries_of_timer(own, name, cx);
                     self.cancel_timer(own, name, cx);
                 }
             }

@@ -11,7 +11,7 @@ use super::pressure::Pressure;
 use super::rounds::Rounds;
 use crate::Sender;
 use crate::context::Context;
-use crate::ledger::{Object, Origin, Plans};
+use crate::ledger::{Lane, Object, Origin, Plans};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, wire};
@@ -65,6 +65,7 @@ pub enum Work {
     Request(Job),
     Timer { object: Name, name: Name, due_ms: u64 },
     Watch { object: Name, target: Name },
+    Retry { object: Name, lane: Lane },
 }
 
 #[derive(Default)]
@@ -486,6 +487,7 @@ impl Owner {
             Work::Request(job) => self.execute(job, cx),
             Work::Timer { object, name, due_ms } => (self.take_timer(object, name, due_ms, cx), 0),
             Work::Watch { object, target } => (self.take_watch(object, target, cx), 0),
+            Work::Retry { object, lane } => (self.take_retry(object, lane, cx), 0),
         };
         cost + begin.map_or(0, |handler| self.start(handler, engine, cx))
     }

@@ -243,6 +243,7 @@ impl Owner {
             Op::Transfer(_) => return self.begin_transfer(job, cx),
             Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => return self.perform_backup(job, cx),
+            &Op::Failed(op) => self.perform_on_failed(id, op, cx),
             Op::Rollback => self.roll_back(id, cx),
             Op::Source => self.source(id),
             Op::Stores => self.list_stores(id, &job.caller),
@@ -279,7 +280,8 @@ impl Owner {
             self.refuse(job, no_such_script(&script.name), self.store.revision, cx);
             return None;
         }
-        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, due_ms, .. } = job else {
+        let Job { origin, object, op: Op::Event { name, args, avatar, offer }, caller, is_ordered, due_ms, .. } = job
+        else {
             unreachable!()
         };
         let (from, depth, callers, is_send) = match caller {
@@ -290,9 +292,13 @@ impl Owner {
         };
         let event = Invocation { object, name, args, avatar, offer, from, view: None };
         let session = is_ordered.then_some(origin.session);
-        // A send is received the moment its handler starts, and no one will send it again.
+        // A send is received the moment its handler starts or it is logged to wait, and no one will send it again.
         let origin = if is_send {
-            self.answer_logged(origin, Ok(Reply::Version(0)), cx);
+            let is_queued = self.queue_behind_retry(&event, cx);
+            self.answer_logged(origin, is_queued.clone().map(|_| Reply::Version(0)), cx);
+            if is_queued != Ok(false) {
+                return None;
+            }
             None
         } else {
             Some(origin)

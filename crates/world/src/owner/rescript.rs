@@ -43,6 +43,8 @@ impl Owner {
             .iter()
             .filter(|watch| goes(&watch.handler))
             .for_each(|watch| self.unwatch(&id, &watch.target, cx));
+        let retried: Vec<Name> = self.retried_timers(&id).filter(|timer| goes(timer)).cloned().collect();
+        retried.iter().for_each(|timer| self.drop_retries_of_timer(&id, timer, cx));
         self.timers.retries.forget(&id);
         self.upgrades.forget(&id);
         self.record(Effect::Rescript { id: id.clone(), kind }, cx);

@@ -77,6 +77,7 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
         }
         Backup::RestoreKey(key) => require(key.life_ms <= limits::COUNT_END, "a key lives too long"),
         Backup::RestoreStore(part) => super::keyed_backup::check_part(part),
+        Backup::RestoreDelivery(delivery) => super::failed::check_delivery(delivery),
         Backup::RestoreLetters(letters) => letters.iter().try_for_each(check_letter),
         Backup::RestoreAnswer { letter, outcome } => {
             let is_receipt = matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_)) | Err(_));
@@ -120,6 +121,7 @@ impl Owner {
             },
             Backup::RestoreLetters(letters) => self.restore_letters(id, letters, cx),
             Backup::RestoreStore(part) => self.restore_store(id, part, cx),
+            Backup::RestoreDelivery(delivery) => self.restore_delivery(id, delivery, cx),
             Backup::RestoreTimer(timer) => self.restore_timer(id, timer.clone(), cx),
             Backup::Start { awaits_init, watches } => match self.dormant_kind(id) {
                 // A watcher must have its code, and a handler may become one.

@@ -321,6 +321,7 @@ impl Owner {
                     false => self.cancel_timer(&object, &name, cx),
                 }
             }
+            Work::Retry { object, lane } => self.give_up_first(&object, lane, Some(&error), cx),
             Work::Watch { .. } => unreachable!("only a script can have set a watch"),
         }
     }

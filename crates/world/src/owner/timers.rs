@@ -40,6 +40,10 @@ impl Runs {
         self.0.entry((start.event.object.clone(), start.life, name)).or_default().count += 1;
     }
 
+    fn has(&self, object: &Name, life: u32, name: &Name) -> bool {
+        self.0.contains_key(&(object.clone(), life, name.clone()))
+    }
+
     /// Says whether the next run must wait, and then notes that it does.
     pub fn await_end(&mut self, object: &Name, life: u32, name: &Name) -> bool {
         let running = (!self.0.is_empty()).then(|| self.0.get_mut(&(object.clone(), life, name.clone()))).flatten();
@@ -93,6 +97,10 @@ impl Owner {
 
     pub(super) fn timer(&self, id: &Name, name: &Name) -> Option<&Timer> {
         self.store.plans.get(id)?.timers.get(name)
+    }
+
+    pub(super) fn is_timer_running(&self, id: &Name, life: u32, name: &Name) -> bool {
+        self.timers.running.has(id, life, name)
     }
 
     /// Says whether there is such a timer.

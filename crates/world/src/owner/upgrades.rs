@@ -101,7 +101,6 @@ impl Owner {
         self.holding_up_upgrade(id).find(is_calling).map(|handler| handler.script.clone())
     }
 
-
     /// The handlers that must finish on the state as it is.
     fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
         let version = self.store.state_version_of(id);

@@ -94,6 +94,15 @@ impl Watches {
         self.by_target.values().flatten().map(|group| group.watchers.len()).sum()
     }
 
+    fn watcher_mut(&mut self, id: &Name, target: &Name) -> Option<&mut Watcher> {
+        self.by_target.get_mut(target)?.iter_mut().find_map(|group| group.watchers.get_mut(id))
+    }
+
+    /// Its handler has failed, so all that it was told is news again. Says whether there is such a watch.
+    pub fn owe_view(&mut self, id: &Name, target: &Name) -> bool {
+        self.watcher_mut(id, target).map(|watcher| (watcher.version, watcher.lost) = (0, None)).is_some()
+    }
+
     pub fn next_ms(&self) -> Option<u64> {
         self.paced.first().map(|(due_ms, ..)| *due_ms)
     }
@@ -200,6 +209,15 @@ impl Owner {
             self.watches.by_target.remove(target);
         }
         Some(watcher)
+    }
+
+    /// Has the watcher look for news. Says whether there is such a watch.
+    pub(super) fn queue_watcher(&mut self, id: &Name, target: &Name) -> bool {
+        let Some(watcher) = self.watches.watcher_mut(id, target) else { return false };
+        if !std::mem::replace(&mut watcher.is_queued, true) {
+            self.queues.push_watch(watcher.queue, id.clone(), target.clone());
+        }
+        true
     }
 
     /// A pinned replica has a newer view.

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail};
 use lanternfall_model::backup::{self, Body, LetterId};
+use lanternfall_model::deliveries::Delivery;
 use lanternfall_model::{Name, Packed, tokens::TokenRecord};
 use lanternfall_model::{VECTOR_KEY, escape_vector_keys};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::Xxh3;
 
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 const OLDEST_FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +37,10 @@ pub enum Line {
     Store {
         object: Name,
         part: backup::StorePart,
+    },
+    Delivery {
+        object: Name,
+        delivery: Delivery,
     },
     Key(backup::Key),
     Letter(backup::Letter),
@@ -92,6 +97,8 @@ pub struct Summary {
     pub store_entries: u64,
     pub undelivered_sends: u64,
     pub unanswered_writes_and_calls: u64,
+    /// Sends, timers and watches.
+    pub failed_and_retried: u64,
     pub suspended_handlers: u64,
     pub transfers: u64,
     /// Each item's total.
@@ -107,6 +114,7 @@ impl Summary {
     fn count(&mut self, line: &Line) {
         match line {
             Line::Script(_) => self.scripts += 1,
+            Line::Delivery { .. } => self.failed_and_retried += 1,
             Line::Key(_) => self.keys += 1,
             Line::Store { part, .. } => self.store_entries += part.entries.len() as u64,
             Line::Letter(backup::Letter { body: Body::Send { .. }, .. }) | Line::Send { .. } => {
@@ -129,7 +137,7 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Summary { objects, scripts, keys, transfers, suspended_handlers: handlers, .. } = self;
-        let messages = self.undelivered_sends + self.unanswered_writes_and_calls;
+        let messages = self.undelivered_sends + self.unanswered_writes_and_calls + self.failed_and_retried;
         write!(f, "{objects} objects, {scripts} scripts, {keys} keys, {transfers} rows of history, ")?;
         if let entries @ 1.. = self.store_entries {
             write!(f, "{entries} entries of stores, ")?;

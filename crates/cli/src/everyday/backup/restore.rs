@@ -46,7 +46,8 @@ struct Outline {
     sources: Map<u128, Source>,
     mail: Mail,
     transfers: Vec<Transfer>,
-    timers_and_store_parts: usize,
+    /// Timers, deliveries and parts of stores.
+    belonging_count: usize,
     /// The objects that have anything to run, or a store.
     dormant: Set<Name>,
     summary: Summary,
@@ -62,12 +63,12 @@ impl Outline {
                 }
                 Line::Script(script) => outline.scripts.push(script),
                 Line::Object { id, plans: Some(plans), .. } => {
-                    outline.timers_and_store_parts += plans.timers.len();
+                    outline.belonging_count += plans.timers.len();
                     outline.dormant.insert(id);
                 }
                 Line::Object { .. } | Line::Key(_) | Line::Answer(_) | Line::Send { .. } => {}
-                Line::Store { object, .. } => {
-                    outline.timers_and_store_parts += 1;
+                Line::Store { object, .. } | Line::Delivery { object, .. } => {
+                    outline.belonging_count += 1;
                     outline.dormant.insert(object);
                 }
                 Line::Letter(letter) => {
@@ -99,7 +100,7 @@ fn calls_of(
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
-    let Outline { tokens, scripts, sources, mail, transfers, timers_and_store_parts, dormant, summary } =
+    let Outline { tokens, scripts, sources, mail, transfers, belonging_count, dormant, summary } =
         Outline::read(&args.file)?;
     let client = common.client().await?;
     if let found @ 1.. = count(&client, common.timeout_ms as u32).await? {
@@ -110,7 +111,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let (first, map): (Vec<Call>, _) = (tokens.into_iter().chain(previous).collect(), client.map());
     let rounds: Vec<_> = history_rounds(transfers, &map).into_iter().chain(mail.rounds()).collect();
-    let others = first.len() + dormant.len() + timers_and_store_parts + rounds.iter().map(Vec::len).sum::<usize>();
+    let others = first.len() + dormant.len() + belonging_count + rounds.iter().map(Vec::len).sum::<usize>();
     let progress =
         progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
     let shards = shard_addresses(&map);
@@ -127,6 +128,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
             let caller = caller.and_then(|letter| mail.newly_keyed(letter));
             vec![(object, Backup::RestoreHandler { frame, code: code.clone(), caller })]
         }
+        Line::Delivery { object, delivery } => vec![(object, Backup::RestoreDelivery(Box::new(delivery)))],
         Line::Store { object, part } => vec![(object, Backup::RestoreStore(part))],
         Line::Object { id, plans: Some(plans), .. } => {
             plans.timers.into_iter().map(|timer| (id.clone(), Backup::RestoreTimer(timer))).collect()

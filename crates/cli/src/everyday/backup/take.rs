@@ -76,6 +76,7 @@ fn lines_of(page: Page) -> impl Iterator<Item = Line> {
         handlers,
         sources,
         stores,
+        deliveries,
         unix_ms: _,
         next: _,
         bytes: _,
@@ -84,6 +85,7 @@ fn lines_of(page: Page) -> impl Iterator<Item = Line> {
     (scripts.into_iter().map(Line::Script))
         .chain(rows.into_iter().map(|Row { id, object, plans, .. }| Line::Object { id, contents: object, plans }))
         .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
+        .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
         .chain(keys.into_iter().map(Line::Key))
         .chain(letters.into_iter().map(Line::Letter))
         .chain(answers.into_iter().map(Line::Answer))

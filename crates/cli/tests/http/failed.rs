@@ -1,0 +1,66 @@
+use crate::backup::{command, succeed};
+use crate::cluster::{Cluster, lanternfall, wait_for};
+use crate::world::{self, Visitor};
+use serde_json::json;
+
+const DEPOT: &str = "/v1/objects/yard:depot";
+const SOURCE: &str = r#"return {
+    order = function(self, event) for _, note in event.args do world.send(self.id, "take", note) end end,
+    take = function(self, event)
+        if self.state.is_shut and event.args ~= "cap" then error({ code = event.args, message = "shut" }) end
+        self.state.trail ..= `{event.args} `
+    end,
+}"#;
+
+#[test]
+fn failed_sends_are_kept_through_a_crash_and_a_restore_and_run_once() {
+    let mut cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/depot", SOURCE);
+    cluster.ok(
+        1,
+        "PUT",
+        DEPOT,
+        json!({ "script": "depot", "creator": "cleo", "state": { "is_shut": true, "trail": "" } }),
+    );
+    cluster.ok(1, "POST", &format!("{DEPOT}/events/order"), json!({ "args": ["denied", "refused", "cap"] }));
+    let (list, cleo) =
+        (format!("{DEPOT}/failed"), Visitor::holding(&cluster, 1, &world::token(&cluster, "creator", "cleo")));
+    let shown = wait_for("the sends", || Some(cleo.get(&list)).filter(|shown| shown["waiting"] == 2));
+    assert_eq!(
+        (&shown["failed"][0]["args"], &shown["retrying"][0]["error"]["code"]),
+        (&json!("denied"), &json!("refused"))
+    );
+    for (role, name) in [("creator", "dan"), ("game", "north")] {
+        let visitor = Visitor::holding(&cluster, 1, &world::token(&cluster, role, name));
+        for line in [format!("GET {list}"), format!("POST {list}/retry"), format!("DELETE {list}")] {
+            assert_eq!(visitor.send(&line, "").failure(), (403, "denied"), "{line}");
+        }
+    }
+    assert_eq!(cleo.send(&format!("POST {list}/1/retry"), "").failure(), (404, "not_found"));
+    assert_eq!(cleo.send(&format!("DELETE {list}/first"), "").failure(), (400, "invalid"));
+
+    let file = cluster.dir().join("world.jsonl");
+    assert_eq!(succeed(command("backup", &cluster, &file))["failed_and_retried"], 3);
+    let restored = Cluster::start(4);
+    succeed(command("restore", &restored, &file));
+    let owner = cluster.owner(1, "yard:depot");
+    cluster.kill(owner);
+
+    for (cluster, node) in [(&cluster, if owner == 1 { 2 } else { 1 }), (&restored, 1)] {
+        let operator = Visitor::operator(cluster, node);
+        let open = || operator.send(&format!("PATCH {DEPOT}"), r#"{"set": {"is_shut": false}}"#);
+        wait_for("an owner", || (open().status == 200).then_some(()));
+        let await_trail =
+            |trail: &str| wait_for(trail, || (operator.get(DEPOT)["state"]["trail"] == trail).then_some(()));
+        await_trail("refused cap ");
+        let failed = |options: &[&str]| {
+            let mut command = lanternfall();
+            command.args(["failed", "yard:depot", "--cluster"]).arg(cluster.dir().join("cluster.json"));
+            String::from_utf8(command.args(options).output().unwrap().stdout).unwrap()
+        };
+        assert!(failed(&[]).contains("send from yard:depot  take     \"denied\"  denied: shut"), "{}", failed(&[]));
+        assert_eq!(failed(&["--retry"]), "retrying 1 that had no effect\n");
+        await_trail("refused cap denied ");
+        assert_eq!(failed(&[]), "yard:depot has no failed sends, timers or watches\n");
+    }
+}

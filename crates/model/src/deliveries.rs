@@ -1,0 +1,89 @@
+//! Sends, timers and watches whose handlers have failed. No caller hears of those, so their object keeps them.
+
+use crate::{Error, Name, Packed};
+use serde::{Deserialize, Serialize};
+
+/// What a delivery costs beside its texts and arguments.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// To this object. The source is the sender.
+    Send,
+    /// From this object, and never taken, so no handler ran. The source is the receiver.
+    RefusedSend,
+    /// The source is the timer's name, with its id after a `/`.
+    Timer,
+    /// The source is the watched object.
+    Watch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It failed with no effect, for a cause that may pass, and will be tried again.
+    Retrying,
+    /// It runs once those before it from the same source have.
+    Queued,
+    /// It runs again only if someone asks.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// Names it among its object's. Later ones have higher numbers.
+    pub number: u64,
+    pub stage: Stage,
+    pub kind: Kind,
+    pub source: Name,
+    /// Of the script that sent, set or watched.
+    pub creator: Name,
+    pub handler: Name,
+    pub args: Packed,
+    /// How often it has failed, and the last failure.
+    pub tries: u32,
+    pub error: Option<Error>,
+    pub unix_ms: u64,
+    /// Its earlier turns stand, so running it again would repeat them.
+    pub had_effect: bool,
+    /// While it is retried: when that ends. A ledger has this on its shard's clock, and all else counts it from now.
+    pub gives_up_ms: u64,
+}
+
+impl Delivery {
+    pub fn bytes(&self) -> usize {
+        let message = self.error.as_ref().map_or(0, |error| error.message.len());
+        OVERHEAD_BYTES + self.source.len() + self.handler.len() + self.args.bytes().len() + message
+    }
+
+    pub fn note_failure(&mut self, error: &Error, unix_ms: u64) {
+        (self.tries, self.error, self.unix_ms) = (self.tries.saturating_add(1), Some(error.clone()), unix_ms);
+    }
+
+    /// As it is shown outside a ledger whose clock reads `clock_ms`.
+    pub fn as_of(&self, clock_ms: u64) -> Delivery {
+        Delivery { gives_up_ms: self.gives_up_ms.saturating_sub(clock_ms), ..self.clone() }
+    }
+}
+
+/// A request about an object's list. A number picks one entry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FailedOp {
+    /// Answered with `Reply::Failed`. The others are answered with `Reply::Count`.
+    List,
+    /// With no number, all that had no effect.
+    Retry(Option<u64>),
+    /// With no number, all that have failed. One that is still retried can be picked too, which lets later sends go on.
+    Clear(Option<u64>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Failures {
+    /// Oldest first.
+    pub failed: Vec<Delivery>,
+    /// The first of those that will be tried again.
+    pub retrying: Vec<Delivery>,
+    /// How many are retried or queued in all.
+    pub waiting: u64,
+}

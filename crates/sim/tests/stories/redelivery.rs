@@ -1,0 +1,292 @@
+//! Sends, timers and watches whose handlers fail.
+
+use crate::restore::{back_up, restore};
+use crate::strangers::{code, made_by};
+use crate::world::{World, world_of};
+use fastrand::Rng;
+use lanternfall_model::deliveries::{FailedOp, Failures, Kind, Stage};
+use lanternfall_model::limits::{self, Capacities};
+use lanternfall_model::protocol::{Admin, Op, Reply, Write};
+use lanternfall_model::{Code, Error, MAP_OBJECT, MS, Name, NodeId, Packed, SECOND};
+use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::{Value as Json, json};
+
+/// A shop on node 2, and a depot on node 1.
+fn stage(setup: Setup) -> (Cluster, Name, Name) {
+    let mut cluster = world_of(setup);
+    cluster.deploy("depot", include_str!("redelivery.luau")).unwrap();
+    let (shop, depot) = (object(&mut cluster, 2, "shop"), object(&mut cluster, 1, "depot"));
+    (cluster, shop, depot)
+}
+
+fn object(cluster: &mut Cluster, node: NodeId, name: &str) -> Name {
+    let id = cluster.id_on(node, name);
+    cluster.create(&id, Some("depot"), json!({ "trail": "", "n": 0 }), &[("hat", 5)]).unwrap();
+    assert!(cluster.poll_until(5 * SECOND, |cluster| cluster.owner_of(&id) == Some(node)));
+    id
+}
+
+fn balk(cluster: &mut Cluster, id: &str, code: Option<&str>) {
+    cluster
+        .call(id, Op::Write(Write { set: Packed::from_json(&json!({ "balk": code })), ..Write::default() }))
+        .unwrap();
+}
+
+fn ship(cluster: &mut Cluster, from: &str, to: &str, name: &str, notes: Json) {
+    cluster.event(from, "ship", json!({ "to": to, "name": name, "notes": notes })).unwrap();
+    cluster.run_for(30 * MS);
+}
+
+fn failures(cluster: &mut Cluster, id: &str) -> Failures {
+    let Ok(Reply::Failed(failures)) = cluster.call(id, Op::Failed(FailedOp::List)) else { panic!("{id} has no list") };
+    *failures
+}
+
+fn change_list(cluster: &mut Cluster, id: &str, op: FailedOp) -> Result<u64, Error> {
+    let Reply::Count(count) = cluster.call(id, Op::Failed(op))? else { panic!("no count") };
+    cluster.run_for(100 * MS);
+    Ok(count)
+}
+
+#[test]
+fn goods_that_were_paid_for_arrive_once_their_buyers_shard_is_back() {
+    let (mut cluster, shop, depot) = stage(Setup::new(9, 1));
+    let (lost, near) = (object(&mut cluster, 7, "lost"), object(&mut cluster, 2, "near"));
+    [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    ship(&mut cluster, &shop, &depot, "hand_over", json!([lost]));
+    cluster.run_for(3 * SECOND);
+    ship(&mut cluster, &shop, &depot, "hand_over", json!([near]));
+    ship(&mut cluster, &near, &depot, "take", json!(["other"]));
+    cluster.event(&shop, "ask", json!(depot)).unwrap();
+    cluster.run_for(10 * SECOND);
+    let Failures { failed, retrying, waiting } = failures(&mut cluster, &depot);
+    assert_eq!((failed.len(), retrying[0].error.as_ref().unwrap().code, waiting), (0, Code::Timeout, 2));
+
+    [7, 8].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.field(&depot, "trail"), format!("other called {lost} {near} "));
+    assert_eq!([&lost, &near, &depot].map(|id| cluster.count(id, "hat")), [6, 6, 3]);
+    assert_eq!(failures(&mut cluster, &depot), Failures::default());
+}
+
+#[test]
+fn five_codes_are_tried_again_and_all_others_are_listed() {
+    let (mut cluster, shop, _) = stage(Setup::new(5, 1));
+    for (code, name) in Code::NAMES {
+        let depot = object(&mut cluster, 1, name);
+        balk(&mut cluster, &depot, Some(name));
+        ship(&mut cluster, &shop, &depot, "take", json!(["1", "bad", "2"]));
+        balk(&mut cluster, &depot, None);
+        cluster.run_for(SECOND);
+        let failed = failures(&mut cluster, &depot).failed;
+        if ["timeout", "stale", "refused", "overloaded", "conflict"].contains(&name) {
+            assert_eq!((cluster.field(&depot, "trail"), failed.len()), (json!("1 bad 2 "), 0), "{name}");
+            continue;
+        }
+        let [it] = &failed[..] else { panic!("{name}: {failed:?}") };
+        assert_eq!((it.kind, &it.source, it.error.as_ref().unwrap().code), (Kind::Send, &shop, code));
+        assert_eq!([1, 0], [(); 2].map(|()| change_list(&mut cluster, &depot, FailedOp::Retry(None)).unwrap()));
+        assert_eq!(cluster.field(&depot, "trail"), "1 2 bad ");
+    }
+}
+
+#[test]
+fn a_handler_that_had_an_effect_runs_again_only_if_it_is_named() {
+    let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+    balk(&mut cluster, &depot, Some("timeout"));
+    ship(&mut cluster, &shop, &depot, "take_in_part", json!([1]));
+    cluster.run_for(SECOND);
+    balk(&mut cluster, &depot, None);
+    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Retry(None)), Ok(0));
+    assert_eq!(cluster.field(&depot, "trail"), "part ");
+    let number = failures(&mut cluster, &depot).failed[0].number;
+    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Retry(Some(number))), Ok(1));
+    assert_eq!(code(cluster.call(&depot, Op::Failed(FailedOp::Retry(Some(number))))), Some(Code::NotFound));
+    assert_eq!(cluster.field(&depot, "trail"), "part part ");
+}
+
+#[test]
+fn a_send_that_no_object_takes_is_listed_by_its_sender() {
+    let (mut cluster, shop, _) = stage(Setup::new(5, 1));
+    ship(&mut cluster, &shop, "late", "take", json!(["1", "2"]));
+    let failed = failures(&mut cluster, &shop).failed;
+    assert_eq!(failed.iter().map(|it| (it.kind, &*it.source)).collect::<Vec<_>>(), [(Kind::RefusedSend, "late"); 2]);
+    cluster.create("late", Some("depot"), json!({ "trail": "" }), &[]).unwrap();
+    assert_eq!(change_list(&mut cluster, &shop, FailedOp::Retry(None)), Ok(2));
+    assert_eq!(cluster.field("late", "trail"), "1 2 ");
+}
+
+#[test]
+fn each_runs_once_and_in_order_wherever_its_owner_crashes_or_a_backup_is_taken() {
+    for after_ms in 0..24 {
+        let (mut cluster, shop, depot) = stage(Setup { seed: after_ms, ..Setup::new(5, 1) });
+        balk(&mut cluster, &depot, Some("refused"));
+        ship(&mut cluster, &shop, &depot, "take_slowly", json!(["bad"]));
+        ship(&mut cluster, &shop, &depot, "take", json!(["1", "2", "3"]));
+        balk(&mut cluster, &depot, None);
+        let number = failures(&mut cluster, &depot).retrying[0].number;
+        cluster.begin(&depot, Op::Failed(FailedOp::Retry(Some(number))));
+        cluster.run_for(after_ms * MS / 2);
+        if after_ms % 2 == 0 {
+            cluster.crash(1, Crash::PowerLoss);
+        } else {
+            let random = &mut Rng::with_seed(after_ms);
+            cluster = restore(&back_up(&mut cluster, random), random);
+        }
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.field(&depot, "trail"), "bad 1 2 3 ", "after {after_ms}");
+        assert_eq!(failures(&mut cluster, &depot), Failures::default());
+    }
+}
+
+#[test]
+fn what_waits_and_what_has_failed_survive_splits_and_a_restore() {
+    let (mut cluster, shop, _) = stage(Setup { snapshot_after_bytes: 2_000, ..Setup::new(5, 1) });
+    let ids: Vec<String> = (0..30).map(|number| format!("r{number}:depot")).collect();
+    for id in &ids {
+        cluster.create(id, Some("depot"), json!({ "trail": "", "balk": "denied" }), &[]).unwrap();
+        ship(&mut cluster, &shop, id, "take", json!(["bad"]));
+        balk(&mut cluster, id, Some("stale"));
+        ship(&mut cluster, &shop, id, "take", json!(["bad", "1"]));
+    }
+    let shards = cluster.map().shards.len();
+    for node in 6..=10 {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
+        cluster.add_node(node);
+    }
+    cluster.run_for(40 * SECOND);
+    assert!(cluster.map().shards.len() > shards);
+    let random = &mut Rng::with_seed(1);
+    let restored = restore(&back_up(&mut cluster, random), random);
+    for mut cluster in [cluster, restored] {
+        ids.iter().for_each(|id| balk(&mut cluster, id, None));
+        cluster.run_for(61 * SECOND);
+        for id in &ids {
+            assert_eq!(change_list(&mut cluster, id, FailedOp::Retry(None)), Ok(1));
+            assert_eq!(cluster.field(id, "trail"), "bad 1 bad ");
+        }
+    }
+}
+
+#[test]
+fn the_gaps_grow_and_after_a_day_later_sends_go_on() {
+    let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+    balk(&mut cluster, &depot, Some("conflict"));
+    ship(&mut cluster, &shop, &depot, "take", json!(["bad", "1"]));
+    cluster.run_for(30 * SECOND);
+    let first = failures(&mut cluster, &depot).retrying.remove(0);
+    assert!((8..=10).contains(&first.tries), "{first:?}");
+    assert!((limits::RETRY_SPAN_MS - first.gives_up_ms).abs_diff(30_000) < 1_000, "{first:?}");
+
+    // The rest of the day passes in the backup.
+    let random = &mut Rng::with_seed(1);
+    let mut pages = back_up(&mut cluster, random);
+    pages
+        .iter_mut()
+        .flat_map(|page| &mut page.deliveries)
+        .for_each(|(_, it)| it.gives_up_ms = it.gives_up_ms.min(9_000));
+    let mut cluster = restore(&pages, random);
+    assert_eq!(cluster.field(&depot, "trail"), "");
+    cluster.run_for(70 * SECOND);
+    let Failures { failed, waiting, .. } = failures(&mut cluster, &depot);
+    assert_eq!((cluster.field(&depot, "trail"), failed[0].stage, waiting), (json!("1 "), Stage::Failed, 0));
+}
+
+#[test]
+fn a_timer_is_tried_again_unless_it_is_cancelled_or_set_again() {
+    let again = json!({ "call": "after", "ms": 10, "note": "new" });
+    for (call, next, trail) in [
+        ("after", None, "bad "),
+        ("every", None, "bad "),
+        ("after", Some(("unplan", json!(null))), ""),
+        ("after", Some(("plan", again)), "new "),
+    ] {
+        let (mut cluster, _, depot) = stage(Setup::new(5, 1));
+        balk(&mut cluster, &depot, Some("overloaded"));
+        cluster.event(&depot, "plan", json!({ "call": call, "ms": 10_000, "note": "bad" })).unwrap();
+        cluster.run_for(11 * SECOND);
+        next.into_iter().for_each(|(name, args)| _ = cluster.event(&depot, name, args).unwrap());
+        balk(&mut cluster, &depot, None);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(
+            (cluster.field(&depot, "trail"), failures(&mut cluster, &depot)),
+            (json!(trail), Failures::default())
+        );
+    }
+}
+
+#[test]
+fn ticks_that_keep_failing_are_one_entry() {
+    let (mut cluster, _, depot) = stage(Setup::new(5, 1));
+    cluster.event(&depot, "plan", json!({ "call": "every", "ms": 10, "note": "bad" })).unwrap();
+    for (code, expected) in [("stale", (0, 1)), ("invalid", (1, 0))] {
+        balk(&mut cluster, &depot, Some(code));
+        cluster.run_for(SECOND);
+        let Failures { failed, waiting, .. } = failures(&mut cluster, &depot);
+        assert_eq!((failed.len(), waiting), expected);
+    }
+    assert!(failures(&mut cluster, &depot).failed[0].tries > 150);
+}
+
+#[test]
+fn a_watch_is_tried_again_with_the_newest_view() {
+    for code in ["timeout", "denied"] {
+        let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+        balk(&mut cluster, &depot, Some(code));
+        cluster.event(&depot, "follow", json!(shop)).unwrap();
+        (1..=2).for_each(|n| cluster.set_n(&shop, n));
+        cluster.run_for(SECOND);
+        balk(&mut cluster, &depot, None);
+        assert_eq!(change_list(&mut cluster, &depot, FailedOp::Retry(None)), Ok(u64::from(code == "denied")));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(
+            (cluster.field(&depot, "trail"), failures(&mut cluster, &depot)),
+            (json!("2 "), Failures::default())
+        );
+    }
+}
+
+#[test]
+fn sends_past_the_room_behind_a_retry_are_listed_by_their_sender() {
+    let capacities = Capacities { undelivered_bytes: 2_000, ..Capacities::default() };
+    let (mut cluster, shop, depot) = stage(Setup { capacities, ..Setup::new(5, 1) });
+    balk(&mut cluster, &depot, Some("stale"));
+    ship(&mut cluster, &shop, &depot, "take", json!(["bad", "1", "2", "3", "4"]));
+    let Failures { retrying, waiting, .. } = failures(&mut cluster, &depot);
+    assert_eq!((waiting, failures(&mut cluster, &shop).failed.len()), (3, 2));
+    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Clear(Some(retrying[0].number))), Ok(1));
+    assert_eq!(change_list(&mut cluster, &shop, FailedOp::Retry(None)), Ok(2));
+    assert_eq!(cluster.field(&depot, "trail"), "1 2 3 4 ");
+}
+
+#[test]
+fn a_list_keeps_its_newest_and_a_stranger_pushes_out_none_of_its_creators() {
+    let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+    cluster.call("far:rogue", Op::Create(Box::new(made_by("mallory", "depot", json!({}))))).unwrap();
+    for (from, first) in [("far:rogue", 0), (&*shop, 600), (&*shop, 1_200), ("far:rogue", 1_800)] {
+        ship(&mut cluster, from, &depot, "missing", (first..first + 600).collect());
+        cluster.run_for(SECOND);
+    }
+    let kept: Vec<_> = failures(&mut cluster, &depot).failed.iter().map(|it| it.args.to_json()).collect();
+    assert_eq!(kept, (800..1_800).map(Json::from).collect::<Vec<_>>());
+    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Clear(None)), Ok(1_000));
+}
+
+#[test]
+fn lists_stop_at_half_of_their_creators_quota_and_go_with_their_object() {
+    let (mut cluster, shop, _) = stage(Setup::new(5, 1));
+    let ids: Vec<_> = (0..38).map(|number| format!("yard:{number}")).collect();
+    let fill = |cluster: &mut Cluster, id: &str| {
+        (0..15).for_each(|_| ship(cluster, &shop, id, "missing", json!(["x".repeat(60_000)])));
+        failures(cluster, id).failed.iter().map(|it| it.bytes()).sum::<usize>()
+    };
+    let mut kept = 0;
+    for id in &ids {
+        cluster.call(id, Op::Create(Box::new(made_by("cleo", "depot", json!({}))))).unwrap();
+        kept += fill(&mut cluster, id);
+    }
+    assert!((0..61_000).contains(&(limits::CREATOR_UNDELIVERED_BYTES / 2 - kept)), "{kept}");
+    cluster.call(&ids[0], Op::Delete).unwrap();
+    assert!(fill(&mut cluster, &ids[37]) > 900_000);
+}

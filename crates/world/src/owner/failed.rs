@@ -1,0 +1,180 @@
+//! Each object's list of the sends, timers and watches that have failed for good, and what its creator can do with it.
+
+use super::Owner;
+use super::redelivery::untried;
+use super::restore::require;
+use crate::context::Context;
+use crate::ledger::{Effect, Lane, Place, Undelivered, lane_of, outcome_bytes};
+use crate::{Letter, Sender};
+use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
+use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::{Code, Error, Name, check_id, check_name, limits};
+
+/// For a delivery from a backup.
+pub fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
+    let Delivery { number, stage, kind, source, creator, handler, args, gives_up_ms, .. } = delivery;
+    require((1..limits::COUNT_END / 2).contains(number), "a delivery's number is out of range")?;
+    require(*gives_up_ms <= limits::RETRY_SPAN_MS, "a delivery is retried for too long")?;
+    require(*kind != Kind::RefusedSend || *stage == Stage::Failed, "a refused send cannot wait")?;
+    require(delivery.bytes() <= 2 * limits::VALUE_BYTES, "a delivery is too large")?;
+    if *kind != Kind::Timer {
+        check_id(source)?;
+    }
+    check_name("creator", creator).and(check_name("handler", handler)).and(args.check("a delivery's args"))
+}
+
+impl Owner {
+    /// Makes room by dropping the oldest. Another creator's sends go first, and push out none but their like.
+    pub(super) fn add_failed(&mut self, id: &Name, delivery: Delivery, cx: &mut Context) {
+        let mut delivery = Delivery { number: 0, stage: Stage::Failed, gives_up_ms: 0, ..delivery };
+        let (kind, lane) = (self.store.objects.get(id).expect("the caller found it").kind, lane_of(&delivery));
+        let own = self.store.kinds[kind as usize].creator.clone();
+        let none = Undelivered::default();
+        let kept = self.store.undelivered_of(id).unwrap_or(&none);
+        self.queues.charge(10 * kept.failed.count);
+        // A tick that fails a hundred times a second is one entry.
+        let is_same = |it: &&Delivery| (it.kind, &it.source) == (lane.0, &lane.1);
+        let earlier = self.is_recurring(id, &lane).then(|| kept.failed().rfind(is_same)).flatten();
+        if let Some(earlier) = earlier {
+            delivery.tries = delivery.tries.saturating_add(earlier.tries);
+            self.forget_undelivered(id, Place::of(earlier), cx);
+        }
+        loop {
+            let kept = self.store.undelivered_of(id).unwrap_or(&none);
+            if kept.failed.count < limits::FAILED_PER_OBJECT
+                && kept.failed.bytes + delivery.bytes() <= limits::FAILED_BYTES_PER_OBJECT
+                && self.has_quota_for(id, &delivery)
+            {
+                return self.keep_undelivered(id, delivery, cx);
+            }
+            let foreign = kept.failed().find(|it| it.creator != own);
+            let oldest = foreign.or_else(|| kept.failed().next().filter(|_| delivery.creator == own));
+            let Delivery { handler, source, .. } = oldest.unwrap_or(&delivery);
+            let text = format!("the list of failed deliveries is full, and has dropped `{handler}` of {source}");
+            self.log_line(kind, id, true, text, cx);
+            let Some(oldest) = oldest else { return };
+            self.forget_undelivered(id, Place::of(oldest), cx);
+        }
+    }
+
+    /// Lists the first of a lane, with its last failure or this one, and lets the next run.
+    pub(super) fn give_up_first(&mut self, id: &Name, lane: Lane, error: Option<&Error>, cx: &mut Context) {
+        let Some(mut first) = self.first_undelivered(id, &lane).cloned() else { return };
+        self.forget_undelivered(id, Place::of(&first), cx);
+        error.into_iter().for_each(|error| first.note_failure(error, cx.link.unix_ms));
+        self.add_failed(id, first, cx);
+        self.run_lane_soon(id, lane, cx);
+    }
+
+    /// No handler has run, and there may be no receiver, so the sender keeps it.
+    pub(super) fn add_refused_send(&mut self, Letter { sender, to, op, .. }: &Letter, error: &Error, cx: &mut Context) {
+        let object = self.store.objects.get(&sender.object);
+        if let Op::Event { name, args, .. } = op
+            && object.is_some_and(|object| self.store.kind_of(object).creator == sender.creator)
+        {
+            let mut delivery = untried((Kind::RefusedSend, to.clone()), sender.creator.clone(), name, args.clone(), 0);
+            delivery.note_failure(error, cx.link.unix_ms);
+            self.add_failed(&sender.object, delivery, cx);
+        }
+    }
+
+    pub(super) fn perform_on_failed(&mut self, id: &Name, op: FailedOp, cx: &mut Context) -> Outcome {
+        let none = Undelivered::default();
+        let kept = self.store.undelivered_of(id).unwrap_or(&none);
+        self.queues.charge(20 * (kept.waiting.count + kept.failed.count));
+        let picked: Vec<&Delivery> = match op {
+            FailedOp::List => {
+                let outcome = Ok(Reply::Failed(Box::new(list(kept, self.clock_ms))));
+                self.queues.charge(outcome_bytes(&outcome));
+                return outcome;
+            }
+            FailedOp::Retry(None) => kept.failed().filter(|it| !it.had_effect).collect(),
+            FailedOp::Clear(None) => kept.failed().collect(),
+            FailedOp::Retry(Some(number)) | FailedOp::Clear(Some(number)) => {
+                let found = kept.all().find(|it| it.number == number && it.stage != Stage::Queued);
+                vec![found.ok_or_else(|| Code::NotFound.because(format!("{id} has no failed delivery {number}")))?]
+            }
+        };
+        let mut done = 0;
+        for delivery in picked.into_iter().cloned().collect::<Vec<_>>() {
+            let result = match op {
+                FailedOp::Retry(_) => self.retry_failed(id, delivery, cx),
+                _ => self.clear_failed(id, &delivery, cx),
+            };
+            match result {
+                Ok(()) => done += 1,
+                Err(error) if done == 0 => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Ok(Reply::Count(done))
+    }
+
+    fn clear_failed(&mut self, id: &Name, delivery: &Delivery, cx: &Context) -> Result<(), Error> {
+        if delivery.stage == Stage::Retrying {
+            if self.redelivery.is_running(id, lane_of(delivery)) {
+                return Err(
+                    Code::Conflict.because("that delivery is being tried just now; ask again when it has failed")
+                );
+            }
+            self.run_lane_soon(id, lane_of(delivery), cx);
+        }
+        self.forget_undelivered(id, Place::of(delivery), cx);
+        Ok(())
+    }
+
+    fn retry_failed(&mut self, id: &Name, delivery: Delivery, cx: &Context) -> Result<(), Error> {
+        let (place, lane) = (Place::of(&delivery), lane_of(&delivery));
+        let Delivery { stage, kind, source, creator, handler: name, args, .. } = delivery;
+        if stage == Stage::Failed && kind == Kind::RefusedSend {
+            self.outbox.check_room(&creator, &source, &cx.link)?;
+            let (session, sender) =
+                (self.letter_session(&creator), Sender { object: id.clone(), creator, depth: 0, callers: None });
+            let op = Op::Event { name, args, avatar: None, offer: None };
+            self.post(Letter { session, sender, to: source, op, key: None, waiter: None }, cx);
+            self.forget_undelivered(id, place, cx);
+            return Ok(());
+        }
+        let was_idle = self.first_undelivered(id, &lane).is_none();
+        if stage == Stage::Failed {
+            self.forget_undelivered(id, place, cx);
+            if was_idle || !self.is_recurring(id, &lane) {
+                self.keep_undelivered(id, untried(lane.clone(), creator, &name, args, cx.link.unix_ms), cx);
+            }
+        }
+        if kind == Kind::Watch {
+            self.watches.owe_view(id, &source);
+        }
+        self.run_lane_soon(id, lane, cx);
+        Ok(())
+    }
+
+    pub(super) fn restore_delivery(&mut self, id: &Name, delivery: &Delivery, cx: &Context) -> Outcome {
+        let has_script = self.store.kinds[self.dormant_kind(id)? as usize].script.is_some();
+        require(has_script, "an object with no script has no deliveries")?;
+        let is_there = self.store.undelivered_of(id).is_some_and(|kept| kept.has(&Place::of(delivery)));
+        require(!is_there, "a delivery is there twice")?;
+        self.record(Effect::SkipTo { revision: delivery.number }, cx);
+        let gives_up_ms = if delivery.stage == Stage::Retrying { self.clock_ms + delivery.gives_up_ms } else { 0 };
+        let is_first = self.first_undelivered(id, &lane_of(delivery)).is_none();
+        self.keep_undelivered(id, Delivery { gives_up_ms, ..delivery.clone() }, cx);
+        // The lane is parked until its object starts.
+        if is_first {
+            self.run_lane_soon(id, lane_of(delivery), cx);
+        }
+        Ok(Reply::Version(0))
+    }
+}
+
+fn list(kept: &Undelivered, clock_ms: u64) -> Failures {
+    let mut bytes = 0;
+    let retrying = kept.waiting().filter(|it| it.stage == Stage::Retrying).take_while(|it| {
+        bytes += it.bytes();
+        bytes <= limits::FAILED_BYTES_PER_OBJECT / 4
+    });
+    Failures {
+        failed: kept.failed().cloned().collect(),
+        retrying: retrying.map(|it| it.as_of(clock_ms)).collect(),
+        waiting: kept.waiting.count as u64,
+    }
+}

@@ -1,0 +1,312 @@
+//! Tries a send, timer or watch again if its handler failed with no effect, for a cause that may pass.
+//!
+//! The delivery is logged in the entry that ends its handler, and leaves the ledger in the one that logs or ends its next
+//! handler. So at any point in the log exactly one of the two stands for it. Later sends of the same pair are logged
+//! behind it and answered, so that they hold up nothing else in their channel. All else goes to the `failed` list.
+
+use super::Owner;
+use super::handlers::Handler;
+use super::queue::Work;
+use super::watches::watch_of;
+use crate::context::Context;
+use crate::ledger::{Effect, Lane, Place, Start, lane_of};
+use lanternfall_model::deliveries::{Delivery, Kind, Stage};
+use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Set, handler_of, limits};
+use lanternfall_script::Invocation;
+use std::collections::BTreeSet;
+
+const FIRST_GAP_MS: u64 = 100;
+const LONGEST_GAP_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub struct Redelivery {
+    /// When the first of an object's lane may run. `alarms` has those that are not yet queued.
+    due: Map<(Name, Lane), u64>,
+    alarms: BTreeSet<(u64, Name, Lane)>,
+    /// The lanes whose first has a handler, and is still in the ledger.
+    running: Set<(Name, Lane)>,
+}
+
+/// What a handler knows of its delivery's earlier tries.
+pub struct Retry {
+    delivery: Delivery,
+    /// The ledger still has the delivery, so a new owner would start it again.
+    is_kept: bool,
+}
+
+impl Redelivery {
+    pub fn next_ms(&self) -> Option<u64> {
+        self.alarms.first().map(|(due_ms, ..)| *due_ms)
+    }
+
+    pub fn is_running(&self, id: &Name, lane: Lane) -> bool {
+        self.running.contains(&(id.clone(), lane))
+    }
+
+    fn set_due(&mut self, id: &Name, lane: &Lane, due_ms: Option<u64>) {
+        let key = (id.clone(), lane.clone());
+        if let Some(old_ms) = self.due.remove(&key) {
+            self.alarms.remove(&(old_ms, id.clone(), lane.clone()));
+        }
+        self.due.extend(due_ms.map(|due_ms| (key, due_ms)));
+    }
+
+    fn set_alarm(&mut self, id: &Name, lane: &Lane, due_ms: u64) {
+        self.set_due(id, lane, Some(due_ms));
+        self.alarms.insert((due_ms, id.clone(), lane.clone()));
+    }
+}
+
+impl Handler {
+    pub fn is_kept_for_retry(&self) -> bool {
+        self.retry.as_ref().is_some_and(|retry| retry.is_kept)
+    }
+}
+
+fn may_pass(error: &Error) -> bool {
+    matches!(error.code, Code::Timeout | Code::Stale | Code::Refused | Code::Overloaded | Code::Conflict)
+}
+
+/// `None` if someone waits for the handler, or did before a restore.
+fn lane_of_handler(start: &Start) -> Option<Lane> {
+    if start.origin.is_some() || start.is_init || start.depth > 0 {
+        return None;
+    }
+    Some(match (&start.event.from, watch_of(start)) {
+        (Some(from), _) => (Kind::Send, from.0.clone()),
+        (None, Some(target)) => (Kind::Watch, target),
+        (None, None) => (Kind::Timer, start.event.name.clone()),
+    })
+}
+
+/// It has no number yet.
+pub fn untried((kind, source): Lane, creator: Name, handler: &str, args: Packed, unix_ms: u64) -> Delivery {
+    let (stage, handler) = (Stage::Queued, handler_of(handler).into());
+    let (tries, error, had_effect, gives_up_ms) = (0, None, false, 0);
+    Delivery { number: 0, stage, kind, source, creator, handler, args, tries, error, unix_ms, had_effect, gives_up_ms }
+}
+
+impl Owner {
+    pub(super) fn restore_redelivery(&mut self) {
+        for (id, kept) in self.store.undelivered.iter() {
+            let lanes: BTreeSet<Lane> = kept.waiting().map(lane_of).collect();
+            lanes.iter().for_each(|lane| self.redelivery.set_alarm(id, lane, self.clock_ms));
+        }
+    }
+
+    pub(super) fn first_undelivered(&self, id: &Name, lane: &Lane) -> Option<&Delivery> {
+        self.store.undelivered_of(id)?.first_in(lane)
+    }
+
+    /// Whether each run stands for all before it, as a watch's and a repeating timer's do.
+    pub(super) fn is_recurring(&self, id: &Name, (kind, source): &Lane) -> bool {
+        *kind == Kind::Watch || (*kind == Kind::Timer && self.timer(id, source).is_some_and(|it| it.every_ms.is_some()))
+    }
+
+    pub(super) fn keep_undelivered(&mut self, id: &Name, mut delivery: Delivery, cx: &Context) {
+        if delivery.number == 0 {
+            delivery.number = self.store.revision + 1;
+        }
+        self.record(Effect::Undelivered { id: id.clone(), delivery: Box::new(delivery) }, cx);
+    }
+
+    pub(super) fn forget_undelivered(&mut self, id: &Name, place: Place, cx: &Context) {
+        if self.store.undelivered_of(id).is_some_and(|kept| kept.has(&place)) {
+            self.record(Effect::ForgetUndelivered { id: id.clone(), place: Box::new(place) }, cx);
+        }
+    }
+
+    /// Only the creator's own work that is still to run may use the second half of its quota.
+    pub(super) fn has_quota_for(&self, id: &Name, delivery: &Delivery) -> bool {
+        let creator = &self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator;
+        let is_own_work = delivery.creator == *creator && delivery.stage != Stage::Failed;
+        let most = limits::CREATOR_UNDELIVERED_BYTES / if is_own_work { 1 } else { 2 };
+        creator == OPERATOR || self.store.undelivered_bytes_of(creator) + delivery.bytes() <= most
+    }
+
+    /// Those that are queued leave room for one that is running to come back.
+    fn has_room_to_wait(&self, id: &Name, delivery: &Delivery) -> bool {
+        let most = self.capacities.undelivered_bytes / if delivery.stage == Stage::Queued { 2 } else { 1 };
+        let waiting = self.store.undelivered_of(id).map_or(0, |kept| kept.waiting.bytes);
+        waiting + delivery.bytes() <= most && self.has_quota_for(id, delivery)
+    }
+
+    /// Logs a send behind its pair's earlier ones, if any wait. Says whether it did, or why it could not.
+    #[inline]
+    pub(super) fn queue_behind_retry(&mut self, event: &Invocation, cx: &Context) -> Result<bool, Error> {
+        let (Some(kept), Some(from)) = (self.store.undelivered_of(&event.object), &event.from) else {
+            return Ok(false);
+        };
+        let (id, lane) = (&event.object, (Kind::Send, from.0.clone()));
+        let Some(first) = kept.first_in(&lane).map(|first| first.stage) else { return Ok(false) };
+        let delivery = untried(lane.clone(), from.1.clone(), &event.name, event.args.clone(), cx.link.unix_ms);
+        if !self.has_room_to_wait(id, &delivery) {
+            return Err(Code::Overloaded.because(format!("too many sends wait behind one that keeps failing at {id}")));
+        }
+        self.keep_undelivered(id, delivery, cx);
+        // Each arrival takes one more out of a lane that is moving, or a busy one might never empty.
+        if first == Stage::Queued {
+            self.run_lane_soon(id, lane, cx);
+        }
+        Ok(true)
+    }
+
+    pub(super) fn run_lane_soon(&mut self, id: &Name, lane: Lane, cx: &Context) {
+        if let Some(queue) = self.queue_of(id).filter(|_| self.first_undelivered(id, &lane).is_some()) {
+            self.redelivery.set_due(id, &lane, Some(self.clock_ms));
+            self.queues.push(queue, Work::Retry { object: id.clone(), lane }, cx.link.now);
+        }
+    }
+
+    fn run_lane_after(&mut self, id: &Name, lane: &Lane, tries: u32, cx: &mut Context) {
+        let gap_ms = LONGEST_GAP_MS.min(FIRST_GAP_MS << tries.saturating_sub(1).min(16));
+        // Rivals that failed together should not come back together.
+        let due_ms = self.due_in(cx.link.random.u64(gap_ms * 3 / 4..=gap_ms));
+        self.redelivery.set_alarm(id, lane, due_ms);
+    }
+
+    pub(super) fn fire_retries(&mut self, cx: &Context) {
+        for _ in 0..self.capacities.due_per_step {
+            if self.redelivery.next_ms().is_none_or(|due_ms| due_ms > self.clock_ms) {
+                return;
+            }
+            let (_, id, lane) = self.redelivery.alarms.pop_first().expect("just seen");
+            self.redelivery.set_due(&id, &lane, None);
+            self.run_lane_soon(&id, lane, cx);
+        }
+    }
+
+    /// The handler for the first of a lane, if that is due and nothing is in its way.
+    pub(super) fn take_retry(&mut self, id: Name, lane: Lane, cx: &mut Context) -> Option<Handler> {
+        let key = (id.clone(), lane.clone());
+        self.redelivery.due.get(&key).filter(|due_ms| **due_ms <= self.clock_ms)?;
+        let first = self.first_undelivered(&id, &lane).filter(|_| !self.redelivery.running.contains(&key));
+        let Some(delivery) = first.cloned() else {
+            self.redelivery.set_due(&id, &lane, None);
+            return None;
+        };
+        let (life, kind) = self.store.objects.get(&id).map(|object| (object.life, object.kind))?;
+        if !self.is_turn_of(kind) {
+            return None;
+        }
+        let line = (lane.0 == Kind::Send).then(|| self.order.line_ahead_of_sends(&lane.1, &id)).flatten();
+        let work = Work::Retry { object: id.clone(), lane: lane.clone() };
+        let earlier = self.earlier_code(&id, kind, 0, cx);
+        if self.queues.is_parked(&id) {
+            self.queues.park(&id).push(work);
+            return None;
+        }
+        if let Some(line) = line {
+            let waiting = self.queues.park(&line);
+            if !waiting.iter().any(|work| matches!(work, Work::Retry { .. })) {
+                waiting.push(work);
+            }
+            return None;
+        }
+        let Some(script) = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone()) else {
+            self.need_script(&id, kind, work, cx);
+            return None;
+        };
+        self.redelivery.set_due(&id, &lane, None);
+        let event = self.begin_retry(&id, life, &delivery, cx)?;
+        let start = Start { event, life, kind, script: script.hash, origin: None, depth: 0, is_init: false };
+        self.timer_began(&start);
+        let mut handler = Handler::new(start, script, true);
+        let is_queued = delivery.stage == Stage::Queued;
+        self.redelivery.running.insert(key);
+        handler.retry = Some(Box::new(Retry { delivery, is_kept: true }));
+        // It starts as a new send would, and holds up the next no more than that.
+        if is_queued {
+            self.release_retry(&mut handler, cx);
+        }
+        Some(handler)
+    }
+
+    /// The event that tries the delivery, unless that is done in another way or not at all.
+    fn begin_retry(&mut self, id: &Name, life: u32, delivery: &Delivery, cx: &mut Context) -> Option<Invocation> {
+        let Delivery { kind, source, creator, handler, args, .. } = delivery.clone();
+        let lane = lane_of(delivery);
+        if delivery.stage == Stage::Retrying && delivery.gives_up_ms <= self.clock_ms {
+            self.give_up_first(id, lane, None, cx);
+            return None;
+        }
+        // A watch runs by itself, with its newest view. Only one that is retried needs to remember its failures.
+        if kind == Kind::Watch && !(self.queue_watcher(id, &source) && delivery.stage == Stage::Retrying) {
+            self.forget_undelivered(id, Place::of(delivery), cx);
+            return None;
+        }
+        let event = Invocation { object: id.clone(), name: handler, args, ..Invocation::default() };
+        match kind {
+            Kind::Send | Kind::RefusedSend => {
+                return Some(Invocation { from: Some(Box::new((source, creator))), ..event });
+            }
+            // The run that is under way, or was just queued, will settle this one.
+            Kind::Watch => {}
+            Kind::Timer if self.is_recurring(id, &lane) && self.is_timer_running(id, life, &source) => {}
+            Kind::Timer => return Some(Invocation { name: source, ..event }),
+        }
+        self.run_lane_after(id, &lane, u32::MAX, cx);
+        None
+    }
+
+    /// The handler now stands for its delivery, or has ended. The next in its lane may run.
+    #[inline]
+    pub(super) fn release_retry(&mut self, handler: &mut Handler, cx: &Context) {
+        let Some(retry) = handler.retry.as_mut().filter(|retry| retry.is_kept) else { return };
+        let (id, lane) = (&handler.start.event.object, lane_of(&retry.delivery));
+        retry.is_kept = false;
+        self.forget_undelivered(id, Place::of(&retry.delivery), cx);
+        self.redelivery.running.remove(&(id.clone(), lane.clone()));
+        self.run_lane_soon(id, lane, cx);
+    }
+
+    /// A timer is set again or cancelled, which replaces its runs that have yet to succeed.
+    #[inline]
+    pub(super) fn drop_retries_of_timer(&mut self, id: &Name, name: &Name, cx: &Context) {
+        while let Some(first) = self.store.undelivered_of(id).and_then(|it| it.first_in(&(Kind::Timer, name.clone()))) {
+            self.forget_undelivered(id, Place::of(first), cx);
+        }
+    }
+
+    /// The names of the object's timers that will be tried again.
+    pub(super) fn retried_timers(&self, id: &Name) -> impl Iterator<Item = &Name> {
+        self.store.undelivered_of(id).into_iter().flat_map(|kept| kept.waiting_timers()).map(|it| &it.source)
+    }
+
+    /// Any handler has ended.
+    #[inline]
+    pub(super) fn delivery_ended(&mut self, handler: &mut Handler, error: Option<&Error>, cx: &mut Context) {
+        self.release_retry(handler, cx);
+        if handler.start.origin.is_none() && (error.is_some() || !self.store.undelivered.is_empty()) {
+            self.settle_delivery(handler, error, cx);
+        }
+    }
+
+    fn settle_delivery(&mut self, handler: &mut Handler, error: Option<&Error>, cx: &mut Context) {
+        let Some(lane) = self.object_of(handler).and_then(|_| lane_of_handler(&handler.start)) else { return };
+        let Invocation { object: id, name, args, from, .. } = &handler.start.event;
+        let mut earlier = handler.retry.take().map(|retry| retry.delivery);
+        if let Some(missed) = self.first_undelivered(id, &lane).filter(|_| self.is_recurring(id, &lane)).cloned() {
+            self.forget_undelivered(id, Place::of(&missed), cx);
+            earlier = Some(missed);
+        }
+        let Some(error) = error else { return };
+        let own = &self.store.kinds[handler.start.kind as usize].creator;
+        let creator = from.as_ref().map_or(own, |from| &from.1).clone();
+        let mut delivery = earlier.unwrap_or_else(|| untried(lane.clone(), creator, name, args.clone(), 0));
+        if std::mem::replace(&mut delivery.stage, Stage::Retrying) == Stage::Queued {
+            delivery.gives_up_ms = self.clock_ms + limits::RETRY_SPAN_MS;
+        }
+        delivery.note_failure(error, cx.link.unix_ms);
+        delivery.had_effect = handler.progress.had_effect;
+        if delivery.had_effect || !may_pass(error) || !self.has_room_to_wait(id, &delivery) {
+            return self.add_failed(id, delivery, cx);
+        }
+        if lane.0 == Kind::Watch && !self.watches.owe_view(id, &lane.1) {
+            return;
+        }
+        self.keep_undelivered(id, delivery, cx);
+        let first_tries = self.first_undelivered(id, &lane).expect("just kept").tries;
+        self.run_lane_after(id, &lane, first_tries, cx);
+    }
+}
