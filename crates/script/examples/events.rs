@@ -101,7 +101,7 @@ fn finish(engine: &mut Engine, mut turn: Turn, host: &mut Idle) -> u64 {
             }
             TurnEnd::Preempted { handler } => engine.proceed(handler, host),
             TurnEnd::Failed { error, .. } => panic!("{error}"),
-            TurnEnd::Restart => panic!("nothing else writes"),
+            TurnEnd::Restart { .. } => panic!("nothing else writes"),
         };
     }
 }

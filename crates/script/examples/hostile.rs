@@ -92,7 +92,7 @@ fn main() {
                     rig.engine.resume(handler, ticket, answer(&call), &mut rig.host)
                 }
                 TurnEnd::Failed { error, .. } => break error.to_string(),
-                TurnEnd::Finished { .. } | TurnEnd::Restart => break "finished".to_owned(),
+                TurnEnd::Finished { .. } | TurnEnd::Restart { .. } => break "finished".to_owned(),
             };
         };
         println!("{longest:>8.1?} of {:>7.1?}  {body:110.110} {outcome:.40}", cpu_time() - begun);

@@ -292,5 +292,6 @@ pub enum TurnEnd {
         is_from_world: bool,
     },
     /// The handler would lose an update and has had no effect: drop this turn's actions, and start it again.
-    Restart,
+    /// It need not sleep again for the times that it has `slept`.
+    Restart { slept: Vec<u64> },
 }

@@ -9,7 +9,7 @@ use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
 use crate::{Ahead, Answer, Call, Host, Invocation, Looks, Script, StoreRead, Ticket, Turn, TurnEnd};
 use lanternfall_model::stores::StoreQuery;
-use lanternfall_model::{Error, Packed};
+use lanternfall_model::{Error, Name, Packed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// A traced handler ran 4 to 12 times slower. Its budgets stretch to match, since a rival's change is not its fault.
@@ -74,9 +74,10 @@ impl Handler {
         self.0.run.is_forked()
     }
 
-    /// Whether it must be rebuilt by `Engine::replay_traced` before it goes on with this state.
-    pub fn needs_trace(&self, state: &Packed) -> bool {
-        self.0.run.needs_trace(state, |_, _| Packed::NIL)
+    /// Whether it must be rebuilt by `Engine::replay_traced` before it goes on with this state, and these values
+    /// of a store's keys.
+    pub fn needs_trace(&self, state: &Packed, stored: impl FnMut(&Name, &Name) -> Packed) -> bool {
+        self.0.run.needs_trace(state, stored)
     }
 
     /// Whether a paused turn has read something that is different in this state and version of its object.
@@ -170,7 +171,7 @@ impl Engine {
         let handler = match end {
             TurnEnd::Preempted { handler } | TurnEnd::Suspended { handler, .. } => Ok(handler),
             TurnEnd::Failed { error, .. } => Err(error),
-            TurnEnd::Finished { .. } | TurnEnd::Restart => Err(Stop::Diverged.into()),
+            TurnEnd::Finished { .. } | TurnEnd::Restart { .. } => Err(Stop::Diverged.into()),
             TurnEnd::Paused { .. } => unreachable!("a replay has no host to pause for"),
         };
         (handler, cost)
@@ -267,7 +268,7 @@ impl Engine {
             }
             Err(error) => {
                 let end = if stopped == Some(Stop::Restart) {
-                    TurnEnd::Restart
+                    TurnEnd::Restart { slept: handler.0.run.slept() }
                 } else {
                     let place = line.map(|line| format!("{}:{line}", handler.0.run.script));
                     TurnEnd::Failed { error, place, is_from_world }

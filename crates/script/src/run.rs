@@ -107,6 +107,12 @@ impl Run {
                 || self.stores.as_ref().is_some_and(|it| it.has_contested_table(stored, open_turn, has_rivals)))
     }
 
+    /// The lengths of the sleeps that have ended.
+    pub fn slept(&self) -> Vec<u64> {
+        let has_ended = |ticket: &Ticket| self.waiting.iter().all(|(waited, _)| waited != ticket);
+        self.sleeps.iter().filter(|(ticket, _)| has_ended(ticket)).map(|(_, ms)| *ms).collect()
+    }
+
     /// At most.
     pub fn held_bytes(&self) -> usize {
         self.usage.bytes + self.records.bytes

@@ -42,7 +42,7 @@ export type Change = { set: State?, add: { [string]: number }?, if_version: numb
 
 export type StoreEntry = { key: string, value: any }
 
---- One of this object's keyed collections. `get` returns a copy, so only `set` changes it.
+--- One of this object's keyed collections. A table from `get` is live, so an edit to it is saved.
 export type Store = {
     get: (self: Store, key: string) -> any,
     set: (self: Store, key: string, value: any) -> (),

@@ -196,7 +196,7 @@ impl Rig {
                 TurnEnd::Suspended { handler, patch } => break (Step::Waits(handler), patch),
                 TurnEnd::Paused { handler, .. } => return Step::Waits(handler),
                 TurnEnd::Failed { error, place, .. } => return Step::Failed(error, place),
-                TurnEnd::Restart => return Step::Restart,
+                TurnEnd::Restart { .. } => return Step::Restart,
             }
         };
         self.host.sets.drain(..).for_each(|(key, value)| self.host.store.set(key, value));
@@ -233,7 +233,7 @@ impl Rig {
 
     /// Answers the waiting call at this position.
     pub fn resume(&mut self, mut handler: Handler, position: usize) -> Step {
-        if handler.needs_trace(&self.host.state) {
+        if handler.needs_trace(&self.host.state, |_, key| self.host.store.get(key)) {
             self.engine.take_notes(&mut handler, &mut self.notes);
             self.engine.discard(handler);
             let slice = self.engine.replay_traced(&self.script, &self.event, &self.notes);

@@ -110,7 +110,7 @@ impl Owner {
         let Some(object) = self.object_of(handler) else { return true };
         let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
         let has_read_change =
-            is_changed && (frame.is_outdated(&object.state, object.version) || frame.needs_trace(&object.state));
+            is_changed && (frame.is_outdated(&object.state, object.version) || self.needs_trace(handler, frame));
         let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items)
             || actions.lacked.iter().any(|give| object.items.covers(give))
             || handler.draft.as_ref().is_some_and(|draft| draft.has_old_count);
@@ -174,7 +174,7 @@ impl Owner {
         (handler.id, handler.progress.offer_used) = (self.handlers.next_id(), false);
     }
 
-    fn first_turn_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+    pub(super) fn first_turn_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
         if !self.renew_view(&mut handler.start, cx) {
             self.end(handler, Err(Code::Stale.because("the watch has no view to give")), cx);
             return (false, 0);

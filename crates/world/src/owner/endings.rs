@@ -35,7 +35,7 @@ impl Owner {
         let cost = turn.cost + std::mem::take(&mut actions.cost);
         cx.usage.scripts[usage].cpu_ns += cost;
         let (is_alive, more) = match turn.end {
-            TurnEnd::Restart => self.restart(handler, engine, cx),
+            TurnEnd::Restart { slept } => self.restart_rested(handler, slept, engine, cx),
             end @ (TurnEnd::Paused { .. } | TurnEnd::Preempted { .. }) => {
                 self.log_opening(handler, &actions, cx);
                 (self.keep_turn(handler, (end, None), actions, engine, cx), 0)
@@ -126,7 +126,7 @@ impl Owner {
                 };
                 self.end(handler, Err(error), cx);
             }
-            TurnEnd::Restart => unreachable!("the caller has seen to it"),
+            TurnEnd::Restart { .. } => unreachable!("the caller has seen to it"),
         }
         false
     }
@@ -143,6 +143,9 @@ impl Owner {
     ) -> bool {
         let has_acted = actions.has_recorded || !actions.calls.is_empty() || handler.recall.trade.is_some();
         let has_changed = has_acted || patch.has_fields() || claim != handler.progress.claim;
+        if let Some(left) = &actions.rests {
+            self.release_unasked_locks(handler, left);
+        }
         // The turn's calls carry it.
         self.set_claim(handler, claim);
         if let Err(error) = self.commit_turn(handler, patch, actions, cx) {

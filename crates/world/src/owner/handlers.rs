@@ -213,7 +213,8 @@ impl Owner {
 
     #[inline]
     pub(super) fn first_turn(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let mut actions = Actions::new(Waiting::Pauses, 0);
+        let mut actions = Actions::new(Waiting::Pauses, handler.progress.locks.len());
+        actions.rests = handler.recall.rests.clone();
         if !self.load_object(handler, &mut actions, cx) {
             return (false, 0);
         }
@@ -244,7 +245,7 @@ impl Owner {
         if let Some(actions) = paused.take_if(|actions| self.is_outdated(handler, &frame, actions, cx)) {
             return self.try_again(handler, (frame, ticket), &actions, engine, cx);
         }
-        if self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state)) {
+        if self.needs_trace(handler, &frame) {
             engine.discard(frame);
             handler.frame = Frame::Untraced;
             return self.replay(handler, ticket, engine, cx);
@@ -291,6 +292,14 @@ impl Owner {
         }
         let turn = engine.resume(frame, ticket, answer, &mut self.host(handler, &mut actions, cx).0);
         self.close_turn(handler, turn, actions, engine, cx)
+    }
+
+    /// Whether another has changed a table of the state or of a store that the handler had in an earlier turn.
+    #[inline]
+    pub(super) fn needs_trace(&self, handler: &Handler, frame: &script::Handler) -> bool {
+        let id = &handler.start.event.object;
+        let stored = |name: &Name, key: &Name| self.store.store_of(id, name).map(|it| it.get(key)).unwrap_or_default();
+        self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state, stored))
     }
 
     /// A trade that lacked the object's own items is made again if they have come before its handler could hear of it.

@@ -4,13 +4,13 @@
 //! needs to know when the first run asked, and since when it may ignore holds: one of them may be its own trade's.
 
 use super::Owner;
-use super::handlers::{Frame, Handler};
-use super::turn::Actions;
+use super::handlers::{Frame, Handler, Lived};
+use super::turn::{Actions, TurnHost, Waiting};
 use super::waits::NO_TICKET;
 use crate::context::Context;
 use crate::ledger::{Awaited, Mode, Part, Uses, Wait};
 use lanternfall_model::{Code, Error, Name, limits};
-use lanternfall_script::{Query, Ticket};
+use lanternfall_script::{Call, Engine, Query, Ticket};
 
 const REHEARSALS: u8 = 2;
 
@@ -57,6 +57,8 @@ pub struct Recall {
     pub rehearsals: u8,
     /// Items that this turn may not trade, since it would have to wait for a handler that waits for it.
     pub disputed: Vec<Name>,
+    /// If the handler has started again, until its first turn has ended.
+    pub rests: Option<Box<Rests>>,
     /// This run's, in order.
     asked: Vec<Asked>,
     /// Earlier runs', the next one last.
@@ -125,7 +127,7 @@ impl Recall {
 
     #[inline]
     pub fn forget(&mut self) {
-        (self.asked, self.spare, self.disputed, self.opening) = Default::default();
+        (self.asked, self.spare, self.disputed, self.opening, self.rests) = Default::default();
     }
 }
 
@@ -192,5 +194,58 @@ impl Owner {
             }
             _ => true,
         });
+    }
+}
+
+/// The sleeps and locks that a handler has had before it started again. Its new first turn runs straight through them, so
+/// it is a draft like any other. If that turn ends in a wait, the rest of the handler sleeps and locks as usual.
+#[derive(Clone)]
+pub struct Rests {
+    /// Only a sleep of the same length is the same sleep.
+    sleeps_ms: Vec<u64>,
+    /// It still holds these. At the back of their lines it would only be outdated again.
+    locks: Vec<Name>,
+}
+
+impl TurnHost<'_> {
+    /// Whether this sleep or lock is one that the handler has had, and that this run has not passed yet.
+    #[inline]
+    pub fn passes(&mut self, call: &Call) -> bool {
+        fn remove<T: PartialEq>(from: &mut Vec<T>, one: &T) -> bool {
+            from.iter().position(|other| other == one).map(|at| from.swap_remove(at)).is_some()
+        }
+        let was_had = match (self.actions.rests.as_deref_mut(), call) {
+            (Some(rests), Call::Sleep { ms }) => remove(&mut rests.sleeps_ms, ms),
+            (Some(rests), Call::Lock { name }) => remove(&mut rests.locks, name),
+            _ => false,
+        };
+        // After a trade or beside a call, the turn must end.
+        was_had && self.actions.waiting == Waiting::Pauses
+    }
+}
+
+impl Owner {
+    #[cold]
+    pub(super) fn restart_rested(
+        &mut self,
+        handler: &mut Handler,
+        sleeps_ms: Vec<u64>,
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Lived {
+        let locks = std::mem::take(&mut handler.progress.locks);
+        self.wind_back(handler, cx);
+        handler.progress.locks = locks.clone();
+        handler.recall.rests = Some(Box::new(Rests { sleeps_ms, locks }));
+        self.first_turn_again(handler, engine, cx)
+    }
+
+    /// Frees the locks that the new first turn has not asked for.
+    #[cold]
+    pub(super) fn release_unasked_locks(&mut self, handler: &mut Handler, left: &Rests) {
+        let locks = &mut handler.progress.locks;
+        locks.sort_by_key(|name| left.locks.contains(name));
+        let kept = locks.len() - left.locks.len();
+        self.release_locks(handler, kept);
     }
 }

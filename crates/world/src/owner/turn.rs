@@ -3,7 +3,7 @@
 use super::Owner;
 use super::handlers::Handler;
 use super::keyed::StoreGrowth;
-use super::recall::{Asked, Recall};
+use super::recall::{Asked, Recall, Rests};
 use crate::context::Context;
 use crate::ledger::{Awaited, Progress, Start, Wait};
 use lanternfall_model::stores::{Found, Store, StoreQuery};
@@ -36,6 +36,8 @@ pub struct Actions {
     pub waiting: Waiting,
     /// How many locks the handler held when the turn began.
     pub locks_before: usize,
+    /// Those of `Recall` that it has not passed yet.
+    pub rests: Option<Box<Rests>>,
     /// Of its first call. Waits with earlier tickets are other branches', from earlier turns.
     pub first_ticket: Ticket,
     /// Whether the answer that began it came with an effect.
@@ -71,6 +73,7 @@ impl Actions {
             prints: Vec::new(),
             waiting,
             locks_before,
+            rests: None,
             first_ticket: Ticket::MAX,
             has_recorded: false,
             began_with_receipt: false,
@@ -291,6 +294,7 @@ impl Host for TurnHost<'_> {
         self.actions.first_ticket = self.actions.first_ticket.min(ticket);
         match call {
             Call::Read { query, max_age_ms, timeout_ms } => self.read(ticket, query, max_age_ms, timeout_ms),
+            Call::Lock { .. } | Call::Sleep { .. } if self.passes(&call) => Some(NOTHING),
             Call::Lock { name } => self.lock(ticket, name),
             Call::Sleep { ms } => {
                 self.stop_pausing();
