@@ -85,7 +85,7 @@ pub struct Ending {
     /// Every object that exists at the very end.
     pub objects: BTreeMap<Name, ObjectView>,
     /// Shops, books and buyers, which only `serial` judges.
-    pub market: BTreeMap<Name, ObjectView>,
+    pub market: lanternfall_serial::Remains,
 }
 
 pub struct History<'a> {

@@ -158,7 +158,7 @@ impl Run<'_> {
         }
         let creations =
             self.plan.actors.iter().map(|actor| (&actor.id, Plan::creation(&actor.creator, &actor.items, 0)));
-        for outcome in self.ask_all(creations.chain(self.plan.market.creations()).collect()) {
+        for outcome in self.ask_all(creations.chain(self.plan.market.creations(market::SCRIPT)).collect()) {
             served("a creation", outcome)?;
         }
         self.registries = served("a registry", Registries::found(self.scenario, self.cluster))?;
@@ -303,8 +303,15 @@ impl Run<'_> {
             if !outcome.as_ref().is_err_and(|error| error.code == Code::NotFound)
                 && let Reply::Object(view) = served("a last read", outcome)?
             {
-                let objects = if self.plan.market.has(&view.id) { &mut ending.market } else { &mut ending.objects };
+                let objects =
+                    if self.plan.market.has(&view.id) { &mut ending.market.objects } else { &mut ending.objects };
                 objects.insert(view.id.clone(), *view);
+            }
+        }
+        for shop in self.plan.market.shops.iter().filter(|shop| ending.market.objects.contains_key(&shop.id)) {
+            let listed = self.cluster.call(&shop.id, market::Market::list_stores());
+            if let Reply::Result { result, .. } = served("a last look at a shop's stores", listed)? {
+                ending.market.stores.insert(shop.id.clone(), result);
             }
         }
         Ok(ending)

@@ -40,9 +40,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,
         // `serial` judges these.
-        (code, Action::Visit(_)) => {
-            matches!(code, Code::Stale | Code::Exists | Code::Conflict | Code::Insufficient | Code::Partial)
-        }
+        (_, Action::Visit(_)) => true,
         (Code::Denied, _) if access::is_forbidden(plan, tag) => true,
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,

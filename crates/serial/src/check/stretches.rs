@@ -1,0 +1,275 @@
+//! Cuts runs into stretches, at their sleeps and locks, and says what each did to its shop and about when.
+//!
+//! A stretch takes effect with its last turn that touches the shop, so the note that ends that turn gives its place in
+//! the book. A call back is part of the stretch that caused it, if that has work left. Otherwise it is a later handler.
+
+use super::errors;
+use super::model::Use;
+use super::runs::Run;
+use super::trail::What;
+use crate::lines::{Act, CARDS, LOCALS, PEARLS, SCORES, Sum, root_of};
+use lanternfall_model::{Map, Name};
+
+/// The first and the last place in the book at which something may have happened.
+pub type Window = (usize, usize);
+const EVER: usize = usize::MAX;
+
+#[derive(Debug)]
+pub struct Stretch {
+    pub run: usize,
+    /// The same run's stretch before it.
+    pub follows: Option<usize>,
+    pub uses: Vec<Use>,
+    pub window: Window,
+}
+
+pub struct Cutter<'a> {
+    runs: &'a [Run<'a>],
+    /// Calls back with no answer, whose place is to be guessed the other way.
+    flipped: &'a [usize],
+    /// All those with no answer that did something.
+    pub doubtful: Vec<usize>,
+    pub stretches: Vec<Stretch>,
+    /// Runs that are part of no other.
+    loose: Vec<usize>,
+}
+
+/// What a run takes the shop to hold, from what it has read.
+#[derive(Default)]
+struct Beliefs {
+    /// What it last read, or then wrote, at each path.
+    known: Map<Name, i64>,
+    /// The path that each local was read from, and its value.
+    sources: [Option<(Name, i64)>; LOCALS],
+    has_counted_pearls: bool,
+}
+
+impl<'a> Cutter<'a> {
+    pub fn cut(runs: &'a [Run<'a>], shop: usize, flipped: &'a [usize]) -> Cutter<'a> {
+        let is_first = |run: &usize| runs[*run].shop == shop && cause_of(runs, *run).is_none();
+        let loose = (0..runs.len()).filter(is_first).collect();
+        let mut cutter = Cutter { runs, flipped, doubtful: Vec::new(), stretches: Vec::new(), loose };
+        while let Some(run) = cutter.loose.pop() {
+            cutter.cut_run(run);
+        }
+        cutter
+    }
+
+    fn cut_run(&mut self, index: usize) {
+        let run = &self.runs[index];
+        let lets_others_in =
+            |at: &usize| run.act(*at).lets_others_in() && matches!(run.events[*at].what, What::Began(_));
+        let ends = (0..run.events.len()).filter(lets_others_in).map(|at| at + 1).chain([run.events.len()]);
+        let (mut start, mut follows, mut beliefs) = (0, None, Beliefs::default());
+        let mut add = |cutter: &mut Cutter, uses: Vec<Use>, window| {
+            cutter.stretches.push(Stretch { run: index, follows, uses, window });
+            follows = Some(cutter.stretches.len() - 1);
+        };
+        for end in ends.collect::<Vec<_>>() {
+            beliefs.has_counted_pearls = false;
+            let (uses, window) = self.walk(index, start..end, &mut beliefs, false);
+            if start < end || !uses.is_empty() {
+                add(self, [vec![Use::Exists(true)], uses].concat(), window.unwrap_or(window_of(run, start, end)));
+            }
+            start = end;
+        }
+        if errors::found_shop_gone(run) {
+            add(self, vec![Use::Exists(false)], (0, EVER));
+        }
+    }
+
+    /// The uses of some of a run's events, and the window of their last touch. `is_held` says that a caller has work left.
+    fn walk(
+        &mut self,
+        index: usize,
+        events: std::ops::Range<usize>,
+        beliefs: &mut Beliefs,
+        is_held: bool,
+    ) -> (Vec<Use>, Option<Window>) {
+        let run = &self.runs[index];
+        let (mut uses, mut undone, mut window) = (Vec::new(), Vec::new(), None::<Window>);
+        let mut touch = |(first, last): Window| {
+            let first = window.map_or(first, |earlier| first.max(earlier.0));
+            window = Some((first, last.max(first)));
+        };
+        // Calls back that are under way side by side.
+        let mut inside: Vec<(Vec<Use>, Option<Window>)> = Vec::new();
+        for at in events.clone() {
+            let (act, is_start) = (run.act(at), matches!(run.events[at].what, What::Began(_)));
+            if is_start && matches!(act, Act::Invoke { .. }) {
+                let is_held = is_held || (at + 1..events.end).any(|later| touches_after(run, at, later));
+                inside.extend(self.calls_back(index, at, is_held));
+            }
+            if at + 1 == events.end || !is_beside(run, at, at + 1) {
+                inside.sort_by_key(|(_, window)| *window);
+                for (more, window) in inside.drain(..) {
+                    uses.extend(more);
+                    window.into_iter().for_each(&mut touch);
+                }
+            }
+            let own = uses_of(run, at, beliefs);
+            if own.is_empty() {
+                continue;
+            }
+            let began =
+                (events.start..at).rev().find(|began| run.outcome_of(*began) == Some(at) && is_start_of(run, *began));
+            // A trade that ended its turn stands once it returns, whatever becomes of the next.
+            let is_settled = matches!(own[0], Use::Trade(..)) && began.is_some_and(|began| began < run.standing);
+            let (first, last) = window_of(run, at, events.end);
+            match began.filter(|began| run.notes.iter().any(|note| note.events == began + 1)) {
+                _ if matches!(act, Act::Audit) => {}
+                Some(began) => touch((window_of(run, began, events.end).0, last)),
+                None if is_start => touch((first, EVER)),
+                None => touch((first, last)),
+            }
+            if at < run.standing || is_settled { &mut uses } else { &mut undone }.extend(own);
+        }
+        if events.end == run.events.len()
+            && !events.clone().last().is_some_and(|at| is_start_of(run, at) && run.act(at).lets_others_in())
+        {
+            let last = errors::last_uses(run);
+            if !last.is_empty() {
+                touch((run.notes.last().map_or(0, |note| note.at), EVER));
+            }
+            undone.extend(last);
+        }
+        uses.extend((!undone.is_empty()).then_some(Use::Undone(undone)));
+        (uses, window)
+    }
+
+    /// Those calls back, caused by one call, that ran inside their cause. The others are set loose.
+    fn calls_back(&mut self, index: usize, call: usize, is_held: bool) -> Vec<(Vec<Use>, Option<Window>)> {
+        let (runs, mut inside) = (self.runs, Vec::new());
+        let cause = &runs[index];
+        for back in (index + 1..runs.len()).filter(|run| cause_of(runs, *run) == Some((index, call))) {
+            let (run, is_direct) =
+                (&runs[back], runs[back].caller == Some((index, call)) && cause.act(call).is_touch());
+            let mut is_inside = is_held || is_direct;
+            // If a caller gave up waiting, it may have run before that or after.
+            if is_inside && !is_answered_up_to(runs, back, index) && !run.events.is_empty() {
+                let resumed = cause.outcome_of(call).map_or(EVER, |at| window_of(cause, at, EVER).1);
+                let seems_inside = run.notes.first().is_none_or(|note| note.at < resumed);
+                is_inside = seems_inside != self.flipped.contains(&back);
+                self.doubtful.push(back);
+            }
+            // Nothing says when a branch's call ran if it failed with no effect.
+            let is_placed = run.has_effect() || !is_beside(cause, call, call);
+            if !is_inside || errors::found_shop_gone(run) && !run.has_effect() {
+                self.loose.push(back);
+            } else if is_placed {
+                inside.push(self.walk(back, 0..run.events.len(), &mut Beliefs::default(), is_held));
+            }
+        }
+        inside
+    }
+}
+
+/// The nearest of a run's callers that is on the same shop, and the event of its call.
+pub fn cause_of(runs: &[Run], run: usize) -> Option<(usize, usize)> {
+    callers(runs, run).find(|(caller, _)| runs[*caller].shop == runs[run].shop)
+}
+
+pub fn callers(runs: &[Run], run: usize) -> impl Iterator<Item = (usize, usize)> {
+    std::iter::successors(runs[run].caller, |(caller, _)| runs[*caller].caller)
+}
+
+fn is_answered_up_to(runs: &[Run], run: usize, cause: usize) -> bool {
+    let between = callers(runs, run).map(|(caller, _)| caller).take_while(|caller| *caller != cause);
+    between.chain([run]).all(|run| runs[run].answer.is_some())
+}
+
+fn is_start_of(run: &Run, event: usize) -> bool {
+    matches!(run.events[event].what, What::Began(_))
+}
+
+/// Whether both events come from within the same `world.all`.
+fn is_beside(run: &Run, one: usize, other: usize) -> bool {
+    let within =
+        |all: &Act, event: usize| crate::lines::flatten(all.inner()).iter().any(|it| it.id == run.events[event].line);
+    run.lines.iter().any(|line| matches!(line.act, Act::All(_)) && within(&line.act, one) && within(&line.act, other))
+}
+
+/// Whether `later` shows that the run still had work on its shop when it made the call.
+fn touches_after(run: &Run, call: usize, later: usize) -> bool {
+    run.act(later).is_touch() && !is_beside(run, call, later) && run.events[later].line != run.events[call].line
+}
+
+/// Whether a note of the stretch that ends at `end` has the event.
+fn is_noted(run: &Run, event: usize, end: usize) -> bool {
+    run.notes.iter().any(|note| (event + 1..=end).contains(&note.events))
+}
+
+/// When the turn of an event ended, which is known exactly if that turn sent a note.
+fn window_of(run: &Run, event: usize, end: usize) -> Window {
+    let next = run.notes.partition_point(|note| note.events <= event);
+    let last = run.notes.get(next).map_or(EVER, |note| note.at);
+    let before = run.notes[..next].last().map_or(0, |note| note.at);
+    (if is_noted(run, event, end) { last } else { before }, last)
+}
+
+fn uses_of(run: &Run, at: usize, beliefs: &mut Beliefs) -> Vec<Use> {
+    let act = run.act(at);
+    let got = match (&run.events[at].what, act) {
+        (What::Got(got), _) => *got,
+        (What::Began(price), Act::Trade(deal, _)) if at < run.standing && run.outcome_of(at).is_none() => {
+            return vec![Use::MayTrade(run.buyer, deal.gains(*price))];
+        }
+        (_, Act::Invoke { local, .. }) => {
+            beliefs.sources[*local] = None;
+            return Vec::new();
+        }
+        (What::Failed(error), _) => return errors::caught_uses(run, at, error),
+        _ => return Vec::new(),
+    };
+    let path = Name::from(run.path(act.place().unwrap_or_default()));
+    if let Act::LoadOwnView(local, _)
+    | Act::Count(local, _)
+    | Act::Total(local)
+    | Act::Pop(local)
+    | Act::CountItems(local, _) = *act
+    {
+        beliefs.sources[local] = None;
+        // The rules do not say whether these count as a second look.
+        beliefs.known.retain(|known, _| path.is_empty() || !known.starts_with(&*path));
+    }
+    match *act {
+        Act::Load(local, _) => {
+            beliefs.known.insert(path.clone(), got);
+            beliefs.sources[local] = Some((path.clone(), got));
+            vec![Use::Read(path, got)]
+        }
+        Act::LoadOwnView(..) => vec![Use::Read(path, got)],
+        Act::Count(_, table) => vec![Use::Count(table, got)],
+        Act::Total(_) => vec![Use::Total(SCORES, got)],
+        Act::Store { value: Sum(local, _), .. } => {
+            let source = local.and_then(|local| beliefs.sources[local].as_ref()).filter(|(from, _)| *from == path);
+            // A card is fetched again to be changed.
+            let known = beliefs.known.get(&path).filter(|_| root_of(&path) != CARDS);
+            let believed = source.map(|(_, value)| value).or(known).map(|value| Use::Replace(path.clone(), *value));
+            beliefs.write(&path, got);
+            believed.into_iter().chain([Use::Write(path, got)]).collect()
+        }
+        Act::Add { .. } => {
+            beliefs.known.insert(path.clone(), got);
+            beliefs.write(&path, got);
+            vec![Use::Read(path.clone(), got - 1), Use::Write(path, got)]
+        }
+        Act::Push(_) => vec![Use::Push(got)],
+        Act::Pop(_) => vec![Use::Pop(got)],
+        Act::CountItems(_, item) => {
+            beliefs.has_counted_pearls |= item == PEARLS;
+            vec![Use::Holds(item, got)]
+        }
+        Act::Audit if beliefs.has_counted_pearls => vec![Use::Audit(run.buyer, got)],
+        Act::Trade(deal, _) => vec![Use::Trade(run.buyer, deal.gains(got))],
+        Act::Destroy => vec![Use::Destroy],
+        _ => Vec::new(),
+    }
+}
+
+impl Beliefs {
+    fn write(&mut self, path: &Name, value: i64) {
+        self.known.entry(path.clone()).and_modify(|known| *known = value);
+        self.sources.iter_mut().for_each(|source| drop(source.take_if(|(from, _)| from == path)));
+    }
+}

@@ -1,0 +1,299 @@
+//! Draws a market. Each handler starts as a shape that creators write, or as nothing, and then gets random lines, blocks
+//! and styles.
+
+use crate::lines::Act::{self, *};
+use crate::lines::{
+    APPLES, Deal, GOODS, LOCALS, Line, PEARLS, Place, QUEUE, SCORES, Style, Sum, Test, Way, flatten, is_in_store,
+};
+use crate::market::{Market, Route, Shop, Visit, WHO};
+use fastrand::Rng;
+use lanternfall_model::Name;
+
+const STAGE: Place = "players.$.stage";
+const FIELDS: [Place; 6] = ["stock", "busy", "hall.price", "seats.$", "balances.$", STAGE];
+const KEYS: [Place; 3] = ["scores.$", "scores.pot", "cards.$.level"];
+/// Each branch of a `world.all` has a field of its own, since the rule does not order a handler's branches.
+const BRANCH_FIELDS: [Place; 2] = ["left", "right"];
+/// The first four soon find a warm replica. The others wait for the owner, and the last may find none fresh enough.
+const LOOKS: [&str; 9] = [
+    "world.read(buyer)",
+    "world.count(buyer, \"coins\")",
+    "world.items(buyer)",
+    "world.all({ function() return world.read(buyer) end, function() return world.count(buyer, \"pelt\") end })",
+    "world.read(buyer, { fresh = true })",
+    "world.count(buyer, \"coins\", { fresh = true })",
+    "world.read_all({ buyer, book }, { fresh = true })",
+    "world.all({ function() return world.read(buyer) end, function() return world.items(buyer, { fresh = true }) end })",
+    "world.read(book, { max_age_ms = common.bound })",
+];
+const FRESH_LOOK: &str = LOOKS[4];
+const TELLS: [&str; 4] = [
+    "world.write(book, { add = { told = 1 } })",
+    "world.write(buyer, { add = { told = 1 } })",
+    "world.call(book, \"agree\")",
+    "world.call(book, \"decline\")",
+];
+const GIFTS: [Deal; 3] = [Deal::PayOut, Deal::GiveApple, Deal::GivePearl];
+
+impl Market {
+    /// `name` gives the id of an object from its part and a number.
+    pub fn draw(rng: &mut Rng, name: impl Fn(&str, usize) -> Name) -> Market {
+        let (entries, is_doomed) = (rng.usize(1..6), rng.u8(..6) == 0);
+        let count = entries + rng.usize(1..4);
+        // A market that keeps to a few places has more clashes, and one in a plain style has more exact claims.
+        let all = FIELDS.into_iter().chain(KEYS);
+        let places = [2, 3, FIELDS.len() + KEYS.len()][rng.usize(..3)];
+        let (places, disguise) = (rng.choose_multiple(all, places), [0.0, 0.1, 0.4][rng.usize(..3)]);
+        let mut author = Author { rng, places, disguise, is_doomed, callees: 0..0, is_called: false };
+        let mut handler = |index: usize| {
+            (author.callees, author.is_called) = (entries.max(index + 1)..count, index >= entries);
+            author.handler()
+        };
+        let handlers = (0..count).map(&mut handler).collect();
+        let shop = |index: usize| {
+            // Only a shop that holds nothing can be destroyed.
+            let is_bare = is_doomed && rng.u8(..4) > 0;
+            let mut goods = |most: [u64; 3]| most.map(|most| rng.u64(..=most) >> rng.u8(..3));
+            Shop {
+                id: name("shop", index),
+                book: name("book", index),
+                buyers: WHO.map(|who| name(who, index)),
+                stock: goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] }),
+                purses: WHO.map(|_| goods([60, 12, 0])),
+            }
+        };
+        Market { handlers, entries, shops: (0..2).map(shop).collect() }
+    }
+
+    /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
+    pub fn draw_visit(&self, rng: &mut Rng, rival_of: Option<Visit>) -> Visit {
+        // A send or a timer that fails as if for a fault is tried again, and `world.destroy` raises `conflict`.
+        let may_destroy = self.handlers.iter().flat_map(|lines| flatten(lines)).any(|line| matches!(line.act, Destroy));
+        let route = [Route::Send, Route::Timer].get(rng.usize(..12)).filter(|_| !may_destroy).unwrap_or(&Route::Event);
+        let raises =
+            ["exists", "overloaded", "refused", "stale"][if *route == Route::Event { rng.usize(..4) } else { 0 }];
+        let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
+        let visit = Visit { shop: rng.usize(..2), handler, buyer, route: *route, raises };
+        match (rival_of, rng.u8(..8)) {
+            (None, _) => visit,
+            (Some(last), 0 | 1) => last,
+            (Some(last), 2) => Visit { shop: 1 - last.shop, ..last },
+            (Some(last), _) => Visit { shop: last.shop, ..visit },
+        }
+    }
+}
+
+struct Author<'a> {
+    rng: &'a mut Rng,
+    places: Vec<Place>,
+    /// The share of lines that are not written directly.
+    disguise: f32,
+    is_doomed: bool,
+    /// The handlers that this one may call.
+    callees: std::ops::Range<usize>,
+    /// Such a handler has no offer, and neither sleeps nor locks.
+    is_called: bool,
+}
+
+fn line(act: Act) -> Line {
+    Line { id: 0, act, style: Style::Direct }
+}
+
+fn lines(acts: impl IntoIterator<Item = Act>) -> Vec<Line> {
+    acts.into_iter().map(line).collect()
+}
+
+fn store(place: Place, local: Option<usize>, plus: i64) -> Act {
+    Store { place, value: Sum(local, plus), replaces: false }
+}
+
+/// What is known of a handler up to some line.
+#[derive(Default)]
+struct Past {
+    lines: usize,
+    has_used_offer: bool,
+    may_have_effect: bool,
+}
+
+impl Author<'_> {
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.usize(..choices.len())]
+    }
+
+    fn place(&mut self) -> Place {
+        self.places[self.rng.usize(..self.places.len())]
+    }
+
+    fn handler(&mut self) -> Vec<Line> {
+        let mut lines = lines(self.shape());
+        let extra = if lines.is_empty() { self.rng.usize(2..9) } else { self.rng.usize(..6).saturating_sub(2) };
+        for _ in 0..extra {
+            let (at, act) = (self.rng.usize(..=lines.len()), self.any_act());
+            lines.insert(at, line(act));
+        }
+        if self.rng.u8(..5) == 0 {
+            lines.push(line(Tell(self.pick(&TELLS))));
+        }
+        for _ in 0..self.rng.usize(..5).saturating_sub(1) {
+            self.enclose_some(&mut lines);
+        }
+        self.finish(&mut lines, &mut Past { has_used_offer: self.is_called, ..Past::default() });
+        lines
+    }
+
+    fn enclose_some(&mut self, lines: &mut Vec<Line>) {
+        let start = self.rng.usize(..lines.len());
+        let end = lines.len().min(start + self.rng.usize(1..5));
+        let inner: Vec<_> = lines.drain(start..end).collect();
+        let has = |is: fn(&Act) -> bool| flatten(&inner).iter().any(|line| is(&line.act));
+        let returns = has(|act| matches!(act, Require { raises: false, .. }));
+        // A run is named after the line that called it.
+        let is_single = has(|act| match act {
+            Trade(deal, _) => deal.needs_offer(),
+            act => matches!(act, Invoke { .. } | Add { across: Some(_), .. } | Twice(_)),
+        });
+        let block = match self.rng.u8(..6) {
+            0..3 if !returns => Try(inner),
+            3 if !returns => Closure(inner),
+            4 if !is_single => Twice(inner),
+            _ => If(Test(self.rng.usize(..LOCALS), 0, self.rng.i64(0..6)), inner),
+        };
+        lines.insert(start, line(block));
+    }
+
+    /// Numbers the lines, styles them, and takes out what could only fail.
+    fn finish(&mut self, lines: &mut [Line], past: &mut Past) {
+        for line in lines {
+            (line.id, past.lines) = (past.lines, past.lines + 1);
+            if self.rng.f32() < self.disguise {
+                line.style = self.pick(&[Style::Alias, Style::Computed, Style::Helper, Style::StateHelper]);
+            }
+            match &mut line.act {
+                Trade(deal, _) if deal.needs_offer() && past.has_used_offer => *deal = self.pick(&GIFTS),
+                Trade(deal, _) => past.has_used_offer |= deal.needs_offer(),
+                // After an effect a read ends the turn, and the table goes with it.
+                Add { across, .. } if past.may_have_effect => *across = None,
+                act if act.lets_others_in() && self.is_called => *act = Look(self.pick(&LOOKS)),
+                _ => {}
+            }
+            past.may_have_effect |=
+                line.act.lets_others_in() || matches!(line.act, Trade(..) | Tell(_) | Invoke { .. } | All(_));
+            self.finish(line.act.inner_mut(), past);
+        }
+    }
+
+    fn shape(&mut self) -> Vec<Act> {
+        let (wait, look, tell) = (self.wait(), self.pick(&LOOKS), self.call_out());
+        let (some, none) = (self.require(Test(0, 1, 99)), self.require(Test(0, 0, 0)));
+        let (place, other, sell) = (self.place(), self.place(), Trade(Deal::Sell, 1));
+        match self.rng.u8(..if self.is_doomed { 34 } else { 24 }) {
+            // A stall that checks its stock, sells, and lowers it, from what it read before or by `-= 1`.
+            0 => vec![Load(0, "stock"), some, Load(1, "hall.price"), sell, store("stock", Some(0), -1)],
+            1 => vec![Load(0, "stock"), some, tell, sell, Load(0, "stock"), store("stock", Some(0), -1)],
+            // Two seats for three buyers, and a way to give one up.
+            2 => vec![Count(0, "seats"), self.require(Test(0, 0, 1)), wait, sell, store("seats.$", None, 1)],
+            3 => vec![Load(0, "seats.$"), some, wait, store("seats.$", None, 0)],
+            // The same in a store.
+            4 => vec![Count(0, SCORES), self.require(Test(0, 0, 1)), tell, store("scores.$", None, 1)],
+            5 => vec![Total(0), wait, store("scores.$", Some(0), -1)],
+            // A bank's withdrawal.
+            6 => vec![Load(0, place), some, Trade(Deal::PayOut, 1), wait, store(place, Some(0), -1)],
+            // A flag that keeps rivals out, with a check that may fail while it is set.
+            7 => {
+                let check = [Load(1, place), self.require(Test(1, 0, 1))];
+                [&[Load(0, "busy"), none, store("busy", None, 1), wait], &check[..], &[store("busy", None, 0)]].concat()
+            }
+            // A table in hand across a read.
+            8 => vec![Add { place: STAGE, across: Some(look) }],
+            9 => vec![Count(0, QUEUE), self.require(Test(0, 0, 3)), wait, Push(Sum(Some(0), 1))],
+            // A blind write that is read back, as when a chair holds the customer who is being served.
+            10 => vec![store(place, None, self.rng.i64(1..9)), wait, Load(0, place), store(other, Some(0), 1)],
+            11 => vec![Lock, Load(0, place), wait, store(place, Some(0), 1)],
+            // Each of two such handlers may write what the other has read.
+            12 => vec![Load(0, place), tell, store(other, Some(0), 1)],
+            // A move in two halves, and a reader that may look between them.
+            13 => vec![Add { place, across: None }, tell, Add { place: other, across: None }],
+            14 => vec![Load(0, place), Look(look), Load(1, other)],
+            // A second look, after which it writes from the first.
+            15 => vec![Load(0, place), wait, Load(1, place), store(place, Some(0), 1)],
+            // Pearls counted on both sides, by a run that may be outdated at its last read.
+            16 => vec![CountItems(0, PEARLS), Audit, Look(FRESH_LOOK)],
+            17 => vec![Trade(Deal::GivePearl, 0)],
+            // A stall that goes by its items, one that notes a failed sale, and their supplier.
+            18 => vec![CountItems(0, APPLES), some, tell, sell],
+            19 => vec![Try(lines([sell])), store(place, None, 1), Look(FRESH_LOOK)],
+            20 => vec![Trade(Deal::Restock, 0), wait, store(place, None, 0)],
+            21..24 => Vec::new(),
+            // A pickup that pays and goes, at once or when it is used up.
+            24 | 25 => vec![tell, Destroy],
+            26..30 => vec![Load(0, "stock"), store("stock", Some(0), -1), wait, If(Test(0, -99, 1), lines([Destroy]))],
+            _ => vec![Load(0, place), wait, store(place, Some(0), 1)],
+        }
+    }
+
+    fn require(&mut self, test: Test) -> Act {
+        Require { test, raises: self.rng.bool() }
+    }
+
+    fn invoke(&mut self) -> Act {
+        let (way, local) = (self.pick(&[Way::Own, Way::Back, Way::Across, Way::Across]), LOCALS - 1);
+        self.rng.choice(self.callees.clone()).map_or(Tell(TELLS[2]), |handler| Invoke { handler, way, local })
+    }
+
+    fn call_out(&mut self) -> Act {
+        if self.rng.bool() { self.invoke() } else { Tell(self.pick(&TELLS)) }
+    }
+
+    fn trade(&mut self) -> Act {
+        let deal = if self.rng.bool() { self.pick(&GIFTS) } else { self.pick(&[Deal::Sell, Deal::Restock]) };
+        Trade(deal, self.rng.usize(..LOCALS))
+    }
+
+    fn wait(&mut self) -> Act {
+        match self.rng.u8(..14) {
+            0..3 => Look(self.pick(&LOOKS)),
+            3..5 => Sleep(1 << self.rng.u8(..7)),
+            5..10 => self.call_out(),
+            10..13 => self.trade(),
+            _ => self.all(),
+        }
+    }
+
+    /// Either each branch calls a generated handler and does no more, or none does.
+    fn all(&mut self) -> Act {
+        let invokes = self.rng.u8(..3) == 0;
+        let branch = |place| {
+            let wait = match self.rng.u8(..3) {
+                _ if invokes => return Branch(lines([self.invoke()])),
+                0 => Look(self.pick(&LOOKS)),
+                1 => Tell(self.pick(&TELLS)),
+                _ => Trade(self.pick(&GIFTS), 0),
+            };
+            let mut add = || self.rng.bool().then_some(Add { place, across: None });
+            Branch(lines([add(), Some(wait), add()].into_iter().flatten()))
+        };
+        All(lines(BRANCH_FIELDS.map(branch)))
+    }
+
+    fn any_act(&mut self) -> Act {
+        let (local, place) = (self.rng.usize(..LOCALS), self.place());
+        let value = Sum(self.rng.bool().then_some(local), self.rng.i64(-1..3));
+        match self.rng.u8(..26) {
+            0..8 => self.wait(),
+            8 if !is_in_store(place) => LoadOwnView(local, place),
+            8..12 => Load(local, place),
+            12 => Count(local, self.pick(&["seats", "balances", QUEUE, SCORES])),
+            13 => Total(local),
+            14..18 => Store { place, value, replaces: matches!(place, STAGE | "hall.price") && self.rng.bool() },
+            18 => Add { place, across: None },
+            19 => Push(value),
+            20 => Pop(local),
+            21 => CountItems(local, self.pick(&GOODS)),
+            22 => self.require(Test(local, 0, 4)),
+            23 => Spin,
+            24 if self.is_doomed => Destroy,
+            24 => Audit,
+            _ => Lock,
+        }
+    }
+}

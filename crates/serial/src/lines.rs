@@ -1,0 +1,209 @@
+//! What handlers are made of. `render` writes each line as Luau, and `check` reads its events in a trail.
+
+/// A path in a shop, with dots between its keys. `$` stands for the buyer's key. Those in [`STORES`] are no fields.
+pub type Place = &'static str;
+/// One of a handler's locals.
+pub type Local = usize;
+
+pub const LOCALS: usize = 3;
+pub const QUEUE: Place = "queue";
+/// A store of numbers.
+pub const SCORES: Place = "scores";
+/// A store of tables.
+pub const CARDS: Place = "cards";
+pub const STORES: [Place; 2] = [SCORES, CARDS];
+
+pub const COINS: &str = "coins";
+pub const APPLES: &str = "apples";
+/// They only ever leave a shop, so a count of them says how many trades it shows.
+pub const PEARLS: &str = "pearls";
+pub const GOODS: [&str; 3] = [COINS, APPLES, PEARLS];
+pub const HIGHEST_PRICE: i64 = 3;
+
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// Its place in [`flatten`] of its handler.
+    pub id: usize,
+    pub act: Act,
+    pub style: Style,
+}
+
+/// How the source reaches what a line uses. It changes nothing but what the compiler can tell of the code ahead.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Style {
+    Direct,
+    /// Through a local that holds `self.state`, or a store's name spelt out.
+    Alias,
+    /// By a name that is only known at run time.
+    Computed,
+    /// In a function of the script's, which gets `self` if it needs it.
+    Helper,
+    /// The same with `self.state`.
+    StateHelper,
+}
+
+#[derive(Clone, Debug)]
+pub enum Act {
+    /// Nil counts as 0.
+    Load(Local, Place),
+    /// The same through `world.read(self.id)`.
+    LoadOwnView(Local, Place),
+    /// How many entries a table or a store has.
+    Count(Local, Place),
+    /// The sum of a page of the scores.
+    Total(Local),
+    /// 0 is stored as nil. `replaces` stores a new table around the value.
+    Store {
+        place: Place,
+        value: Sum,
+        replaces: bool,
+    },
+    /// Adds 1, through a table that it may hold across a read of other objects.
+    Add {
+        place: Place,
+        across: Option<&'static str>,
+    },
+    Push(Sum),
+    Pop(Local),
+    CountItems(Local, &'static str),
+    /// A fresh count of the buyer's pearls.
+    Audit,
+    /// A Luau call that only reads other objects.
+    Look(&'static str),
+    /// The price depends on a local, so a second run may make another trade.
+    Trade(Deal, Local),
+    /// A Luau call that writes to the book or calls it.
+    Tell(&'static str),
+    /// Calls another generated handler. The local becomes 1 if that returns, and otherwise 0.
+    Invoke {
+        handler: usize,
+        way: Way,
+        local: Local,
+    },
+    Sleep(u64),
+    Lock,
+    Destroy,
+    /// Computes for long enough to be preempted.
+    Spin,
+    /// Returns or raises, unless the test holds.
+    Require {
+        test: Test,
+        raises: bool,
+    },
+    If(Test, Vec<Line>),
+    Twice(Vec<Line>),
+    /// Inside one `pcall`.
+    Try(Vec<Line>),
+    /// Inside a function that captures `self`.
+    Closure(Vec<Line>),
+    /// Each line is a `Branch`.
+    All(Vec<Line>),
+    Branch(Vec<Line>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sum(pub Option<Local>, pub i64);
+
+/// Whether a local is within a range.
+#[derive(Clone, Copy, Debug)]
+pub struct Test(pub Local, pub i64, pub i64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Deal {
+    Sell,
+    Restock,
+    PayOut,
+    GiveApple,
+    GivePearl,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Way {
+    /// The shop calls itself.
+    Own,
+    /// It calls its book, which calls back.
+    Back,
+    /// It calls the other shop.
+    Across,
+}
+
+impl Deal {
+    /// What the shop gains of each of [`GOODS`].
+    pub fn gains(self, price: i64) -> [i64; 3] {
+        match self {
+            Deal::Sell => [price, -1, 0],
+            Deal::Restock => [0, 1, 0],
+            Deal::PayOut => [-price, 0, 0],
+            Deal::GiveApple => [0, -1, 0],
+            Deal::GivePearl => [0, 0, -1],
+        }
+    }
+
+    pub fn needs_offer(self) -> bool {
+        matches!(self, Deal::Sell | Deal::Restock)
+    }
+}
+
+pub fn root_of(place: &str) -> &str {
+    place.split_once('.').map_or(place, |(root, _)| root)
+}
+
+pub fn is_in_store(place: &str) -> bool {
+    STORES.contains(&root_of(place))
+}
+
+/// These lines and those inside them, in the order of the source.
+pub fn flatten(lines: &[Line]) -> Vec<&Line> {
+    lines.iter().flat_map(|line| [line].into_iter().chain(flatten(line.act.inner()))).collect()
+}
+
+impl Act {
+    pub fn inner(&self) -> &[Line] {
+        use Act::*;
+        match self {
+            If(_, lines) | Twice(lines) | Try(lines) | Closure(lines) | All(lines) | Branch(lines) => lines,
+            _ => &[],
+        }
+    }
+
+    pub fn inner_mut(&mut self) -> &mut [Line] {
+        use Act::*;
+        match self {
+            If(_, lines) | Twice(lines) | Try(lines) | Closure(lines) | All(lines) | Branch(lines) => lines,
+            _ => &mut [],
+        }
+    }
+
+    /// The part of the state or stores that it uses.
+    pub fn place(&self) -> Option<Place> {
+        use Act::*;
+        match *self {
+            Load(_, place) | LoadOwnView(_, place) | Count(_, place) | Store { place, .. } | Add { place, .. } => {
+                Some(place)
+            }
+            Total(_) => Some(SCORES),
+            Push(_) | Pop(_) => Some(QUEUE),
+            _ => None,
+        }
+    }
+
+    pub fn is_change(&self) -> bool {
+        matches!(self, Act::Store { .. } | Act::Add { .. } | Act::Push(_) | Act::Pop(_))
+    }
+
+    /// Whether it uses its own shop.
+    pub fn is_touch(&self) -> bool {
+        use Act::*;
+        self.place().is_some() || matches!(self, CountItems(..) | Trade(..) | Destroy | Invoke { way: Way::Own, .. })
+    }
+
+    pub fn is_wait(&self) -> bool {
+        use Act::*;
+        let is_read = matches!(self, LoadOwnView(..) | Add { across: Some(_), .. } | CountItems(..) | Audit | Look(_));
+        is_read || self.lets_others_in() || matches!(self, Trade(..) | Tell(_) | Invoke { .. })
+    }
+
+    pub fn lets_others_in(&self) -> bool {
+        matches!(self, Act::Sleep(_) | Act::Lock)
+    }
+}

@@ -1,0 +1,131 @@
+//! A market's objects, and the requests that make and visit them.
+
+use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, QUEUE};
+use lanternfall_model::protocol::{Create, Op};
+use lanternfall_model::{Error, Items, Name, Offer, Packed};
+use serde_json::{Value as Json, json};
+
+/// The keys of a shop's tables, one for each buyer.
+pub const WHO: [&str; 3] = ["ada", "bo", "cy"];
+/// The bound of one of the reads that handlers make.
+pub const TIGHT_BOUND_MS: u64 = 60;
+
+#[derive(Clone, Debug, Default)]
+pub struct Market {
+    pub(crate) handlers: Vec<Vec<Line>>,
+    /// Clients ask for this many of the first handlers. The rest are only called.
+    pub(crate) entries: usize,
+    pub shops: Vec<Shop>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Shop {
+    pub id: Name,
+    pub book: Name,
+    /// They trade with this shop alone.
+    pub buyers: [Name; 3],
+    /// How many it begins with of each of the goods, and the same for each buyer.
+    pub(crate) stock: [u64; 3],
+    pub(crate) purses: [[u64; 3]; 3],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Route {
+    /// Only this one carries an offer, and brings back the handler's answer.
+    Event,
+    Send,
+    Timer,
+}
+
+/// A client's request for one handler.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    pub shop: usize,
+    pub handler: usize,
+    pub buyer: usize,
+    pub route: Route,
+    /// The code of the errors that its handlers raise.
+    pub raises: &'static str,
+}
+
+pub fn is_raised_by_script(error: &Error) -> bool {
+    error.message.contains('<') || error.message.contains("declined")
+}
+
+pub fn opening_state() -> Json {
+    json!({
+        "stock": 6,
+        "hall": { "price": 1 },
+        "seats": {},
+        "balances": { "ada": 9, "bo": 5, "cy": 2 },
+        "players": { "ada": { "stage": 1 }, "bo": { "stage": 1 }, "cy": {} },
+        QUEUE: [7],
+    })
+}
+
+fn event(name: &str, args: Json, offerer: Option<&Name>) -> Op {
+    let offer = Offer { give: Items::of([(COINS, HIGHEST_PRICE as u64), (APPLES, 1)]), want: Items::NONE };
+    Op::Event {
+        name: name.into(),
+        args: Packed::from_json(&args),
+        avatar: offerer.cloned(),
+        offer: offerer.map(|_| offer),
+    }
+}
+
+impl Market {
+    pub fn ids(&self) -> impl Iterator<Item = &Name> {
+        self.shops.iter().flat_map(|shop| [&shop.id, &shop.book].into_iter().chain(&shop.buyers))
+    }
+
+    pub fn has(&self, id: &Name) -> bool {
+        self.ids().any(|own| own == id)
+    }
+
+    /// `script` is the name under which the source is deployed.
+    pub fn creations(&self, script: &str) -> Vec<(&Name, Op)> {
+        let create = |script: Option<&str>, state: Json, goods: [u64; 3]| {
+            let items = Items::of(GOODS.into_iter().zip(goods).filter(|(_, count)| *count > 0));
+            let (script, state) = (script.map(Name::from), Packed::from_json(&state));
+            Op::Create(Box::new(Create { script, state, items, creator: None }))
+        };
+        let mut creations = Vec::new();
+        for Shop { id, book, buyers, stock, purses } in &self.shops {
+            creations.push((id, create(Some(script), opening_state(), *stock)));
+            creations.push((book, create(Some(script), json!({ "lines": "" }), [0; 3])));
+            creations.extend(buyers.iter().zip(purses).map(|(id, purse)| (id, create(None, json!({}), *purse))));
+        }
+        creations
+    }
+
+    /// The object that a client asks.
+    pub fn entrance(&self, visit: &Visit) -> &Name {
+        let shop = &self.shops[visit.shop];
+        if visit.route == Route::Send { &shop.book } else { &shop.id }
+    }
+
+    /// `tag` must differ from that of every other visit.
+    pub fn event(&self, visit: &Visit, tag: usize) -> Op {
+        let cast = |shop: &Shop| json!({ "id": shop.id, "book": shop.book, "buyer": shop.buyers[visit.buyer] });
+        let (here, name) = (&self.shops[visit.shop], format!("h{}", visit.handler));
+        // A send or a timer that failed for its bound would be tried again for ever on a slow network.
+        let bound = if visit.route == Route::Event { TIGHT_BOUND_MS } else { 250 };
+        let args = json!({
+            "run": tag.to_string(),
+            "name": name,
+            "here": cast(here),
+            "there": cast(&self.shops[1 - visit.shop]),
+            "common": { "who": WHO[visit.buyer], "raises": visit.raises, "bound": bound, "blank": "" },
+        });
+        match visit.route {
+            Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),
+            Route::Send => event("forward", args, None),
+            Route::Timer => event("put_off", args, None),
+        }
+    }
+
+    /// Asks a shop for all that its stores hold.
+    pub fn list_stores() -> Op {
+        event("list_stores", Json::Null, None)
+    }
+}

@@ -1,0 +1,289 @@
+//! Writes a market's handlers as Luau.
+//!
+//! The trail is kept in locals, with operators and `world.send` alone. A function for it would be code that the compiler
+//! cannot see into, and would give every handler something ahead.
+
+use crate::lines::{
+    Act, CARDS, GOODS, HIGHEST_PRICE, LOCALS, Line, Place, QUEUE, SCORES, Style, Sum, Test, Way, flatten,
+};
+use crate::market::Market;
+
+const LOCAL_NAMES: [&str; LOCALS] = ["a", "b", "c"];
+const CAST: &str = "local common, book, buyer = visit.common, visit.here.book, visit.here.buyer";
+/// `told` is what the book has been sent, and `news` the rest. `at` is the last line that could raise.
+const TRAIL: &str = r#"local told, news, acts, noting, at, a, b, c = "", "", visit.acts, false, 0, 0, 0, 0"#;
+const REPORT: &str = r#""<" .. visit.run .. " 0 " .. #told + #news .. ":" .. told .. news .. ">""#;
+const NOTE: &str = r#"if acts then noting = true; world.send(book, "write_down", "<" .. visit.run .. " " .. #told .. " " .. #news .. ":" .. news .. ">"); told, news, noting = told .. news, "", false end"#;
+/// Sends `more` in place of `news`, which stays as it is if that fails.
+const NOTE_MORE: &str = r#"world.send(book, "write_down", "<" .. visit.run .. " " .. #told .. " " .. #more .. ":" .. more .. ">"); told, news = told .. more, """#;
+const PROBLEM: &str = r#"(got.code or "script_error") .. " " .. (got.message or got)"#;
+
+#[derive(Default)]
+struct Writer {
+    handler: usize,
+    helpers: String,
+    text: String,
+    depth: usize,
+    is_in_try: bool,
+    is_in_branch: bool,
+}
+
+impl Market {
+    pub fn source(&self) -> String {
+        let handlers: String = (0..self.handlers.len()).map(|handler| self.source_of(handler)).collect();
+        format!("{}{handlers}\nreturn shop\n", include_str!("shop.luau"))
+    }
+
+    fn source_of(&self, handler: usize) -> String {
+        let (mut writer, lines) = (Writer { handler, ..Writer::default() }, &self.handlers[handler]);
+        ["local visit = event.args", CAST, TRAIL].into_iter().for_each(|code| writer.put(code));
+        lines.iter().for_each(|line| writer.line(line));
+        // With no last note, the answer follows from the receipt alone and may be given early.
+        if !matches!(lines.last(), Some(Line { act: Act::Tell(_), .. })) {
+            writer.put(NOTE);
+        }
+        writer.put(&format!("return {REPORT}"));
+        format!("\n{}function shop.h{handler}(self: Self, event: Event)\n{}end\n", writer.helpers, writer.text)
+    }
+
+    /// A handler's source with its bookkeeping cut short, for people to read.
+    pub(crate) fn listing(&self, handler: usize) -> String {
+        self.source_of(handler)
+            .replace(NOTE, "NOTE")
+            .replace(NOTE_MORE, "NOTE")
+            .replace(REPORT, "REPORT")
+            .replace(PROBLEM, "PROBLEM")
+    }
+}
+
+fn parent_of(place: Place) -> (Place, &'static str) {
+    place.rsplit_once('.').unwrap_or(("", place))
+}
+
+fn key(key: &str) -> String {
+    if key == "$" { "common.who".into() } else { format!("\"{key}\"") }
+}
+
+fn index(table: &str, path: &str) -> String {
+    let keys = path.split_terminator('.').map(|key| if key == "$" { "[common.who]".into() } else { format!(".{key}") });
+    keys.fold(table.into(), |text: String, key| text + &key)
+}
+
+/// A field, or the store that holds a place.
+fn reach(place: Place, style: Style) -> String {
+    let (root, rest) = place.split_once('.').unwrap_or((place, ""));
+    match (root, style) {
+        (SCORES | CARDS, Style::Alias) => format!("world.store(\"{root}\")"),
+        (SCORES | CARDS, Style::Computed) => format!("world.store(common.blank .. \"{root}\")"),
+        (SCORES | CARDS, _) => root.into(),
+        (_, Style::Alias | Style::StateHelper) => index("state", place),
+        (_, Style::Computed) => index(&format!("self.state[common.blank .. \"{root}\"]"), rest),
+        _ => index("self.state", place),
+    }
+}
+
+fn load(place: Place, style: Style) -> String {
+    let (it, keys) = (reach(place, style), Vec::from_iter(place.split('.')));
+    match keys[0] {
+        SCORES => format!("got = {it}:get({}) or 0", key(keys[1])),
+        CARDS => format!("got = ({it}:get({}) or {{}}).{} or 0", key(keys[1]), keys[2]),
+        _ => format!("got = {it} or 0"),
+    }
+}
+
+fn store(place: Place, style: Style) -> String {
+    let (it, keys, value) = (reach(place, style), Vec::from_iter(place.split('.')), "if got == 0 then nil else got");
+    match keys[0] {
+        SCORES => format!("{it}:set({}, {value})", key(keys[1])),
+        CARDS => {
+            let (key, field) = (key(keys[1]), keys[2]);
+            format!("local card = {it}:get({key}) or {{}}; card.{field} = {value}; {it}:set({key}, card)")
+        }
+        _ => format!("{it} = {value}"),
+    }
+}
+
+fn sum(Sum(local, plus): Sum) -> String {
+    local.map_or(plus.to_string(), |local| format!("{} + {plus}", LOCAL_NAMES[local]))
+}
+
+fn holds(Test(local, least, most): Test) -> String {
+    format!("{0} >= {least} and {0} <= {most}", LOCAL_NAMES[local])
+}
+
+/// Adds `got` to the trail.
+fn log(id: usize, kind: char) -> String {
+    format!("news ..= \"{id}{kind}\" .. got .. \";\"")
+}
+
+fn log_text(id: &str, kind: &str) -> String {
+    format!("news ..= {id} .. {kind} .. #got .. \":\" .. got")
+}
+
+impl Writer {
+    fn put(&mut self, code: &str) {
+        self.text += &format!("{}{code}\n", "    ".repeat(self.depth + 1));
+    }
+
+    fn block(&mut self, opening: &str, lines: &[Line], closing: &str) {
+        self.put(opening);
+        self.depth += 1;
+        lines.iter().for_each(|line| self.line(line));
+        self.depth -= 1;
+        self.put(closing);
+    }
+
+    /// Code that may read and set `got`, in the line's style.
+    fn styled(&mut self, line: &Line, code: String) -> String {
+        let (name, uses_state) = (format!("help{}_{}", self.handler, line.id), code.contains("state"));
+        let (parameter, argument) = match line.style {
+            Style::Alias if uses_state => return format!("local state = self.state; {code}"),
+            Style::Direct | Style::Alias | Style::Computed => return code,
+            Style::StateHelper if uses_state => (", state: any", ", self.state"),
+            _ if code.contains("self") => (", self: Self", ", self"),
+            _ => ("", ""),
+        };
+        self.helpers += &format!("local function {name}(visit: any, got: number{parameter})\n");
+        self.helpers += &format!("    {CAST}\n    {code}\n    return got\nend\n");
+        format!("got = {name}(visit, got{argument})")
+    }
+
+    fn line(&mut self, line: &Line) {
+        let id = line.id;
+        if self.is_in_try && !self.is_in_branch {
+            self.put(&format!("at = {id}"));
+        }
+        match &line.act {
+            Act::If(test, lines) => self.block(&format!("if {} then", holds(*test)), lines, "end"),
+            Act::Twice(lines) => self.block("for _ = 1, 2 + #common.blank do", lines, "end"),
+            Act::Closure(lines) => {
+                self.block(&format!("local function part{id}()"), lines, &format!("end; part{id}()"))
+            }
+            Act::Try(lines) => {
+                let was_in_try = std::mem::replace(&mut self.is_in_try, true);
+                self.block("do local ok, got = pcall(function()", lines, "end)");
+                self.is_in_try = was_in_try;
+                // A turn whose note could not be sent must not stand.
+                let log = log_text("at", "\"!\"");
+                self.put(&format!("if noting then error(got) elseif not ok then got = {PROBLEM}; {log} end end"));
+            }
+            Act::All(branches) => {
+                let acts = flatten(branches).iter().any(|it| !matches!(it.act, Act::Branch(_) | Act::Look(_)));
+                self.is_in_branch = true;
+                self.block(if acts { "acts = true; world.all({" } else { "world.all({" }, branches, "})");
+                self.is_in_branch = false;
+            }
+            Act::Branch(lines) => self.block("function()", lines, &format!("{NOTE} end,")),
+            Act::Spin => self.put("for _ = 1, 70000 do end"),
+            Act::Require { test, raises } => {
+                let message = if self.is_in_try { "\"declined\"" } else { REPORT };
+                let raise = format!("error({{ code = common.raises, message = {message} }})");
+                let exit = if *raises { raise } else { format!("{NOTE}; return {REPORT}") };
+                self.put(&format!("if not ({}) then {exit} end", holds(*test)));
+            }
+            _ => {
+                let code = self.step(line);
+                self.put(&format!("do local got = 0; {code} end"));
+            }
+        }
+    }
+
+    /// The code of a line that leaves events in the trail.
+    fn step(&mut self, line: &Line) -> String {
+        let Line { id, style, .. } = *line;
+        let (begin, done) = (format!("{}; {NOTE}", log(id, '?')), log(id, '='));
+        let keep = |local: usize| format!("{done}; {} = got", LOCAL_NAMES[local]);
+        match line.act {
+            Act::Load(local, place) => format!("{}; {}", self.styled(line, load(place, style)), keep(local)),
+            Act::LoadOwnView(local, place) => {
+                format!("{begin}; got = {} or 0; {}", index("world.read(self.id).state", place), keep(local))
+            }
+            Act::Count(local, place) => {
+                let count = match (place, reach(place, style)) {
+                    (QUEUE, list) => format!("got = #{list}"),
+                    (SCORES, store) => format!("got = {store}:count()"),
+                    (_, table) => format!("for _ in {table} do got += 1 end"),
+                };
+                format!("{}; {}", self.styled(line, count), keep(local))
+            }
+            Act::Total(local) => {
+                let total = format!("for _, entry in {}:page() do got += entry.value end", reach(SCORES, style));
+                format!("{}; {}", self.styled(line, total), keep(local))
+            }
+            Act::Store { place, value, replaces } => {
+                let (parent, key) = parent_of(place);
+                let replace = || format!("{} = {{ {key} = if got == 0 then nil else got }}", reach(parent, style));
+                let change = self.styled(line, if replaces { replace() } else { store(place, style) });
+                format!("got = {}; {change}; acts = true; {done}", sum(value))
+            }
+            // An error in a branch does not undo its turn, so the note must be sent before the change is made.
+            Act::Add { place, .. } if self.is_in_branch => {
+                let field = reach(place, Style::Direct);
+                let note = format!("local more = news .. \"{id}=\" .. got .. \";\"; {NOTE_MORE}");
+                format!("got = ({field} or 0) + 1; {note}; {field} = got")
+            }
+            Act::Add { place, across: Some(look) } => {
+                let (table, key) = (reach(parent_of(place).0, Style::Direct), parent_of(place).1);
+                let add = format!("got = (kept.{key} or 0) + 1; kept.{key} = if got == 0 then nil else got");
+                format!("local kept = {table}; {begin}; {look}; {add}; acts = true; {done}")
+            }
+            Act::Add { place, .. } => {
+                let add = self.styled(line, format!("{}; got += 1; {}", load(place, style), store(place, style)));
+                format!("{add}; acts = true; {done}")
+            }
+            Act::Push(value) => {
+                let push = self.styled(line, format!("table.insert({}, got)", reach(QUEUE, style)));
+                format!("got = {}; {push}; acts = true; {done}", sum(value))
+            }
+            Act::Pop(local) => {
+                let pop = self.styled(line, format!("got = table.remove({}, 1) or 0", reach(QUEUE, style)));
+                format!("{pop}; acts = true; {}", keep(local))
+            }
+            Act::CountItems(local, item) => {
+                let count = match style {
+                    Style::Alias => format!("got = world.items(self.id).{item} or 0"),
+                    _ => format!("got = world.count(self.id, \"{item}\")"),
+                };
+                format!("{begin}; {}; {}", self.styled(line, count), keep(local))
+            }
+            Act::Audit => format!("{begin}; got = world.count(buyer, \"pearls\", {{ fresh = true }}); {done}"),
+            Act::Look(call) => format!("{begin}; {}; {done}", self.styled(line, call.into())),
+            Act::Tell(call) => format!("acts = true; {begin}; {}; {done}", self.styled(line, call.into())),
+            Act::Sleep(ms) => format!("{begin}; {}; {done}", self.styled(line, format!("world.sleep({ms})"))),
+            Act::Lock => format!("{begin}; {}; {done}", self.styled(line, "world.lock(\"till\")".into())),
+            Act::Destroy => format!("{}; acts = true; {done}", self.styled(line, "world.destroy()".into())),
+            Act::Trade(deal, price) => {
+                let side = |sign: i64| {
+                    let goods = GOODS.into_iter().zip(deal.gains(2)).filter(|(_, gain)| gain * sign > 0);
+                    let amount =
+                        |(item, gain): (&str, i64)| format!("{item} = {}", if gain.abs() == 2 { "got" } else { "1" });
+                    goods.map(amount).collect::<String>()
+                };
+                let terms = format!("with = buyer, give = {{ {} }}, take = {{ {} }}", side(-1), side(1));
+                let trade = self.styled(line, format!("world.trade({{ {terms} }})"));
+                format!("got = {} % {HIGHEST_PRICE} + 1; {begin}; {trade}; acts = true; {done}", LOCAL_NAMES[price])
+            }
+            Act::Invoke { handler, way, local } => {
+                let (here, there) = if way == Way::Across { ("there", "here") } else { ("here", "there") };
+                let cast = format!("here = visit.{here}, there = visit.{there}, common = common");
+                // Only their notes say in what order two branches' calls ran.
+                let run = format!("run = visit.run .. \"/{id}\", name = \"h{handler}\", acts = {}", self.is_in_branch);
+                let target = match way {
+                    Way::Own => format!("self.id, \"h{handler}\""),
+                    Way::Back => "book, \"relay\"".into(),
+                    Way::Across => format!("visit.there.id, \"h{handler}\""),
+                };
+                let call = match style {
+                    Style::Direct => format!("pcall(world.call, {target}, {{ {run}, {cast} }})"),
+                    _ => format!("pcall(function() return world.call({target}, {{ {run}, {cast} }}) end)"),
+                };
+                let log = log_text(&id.to_string(), "(if ok then \">\" else \"!\")");
+                let keep = format!("{} = if ok then 1 else 0", LOCAL_NAMES[local]);
+                format!(
+                    "acts = true; {begin}; local ok; ok, got = {call}; if not ok then got = {PROBLEM} end; {log}; {keep}"
+                )
+            }
+            _ => unreachable!("`line` writes those that leave no events"),
+        }
+    }
+}

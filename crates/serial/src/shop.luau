@@ -1,0 +1,34 @@
+--!strict
+--!nolint LocalUnused
+--# selene: allow(unused_variable)
+-- What every market's script has. The generated handlers follow it, and then the script returns `shop`.
+
+local scores, cards = world.store("scores"), world.store("cards")
+
+local shop = {}
+
+function shop.write_down(self: Self, event: Event)
+    self.state.lines ..= event.args
+end
+
+function shop.agree() end
+
+function shop.decline()
+    error({ code = "refused", message = "declined" })
+end
+
+function shop.relay(_: Self, event: Event): string
+    return world.call(event.args.here.id, event.args.name, event.args)
+end
+
+function shop.forward(_: Self, event: Event)
+    world.send(event.args.here.id, event.args.name, event.args)
+end
+
+function shop.put_off(_: Self, event: Event)
+    world.after(1, event.args.name, event.args)
+end
+
+function shop.list_stores(): any
+    return { scores = scores:page(), cards = cards:page() }
+end
