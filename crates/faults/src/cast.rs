@@ -24,6 +24,8 @@ pub const REGULAR: &str = "regular";
 pub const BARTERER: &str = "barterer";
 /// Spawns objects that soon destroy themselves.
 pub const NURSERY: &str = "nursery";
+/// A shop with generated handlers, or its book or buyer. `serial` judges their items and errors.
+pub const MARKET: &str = "market";
 /// Is flooded, to overload its shard.
 pub const FURNACE: &str = "furnace";
 

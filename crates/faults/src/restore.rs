@@ -89,7 +89,7 @@ pub async fn rehearse(old: &Driver, backup: &Backup, file: &Path, layout: Layout
         };
         stream::iter(asks).map(resend).buffer_unordered(64).count().await;
     }
-    *driver.objects.lock().unwrap() = History::of(&driver.record.entries()).objects().map(Into::into).collect();
+    *driver.objects.lock().unwrap() = History::of(&driver.record.entries()).made().map(Into::into).collect();
     settle(&mut lane, Mix::Everything).await;
     cluster.stop(&driver.http.nodes(), Signal::KILL).await?;
     Ok(conclude(&driver, &dir.join("record.jsonl"))?.report)

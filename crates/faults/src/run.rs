@@ -2,7 +2,7 @@
 
 use crate::check::{self, Report};
 use crate::driver::{Ask, Driver};
-use crate::load::{self, Lane, Mix, backups::Operator, furnaces};
+use crate::load::{self, Lane, Mix, backups::Operator, furnaces, shops::Round};
 use crate::local::{Layout, Local};
 use crate::nemesis::{Kind, Nemesis};
 use crate::record::{self, Entry, Fault};
@@ -13,6 +13,7 @@ use clap::ValueEnum;
 use futures_util::{StreamExt, stream};
 use lanternfall_client::ClusterFile;
 use lanternfall_model::protocol::Op;
+use lanternfall_serial::Market;
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -200,9 +201,10 @@ pub(crate) async fn settle(lane: &mut Lane, mix: Mix) {
     driver.record.push(Entry::Rest { at: driver.record.now() });
     let (objects, began) = (driver.objects.lock().unwrap().clone(), Instant::now());
     for reading in 1.. {
-        let read =
-            |id| driver.send(Ask { timeout_ms: 5_000, ..driver.ask(id, |_| Op::Get { items: true }) }, driver.route(0));
-        stream::iter(&objects).map(read).buffer_unordered(64).count().await;
+        let stores = objects.iter().filter(|id| Round::is_shop(id)).map(|id| (id, Market::list_stores()));
+        let reads = objects.iter().map(|id| (id, Op::Get { items: true })).chain(stores);
+        let read = |(id, op)| driver.send(Ask { timeout_ms: 5_000, ..driver.ask(id, |_| op) }, driver.route(0));
+        stream::iter(reads).map(read).buffer_unordered(64).count().await;
         // It takes two readings to see that a repeating timer still ticks.
         if began.elapsed() > SETTLING_TIME
             || (reading > 1 && check::check(&driver.record.entries()).broken().is_empty())

@@ -5,7 +5,7 @@ use crate::lines::Act::{self, *};
 use crate::lines::{
     APPLES, Deal, GOODS, LOCALS, Line, PEARLS, Place, QUEUE, SCORES, Style, Sum, Test, Way, flatten, is_in_store,
 };
-use crate::market::{Market, Route, Shop, Visit, WHO};
+use crate::market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, WHO};
 use fastrand::Rng;
 use lanternfall_model::Name;
 
@@ -50,19 +50,24 @@ impl Market {
             author.handler()
         };
         let handlers = (0..count).map(&mut handler).collect();
-        let shop = |index: usize| {
+        let shop = |index| {
             // Only a shop that holds nothing can be destroyed.
             let is_bare = is_doomed && rng.u8(..4) > 0;
             let mut goods = |most: [u64; 3]| most.map(|most| rng.u64(..=most) >> rng.u8(..3));
-            Shop {
-                id: name("shop", index),
-                book: name("book", index),
-                buyers: WHO.map(|who| name(who, index)),
-                stock: goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] }),
-                purses: WHO.map(|_| goods([60, 12, 0])),
-            }
+            let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
+            Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
         Market { handlers, entries, shops: (0..2).map(shop).collect() }
+    }
+
+    /// A market of one case. A handler counts its pearls and then its buyer's, and waits on, while another gives pearls
+    /// away. If it runs again on its new count and the old fresh one, a pearl is on neither side.
+    pub fn of_recounts(name: impl Fn(&str, usize) -> Name) -> Market {
+        let count = [CountItems(0, PEARLS), Audit, Look(FRESH_LOOK), Look(LOOKS[6]), Look(LOOKS[7])];
+        let mut handlers = vec![lines(count), lines([Trade(Deal::GivePearl, 0)])];
+        handlers.iter_mut().flat_map(|lines| lines.iter_mut().enumerate()).for_each(|(id, line)| line.id = id);
+        let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[0; 3]; 3])).collect();
+        Market { entries: handlers.len(), handlers, shops }
     }
 
     /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
@@ -70,14 +75,15 @@ impl Market {
         // A send or a timer that fails as if for a fault is tried again, and `world.destroy` raises `conflict`.
         let may_destroy = self.handlers.iter().flat_map(|lines| flatten(lines)).any(|line| matches!(line.act, Destroy));
         let route = [Route::Send, Route::Timer].get(rng.usize(..12)).filter(|_| !may_destroy).unwrap_or(&Route::Event);
-        let raises =
-            ["exists", "overloaded", "refused", "stale"][if *route == Route::Event { rng.usize(..4) } else { 0 }];
+        let raises = ["exists", "overloaded", "refused", "stale"][rng.usize(..4)];
         let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
-        let visit = Visit { shop: rng.usize(..2), handler, buyer, route: *route, raises };
+        let visit = Visit { shop: rng.usize(..2), handler, buyer, route: *route, raises, bound_ms: TIGHT_BOUND_MS };
+        let visit = if *route == Route::Event { visit } else { visit.sincere() };
         match (rival_of, rng.u8(..8)) {
             (None, _) => visit,
             (Some(last), 0 | 1) => last,
             (Some(last), 2) => Visit { shop: 1 - last.shop, ..last },
+            (Some(last), 3 | 4) => Visit { shop: last.shop, buyer: last.buyer, ..visit },
             (Some(last), _) => Visit { shop: last.shop, ..visit },
         }
     }

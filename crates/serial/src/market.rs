@@ -2,12 +2,12 @@
 
 use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, QUEUE};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Error, Items, Name, Offer, Packed};
+use lanternfall_model::{Error, Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
 
 /// The keys of a shop's tables, one for each buyer.
 pub const WHO: [&str; 3] = ["ada", "bo", "cy"];
-/// The bound of one of the reads that handlers make.
+/// A bound that a slow network cannot meet.
 pub const TIGHT_BOUND_MS: u64 = 60;
 
 #[derive(Clone, Debug, Default)]
@@ -46,6 +46,27 @@ pub struct Visit {
     pub route: Route,
     /// The code of the errors that its handlers raise.
     pub raises: &'static str,
+    /// The bound of one of the reads that they make.
+    pub bound_ms: u64,
+}
+
+impl Shop {
+    pub(crate) fn new(
+        name: impl Fn(&str, usize) -> Name,
+        index: usize,
+        stock: [u64; 3],
+        purses: [[u64; 3]; 3],
+    ) -> Shop {
+        let buyers = WHO.map(|who| name(who, index));
+        Shop { id: name("shop", index), book: name("book", index), buyers, stock, purses }
+    }
+}
+
+impl Visit {
+    /// The same with no error that looks like a fault's, after which it would be tried again for ever.
+    pub fn sincere(self) -> Visit {
+        Visit { raises: "exists", bound_ms: limits::DEFAULT_MAX_AGE_MS.into(), ..self }
+    }
 }
 
 pub fn is_raised_by_script(error: &Error) -> bool {
@@ -108,14 +129,12 @@ impl Market {
     pub fn event(&self, visit: &Visit, tag: usize) -> Op {
         let cast = |shop: &Shop| json!({ "id": shop.id, "book": shop.book, "buyer": shop.buyers[visit.buyer] });
         let (here, name) = (&self.shops[visit.shop], format!("h{}", visit.handler));
-        // A send or a timer that failed for its bound would be tried again for ever on a slow network.
-        let bound = if visit.route == Route::Event { TIGHT_BOUND_MS } else { 250 };
         let args = json!({
             "run": tag.to_string(),
             "name": name,
             "here": cast(here),
             "there": cast(&self.shops[1 - visit.shop]),
-            "common": { "who": WHO[visit.buyer], "raises": visit.raises, "bound": bound, "blank": "" },
+            "common": { "who": WHO[visit.buyer], "raises": visit.raises, "bound": visit.bound_ms, "blank": "" },
         });
         match visit.route {
             Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),

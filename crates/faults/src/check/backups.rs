@@ -3,7 +3,7 @@
 
 use super::reads::{high_waters, mark, sightings};
 use super::{Fate, Findings, History};
-use crate::cast::{REGISTER, SUPPLIED, kind_of};
+use crate::cast::{MARKET, REGISTER, SUPPLIED, kind_of};
 use crate::record::{Backup, Entry};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Map, Set};
@@ -21,8 +21,8 @@ pub fn whole(history: &History, findings: &mut Findings) {
         (Op::Create(create), Fate::Answered(_)) => Some((request.object.as_str(), (request.done, &create.items))),
         _ => None,
     });
-    // Only registers are deleted, and they hold no items.
-    let made: Map<_, _> = made.filter(|(id, _)| kind_of(id) != REGISTER).collect();
+    // Registers are deleted, and hold no items. Shops destroy themselves, and `serial` judges them after a restore.
+    let made: Map<_, _> = made.filter(|(id, _)| !matches!(kind_of(id), REGISTER | MARKET)).collect();
     for Backup { began, done, objects } in backups {
         let Ok(objects) = objects else { continue };
         let mut surplus = Map::<&[u8], i128>::default();
@@ -39,7 +39,7 @@ pub fn whole(history: &History, findings: &mut Findings) {
                 claim!(findings, saved, "the backup of {began} has {id} at {version}, past its end:{end}");
             }
             let at_first = made.get(id.as_str()).map(|(_, items)| (*items, -1));
-            for (items, sign) in at_first.into_iter().chain([(items, 1)]) {
+            for (items, sign) in at_first.into_iter().chain([(items, 1)]).filter(|_| kind_of(id) != MARKET) {
                 items.iter().for_each(|(item, count)| *surplus.entry(item).or_default() += sign * i128::from(count));
             }
         }

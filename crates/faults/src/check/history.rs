@@ -1,6 +1,6 @@
 //! The record as the checkers read it: requests with their fates, and the world at rest.
 
-use crate::cast::kind_of;
+use crate::cast::{MARKET, kind_of};
 use crate::record::{Call, Entry};
 use lanternfall_model::protocol::{ObjectView, Op, Outcome, Reply};
 use lanternfall_model::{Code, Micros, Name};
@@ -128,8 +128,17 @@ impl<'a> History<'a> {
         self.by_object.get(object).into_iter().flatten().map(|at| &self.requests[*at])
     }
 
-    /// The objects whose creation was acknowledged.
+    /// Those that have been made, but for the markets'.
     pub fn objects(&self) -> impl Iterator<Item = &'a str> {
+        self.made().filter(|object| kind_of(object) != MARKET)
+    }
+
+    pub fn market_objects(&self) -> impl Iterator<Item = &'a str> {
+        self.made().filter(|object| kind_of(object) == MARKET)
+    }
+
+    /// The objects whose creation was acknowledged.
+    pub fn made(&self) -> impl Iterator<Item = &'a str> {
         let made = |request: &Request| matches!((request.op, request.fate), (Op::Create(_), Fate::Answered(_)));
         self.by_object.keys().copied().filter(move |object| self.to(object).any(made))
     }

@@ -4,7 +4,7 @@
 //! answers come is judged by `timed::outage`.
 
 use super::{Fate, Findings, History, Request, is_final};
-use crate::cast::{BARTERER, COUNTER, FURNACE, REGISTER, kind_of};
+use crate::cast::{BARTERER, COUNTER, FURNACE, MARKET, REGISTER, kind_of};
 use crate::record::{Call, Entry, Fault, Route};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Micros, SECOND};
@@ -40,6 +40,7 @@ fn went_unserved(request: &Request) -> bool {
     let is_unserved = |code: Option<&str>| matches!(code, Some("timeout" | "refused" | "stale" | "overloaded"));
     let is_ordinary = |bound_ms: Option<u64>| bound_ms.is_none_or(|bound_ms| bound_ms >= 250);
     match &call.outcome {
+        Some(Err(error)) if lanternfall_serial::is_raised_by_script(error) && request.kind() == MARKET => false,
         Some(Err(error)) if error.code == Code::Stale => is_ordinary(call.bound.map(|bound| bound.max_age_ms.into())),
         Some(Err(error)) if error.code == Code::Partial => true,
         Some(outcome) if is_final(outcome) => {
@@ -80,7 +81,7 @@ pub fn progress(history: &History, findings: &mut Findings) {
     for object in history.objects() {
         claim!(findings, history.at_rest(object).is_some(), "{object} could not be read at rest");
     }
-    for request in &history.requests {
+    for request in history.requests.iter().filter(|request| request.kind() != MARKET) {
         let Fate::Refused(code) = request.fate else { continue };
         let is_burn = matches!(request.op, Op::Supply(supply) if !supply.burn.is_empty());
         let has_cause = match code {

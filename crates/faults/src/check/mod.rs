@@ -21,6 +21,7 @@ mod history;
 mod linearizable;
 mod liveness;
 mod reads;
+mod serial;
 #[cfg(test)]
 mod tests;
 mod trades;
@@ -38,7 +39,7 @@ pub struct Findings {
 
 type Checker = fn(&History, &mut Findings);
 
-const CHECKERS: [(&str, Checker); 25] = [
+const CHECKERS: [(&str, Checker); 26] = [
     ("saved-once", books::saved_once),
     ("one-outcome", books::one_outcome),
     ("keys", books::keys),
@@ -53,6 +54,7 @@ const CHECKERS: [(&str, Checker); 25] = [
     ("conserved", trades::conserved),
     ("offers", trades::offers),
     ("turns", books::turns),
+    ("serial", serial::one_at_a_time),
     ("no-lost-update", handlers::no_lost_update),
     ("handlers-finish", handlers::finish_once),
     ("sends", books::sends),

@@ -4,10 +4,12 @@ use super::check;
 use crate::cast::{PLENTY, PRICE};
 use crate::driver::event;
 use crate::load::create;
+use crate::load::shops::{RECOUNTS, Round};
 use crate::record::{Backup, Call, Entry, Fault, Route};
 use crate::timed::outage::Outage;
 use lanternfall_model::protocol::{ObjectView, Op, Outcome, Reply, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, SECOND};
+use lanternfall_serial::{Market, Route as Way, Visit};
 use serde_json::{Value as Json, json};
 
 /// Requests one after another, a second apart, numbered from 1.
@@ -166,7 +168,42 @@ fn honest() -> Story {
     story.make(40, "nursery.0", &[]);
     story.add(41, "nursery.0", plain("breed"), result(json!(1), 2));
     story.read(42, "nursery.0", view(json!({"bred": 1, "hatched": 1, "left": 1}), &[], 4));
+    recount(&mut story, 0, 1);
     story
+}
+
+/// A shop gives a pearl away, and then counts its own and the buyer's. The buyer's count is `seen`.
+fn recount(story: &mut Story, number: u64, seen: u64) {
+    let Round { market, visits } = Round::draw(RECOUNTS, number, "r");
+    let mut add = |id: &str, op, outcome| story.add(story.token + 1, id, op, outcome);
+    let creations = market.creations("shop");
+    creations.iter().for_each(|(id, op)| add(id, op.clone(), Ok(Reply::Version(1))));
+    let tag_of = |handler| {
+        let fits = |it: &Visit| (it.shop, it.buyer, it.handler, it.route) == (0, 0, handler, Way::Event);
+        visits.iter().position(fits).expect("the round has such a visit")
+    };
+    let report = |handler, trail: &str| format!("<{} 0 {}:{trail}>", tag_of(handler), trail.len());
+    let (gift, count) = (report(1, "0?1;0=1;"), report(0, &format!("0?0;0=59;1?0;1={seen};")));
+    let shop = &market.shops[0];
+    for (tag, answer) in [(tag_of(1), &gift), (tag_of(0), &count)] {
+        add(&shop.id, market.event(&visits[tag], tag), result(json!(answer), 2));
+    }
+    for (id, op) in creations {
+        let Op::Create(made) = op else { unreachable!() };
+        let state = if *id == shop.book { json!({ "lines": gift }) } else { made.state.to_json() };
+        let moved = i64::from(*id == shop.buyers[0]) - i64::from(*id == shop.id);
+        add(
+            id,
+            Op::Get { items: true },
+            view(state, &[("pearls", made.items.count(b"pearls").strict_add_signed(moved))], 2),
+        );
+    }
+    market.shops.iter().for_each(|shop| add(&shop.id, Market::list_stores(), result(json!({}), 2)));
+}
+
+#[test]
+fn a_fresh_count_from_before_the_shop_s_own() {
+    caught("serial", |story| recount(story, 1, 0));
 }
 
 #[track_caller]

@@ -8,6 +8,7 @@ mod followers;
 pub mod furnaces;
 mod market;
 mod objects;
+pub mod shops;
 
 use crate::cast;
 use crate::driver::{Ask, Driver};
@@ -144,6 +145,7 @@ impl Lane {
         market::start(self, mix).await?;
         if mix == Mix::Everything {
             objects::start(self).await?;
+            shops::start(self).await?;
             self.spawn(redeploy);
             self.spawn(resend_made_keys);
         }

@@ -1,5 +1,6 @@
 //! Every error must have its cause. `conflict` has three: an update would be lost across a sleep, a lock or a call back;
-//! a called handler waited too long for a claim; or two handlers waited for each other's keys.
+//! a called handler waited too long for a claim; or two handlers waited for each other's keys, or for the
+//! last of an item that both had begun to trade.
 
 use super::Verdict;
 use super::model::{Use, place_of};
@@ -11,6 +12,7 @@ use crate::market::Market;
 use lanternfall_model::{Code, Error};
 
 const HOLDS_ITEMS: &str = "still holds items";
+const SHARES_LAST_ITEM: &str = "part way through trading";
 const IS_TRADING: &str = "part of a trade";
 
 /// Who had too few of which item.
@@ -144,6 +146,11 @@ impl<'a> Judge<'a> {
             Code::Conflict if error.message.contains(IS_TRADING) => {
                 let trades = |run: &Run| has(&run.lines, |act| matches!(act, Act::Trade(..)));
                 has(lines, destroys) && (trades(self.run) || self.rivals().any(|(_, rival)| trades(rival)))
+            }
+            Code::Conflict if error.message.contains(SHARES_LAST_ITEM) => {
+                let trades = |act: &Act| matches!(act, Act::Trade(..));
+                let has_traded = |run: &Run| (0..run.standing).any(|at| trades(run.act(at)));
+                has(lines, trades) && has_traded(self.run) && self.rivals().any(|(_, rival)| has_traded(rival))
             }
             Code::Conflict if self.run.has_effect() => {
                 let may_deadlock = self.rivals().any(|(_, rival)| rival.has_effect() && has(&rival.lines, uses_keys));

@@ -15,6 +15,7 @@ mod order;
 mod runs;
 mod stretches;
 mod trail;
+mod waits;
 
 use crate::lines::{Act, GOODS};
 use crate::market::{Market, Route, Shop, Visit};
@@ -57,12 +58,7 @@ pub struct Remains {
 
 /// Returns how many stretches it has put in order.
 pub fn check(market: &Market, visits: &[Sent], remains: &Remains) -> Result<usize, String> {
-    let book_of = |shop: &Shop| {
-        let lines = remains.object(&shop.book)?.state.to_json()["lines"].take();
-        Ok(lines.as_str().unwrap_or_default().to_owned())
-    };
-    let books = market.shops.iter().map(book_of).collect::<Result<Vec<_>, String>>()?;
-    let runs = runs::gather(market, visits, &books)?;
+    let runs = gather(market, visits, remains)?;
     let stretches =
         (0..market.shops.len()).map(|shop| check_shop(market, &runs, shop, remains)).sum::<Result<_, _>>()?;
     for (index, run) in runs.iter().enumerate() {
@@ -72,6 +68,27 @@ pub fn check(market: &Market, visits: &[Sent], remains: &Remains) -> Result<usiz
         check_place_in_line(visits, &runs, sent, run).map_err(|fault| run.blame(market, &fault))?;
     }
     Ok(stretches)
+}
+
+/// With some objects failed on a sound network, no visit waits but for them, or for a claim that it clashes with. `step` is
+/// the longest that a call takes if it waits for no one.
+pub fn check_waits(
+    market: &Market,
+    visits: &[Sent],
+    remains: &Remains,
+    has_failed: &dyn Fn(&str) -> bool,
+    step: Micros,
+) -> Verdict {
+    waits::check(market, &gather(market, visits, remains)?, has_failed, step)
+}
+
+fn gather<'a>(market: &'a Market, visits: &[Sent], remains: &Remains) -> Result<Vec<Run<'a>>, String> {
+    let book_of = |shop: &Shop| {
+        let lines = remains.object(&shop.book)?.state.to_json()["lines"].take();
+        Ok(lines.as_str().unwrap_or_default().to_owned())
+    };
+    let books = market.shops.iter().map(book_of).collect::<Result<Vec<_>, String>>()?;
+    runs::gather(market, visits, &books)
 }
 
 fn check_shop(market: &Market, runs: &[Run], shop: usize, remains: &Remains) -> Result<usize, String> {

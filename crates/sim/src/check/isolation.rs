@@ -4,7 +4,7 @@
 //! It is also a backup of other shards, and may be the home of the script, a hop on others' paths or a client's way in.
 //! That excuses nothing.
 
-use super::Verdict;
+use super::{Verdict, serial};
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
 use crate::workload::{Action, Bound, Part, Step};
@@ -44,7 +44,8 @@ pub fn check(history: &History) -> Verdict {
         let is_excused = demanding || !attempt.is_unserved() || lost_to_rivals(history, attempt);
         require!(is_excused, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
-    Ok(())
+    let (market, has_failed) = (&history.plan.market, |id: &str| is_victims(history, victim, id));
+    lanternfall_serial::check_waits(market, &serial::visits(history), &history.ending.market, &has_failed, unhindered)
 }
 
 /// Whether the request's object did answer within a second, and the request then waited only for its client's line.
@@ -145,7 +146,8 @@ fn needs_victim(history: &History, victim: &Victim, action: &Action, host: &Name
         }
         Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && trades_with_failed(id)),
         Action::Trade { with, .. } => failed(with) || trades_with_failed(with) || trades_with_failed(host),
-        // These can queue behind any handler of their object. Their own steps are judged one by one.
+        // These can queue behind any handler of their object. Their own steps are judged one by one, and a visit's
+        // wait by the claims that it clashes with.
         Action::Call { .. } | Action::Lock { .. } | Action::Handler(_) | Action::Visit(_) => true,
         _ => false,
     }
