@@ -97,7 +97,8 @@ fn store(place: Place, style: Style) -> String {
         SCORES => format!("{it}:set({}, {value})", key(keys[1])),
         CARDS => {
             let (key, field) = (key(keys[1]), keys[2]);
-            format!("local card = {it}:get({key}) or {{}}; card.{field} = {value}; {it}:set({key}, card)")
+            let set = format!("{it}:set({key}, {{ {field} = {value} }})");
+            format!("local card = {it}:get({key}); if card then card.{field} = {value} else {set} end")
         }
         _ => format!("{it} = {value}"),
     }

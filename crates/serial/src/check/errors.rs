@@ -7,12 +7,12 @@ use super::model::{Use, place_of};
 use super::runs::Run;
 use super::stretches::callers;
 use super::trail::What;
+use super::waits::share_scarce_item;
 use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten, is_in_store};
 use crate::market::Market;
 use lanternfall_model::{Code, Error};
 
 const HOLDS_ITEMS: &str = "still holds items";
-const SHARES_LAST_ITEM: &str = "part way through trading";
 const IS_TRADING: &str = "part of a trade";
 
 /// Who had too few of which item.
@@ -147,11 +147,7 @@ impl<'a> Judge<'a> {
                 let trades = |run: &Run| has(&run.lines, |act| matches!(act, Act::Trade(..)));
                 has(lines, destroys) && (trades(self.run) || self.rivals().any(|(_, rival)| trades(rival)))
             }
-            Code::Conflict if error.message.contains(SHARES_LAST_ITEM) => {
-                let trades = |act: &Act| matches!(act, Act::Trade(..));
-                let has_traded = |run: &Run| (0..run.standing).any(|at| trades(run.act(at)));
-                has(lines, trades) && has_traded(self.run) && self.rivals().any(|(_, rival)| has_traded(rival))
-            }
+            Code::Conflict if has(lines, |act| matches!(act, Act::Trade(..))) && self.shares_last_item() => true,
             Code::Conflict if self.run.has_effect() => {
                 let may_deadlock = self.rivals().any(|(_, rival)| rival.has_effect() && has(&rival.lines, uses_keys));
                 (may_deadlock && has(lines, uses_keys))
@@ -159,6 +155,13 @@ impl<'a> Judge<'a> {
             }
             _ => false,
         }
+    }
+
+    /// Whether it and a rival had both begun to trade an item of which the shop may have run short.
+    fn shares_last_item(&self) -> bool {
+        let has_traded = |run: &Run| (0..run.standing).any(|at| matches!(run.act(at), Act::Trade(..)));
+        let shares = |rival: &Run| has_traded(rival) && share_scarce_item(self.market, self.runs, self.run, rival);
+        has_traded(self.run) && self.rivals().any(|(_, rival)| shares(rival))
     }
 
     /// The least that the buyer can have had of an item while the run lasted.

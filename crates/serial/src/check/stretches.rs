@@ -92,6 +92,9 @@ impl<'a> Cutter<'a> {
             let first = window.map_or(first, |earlier| first.max(earlier.0));
             window = Some((first, last.max(first)));
         };
+        let ends_asleep = events.clone().last().is_some_and(|at| is_start_of(run, at) && run.act(at).lets_others_in());
+        let last = if events.end == run.events.len() && !ends_asleep { errors::last_uses(run) } else { Vec::new() };
+        let is_held = is_held || !last.is_empty();
         // Calls back that are under way side by side.
         let mut inside: Vec<(Vec<Use>, Option<Window>)> = Vec::new();
         for at in events.clone() {
@@ -124,15 +127,10 @@ impl<'a> Cutter<'a> {
             }
             if at < run.standing || is_settled { &mut uses } else { &mut undone }.extend(own);
         }
-        if events.end == run.events.len()
-            && !events.clone().last().is_some_and(|at| is_start_of(run, at) && run.act(at).lets_others_in())
-        {
-            let last = errors::last_uses(run);
-            if !last.is_empty() {
-                touch((run.notes.last().map_or(0, |note| note.at), EVER));
-            }
-            undone.extend(last);
+        if !last.is_empty() {
+            touch((run.notes.last().map_or(0, |note| note.at), EVER));
         }
+        undone.extend(last);
         uses.extend((!undone.is_empty()).then_some(Use::Undone(undone)));
         (uses, window)
     }

@@ -89,7 +89,7 @@ fn clash(one: &Run, other: &Run) -> bool {
 }
 
 /// A trade waits for others' only if the shop may run short.
-fn share_scarce_item(market: &Market, runs: &[Run], one: &Run, other: &Run) -> bool {
+pub fn share_scarce_item(market: &Market, runs: &[Run], one: &Run, other: &Run) -> bool {
     let moves = |run: &Run, item: usize| -> Vec<i64> {
         let gain = |line: &&Line| if let Act::Trade(deal, _) = line.act { deal.gains(HIGHEST_PRICE)[item] } else { 0 };
         run.lines.iter().map(gain).filter(|gain| *gain != 0).collect()
