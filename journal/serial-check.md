@@ -1,0 +1,50 @@
+# Checking that handlers act one at a time
+
+## The problem
+
+At 76422ca a shop that checked its stock, made one call and then recorded the sale oversold, and 200 default seeds passed.
+The `serial` checker ran one *turn* at a time, as the core did, so it agreed with the core about the very thing that was
+wrong. It also accepted any failed trade, which hid an old `insufficient` that was acted on after a restock.
+
+The new check is written from the rule for creators alone. On the code before claims it fails 65 of the 200 default seeds,
+of which about half have shops.
+
+## Choices
+
+| Question | Chosen | Over |
+|---|---|---|
+| How are handlers made? | As Luau source for each seed | An interpreter of steps, as the actors have. Anything may lie ahead of an interpreter, so every handler would claim everything and the compiler's analysis would go untested |
+| How does a handler report? | Strings in locals, and `world.send` | The old helpers `saw` and `note`. A call to a script's function may be any trade or store call that the script names, so every handler would have had code ahead. A counter in the state would make all of them clash |
+| What does the model run? | The trail: each line's number and the value that it saw or left | Following the lines from the values seen, as before. That needs the rules of turns a second time, and cannot follow `world.all` |
+| In what order? | A search, within windows that the book and real time give | The book's order alone. A turn that fails sends no note, nor does a trade that stands after it, so some stretches have no place in the book |
+| Where does it live? | A crate of its own | In `sim`, on which the harness would then depend |
+
+Only the chosen options were built. A stretch that changes nothing is placed as early as it fits, so the search branches
+only on stretches with an open window, trades with no known end, and calls back whose caller gave up.
+
+Trades no longer carry a marking item, since a shop must be empty to be destroyed. The model tries an unreported trade both
+ways, and the last counts of both sides decide.
+
+## What it found
+
+Each was found within the first 1,300 seeds on the first versions of claims.
+
+| Fault | Cause |
+|---|---|
+| An update was lost: read, call back, read again, write from the first read | A second look lifted the guard |
+| Handlers deadlocked over fields, and got `conflict` after an effect | What a call back used joined its caller's claim unforeseen. And a call back whose caller had timed out became its rival |
+| Two handlers each gave one of the last two items, and each was short of a second | A short trade did not count as a count once the handler had traded the item |
+| A buyer's items stayed held for 12 s in a calm run | A waiter kept its vote behind a claim that lapses, and then behind a real one |
+| A client's plain read waited for seconds | It was parked behind an event that waited for `_upgrade`, which waited for a claim's holder |
+
+One alarm was the checker's own. A run that ended in `insufficient` had no event after its call back, which was therefore
+taken for a later handler. The failed trade now counts as work left.
+
+## What it allows
+
+- A handler with nothing ahead holds no claim, so it can get `not_found` after its last call if a rival destroys the shop.
+- Two handlers that have both begun to trade a scarce item may get `conflict`.
+- A buyer's shortage is judged by the least that the buyer can have held, not at an exact moment.
+- `isolation` takes a handler with a helper, closure, `pcall` or computed name to clash with any other. The actors' handlers all do.
+
+## Planted bugs
