@@ -140,7 +140,7 @@ impl<'a> Run<'a> {
             ends.push((*at, self.trail.len()));
         }
         let noted = self.trail.len();
-        let text = self.answer.as_ref().map(|answer| answer.as_ref().map_or_else(|error| &*error.message, |text| text));
+        let text = self.answer.as_ref().map(|answer| answer.as_deref().unwrap_or_else(|error| &error.message));
         let report = text.and_then(|text| trail::reports(text).next()).filter(|report| report.run == self.name);
         require!(report.is_some() || !self.has_returned(), "its answer is not what its lines give");
         if let Some(report) = report {

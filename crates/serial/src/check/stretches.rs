@@ -142,9 +142,12 @@ impl<'a> Cutter<'a> {
         for back in (index + 1..runs.len()).filter(|run| cause_of(runs, *run) == Some((index, call))) {
             let (run, is_direct) =
                 (&runs[back], runs[back].caller == Some((index, call)) && cause.act(call).is_touch());
-            let mut is_inside = is_held || is_direct;
+            let is_sure = is_held || is_direct;
+            // Another branch's call to the shop itself is work left only until it returns.
+            let mut is_inside =
+                is_sure || (0..cause.events.len()).any(|at| cause.act(at).is_touch() && is_beside(cause, call, at));
             // If a caller gave up waiting, it may have run before that or after.
-            if is_inside && !is_answered_up_to(runs, back, index) && !run.events.is_empty() {
+            if is_inside && !(is_sure && is_answered_up_to(runs, back, index)) && !run.events.is_empty() {
                 let resumed = cause.outcome_of(call).map_or(EVER, |at| window_of(cause, at, EVER).1);
                 let seems_inside = run.notes.first().is_none_or(|note| note.at < resumed);
                 is_inside = seems_inside != self.flipped.contains(&back);
