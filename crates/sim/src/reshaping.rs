@@ -11,7 +11,7 @@ use lanternfall_model::{Code, MAP_OBJECT, Micros, NodeId, NodeInfo, Principal, S
 /// Past the time after which the directory rebuilds a silent node's copies.
 pub const LONG_DEATH: Micros = 36 * SECOND;
 
-/// Plans joins and drains, and in a storm that is long enough a death.
+/// Plans joins, drains and revocations, and in a storm that is long enough a death.
 pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng: &mut Rng) {
     let (start, operator) = (cluster.now(), cluster.add_client(Principal::operator(), false));
     let (joins, drains) = [(1, 0), (2, 0), (4, 0), (0, 1), (1, 1), (2, 2), (3, 4)][rng.usize(..7)];
@@ -25,6 +25,10 @@ pub fn plan(faults: &mut Faults, scenario: &Scenario, cluster: &mut Cluster, rng
         faults.at(start + rng.u64(..scenario.storm * 3 / 4), move |faults, cluster| {
             order(faults, cluster, operator, drain)
         });
+    }
+    for _ in 0..rng.u8(..4) {
+        let revoke = Admin::Revoke(rng.u64(..));
+        faults.at(start + rng.u64(..scenario.storm), move |faults, cluster| order(faults, cluster, operator, revoke));
     }
     if scenario.storm > LONG_DEATH {
         let (node, at) = (rng.u32(1..=scenario.nodes), start + rng.u64(..scenario.storm - LONG_DEATH));
@@ -46,7 +50,7 @@ fn await_answer(faults: &mut Faults, cluster: &mut Cluster, operator: ClientInde
         (Some(Ok(Reply::Administered { node, .. })), Admin::Join(_)) => {
             start_once_mapped(faults, cluster, node);
         }
-        (Some(Ok(Reply::Administered { node, .. })), _) => {
+        (Some(Ok(Reply::Administered { node, .. })), Admin::Drain(_)) => {
             cluster.tell(format!("node {node} is being drained"));
             switch_off_once_drained(faults, cluster, node);
         }

@@ -1,11 +1,16 @@
 //! The planner alone, against shards that do at once whatever the map says.
 
 use super::*;
-use lanternfall_model::{NodeInfo, Set, VOTERS};
+use lanternfall_model::{NodeInfo, Set, ShardInfo, VOTERS};
 
 pub fn node(id: NodeId, machine: u32, zone: u32) -> NodeInfo {
     let (machine, zone) = (format!("m{machine}"), format!("z{zone}"));
     NodeInfo { id, address: format!("n{id}:1"), http: format!("http://n{id}:2"), machine, zone, cell: 0 }
+}
+
+fn settled(map: &ShardMap, shard: &ShardInfo, requests_per_s: u32) -> ShardReport {
+    let (last_slot, voters) = (map.last_slot(shard.first_slot), shard.members.clone());
+    ShardReport { shard: shard.id, reign: 1, last_slot, voters, is_changing: false, lost: Vec::new(), requests_per_s }
 }
 
 /// Runs the director for `rounds` reports, and returns how many maps it made.
@@ -14,15 +19,7 @@ fn direct(map: &mut ShardMap, rounds: u64, load: impl Fn(ShardId) -> u32) -> usi
     for round in 1..=rounds {
         let now = round * report_interval(map);
         for shard in &map.shards {
-            let report = ShardReport {
-                shard: shard.id,
-                reign: 1,
-                last_slot: map.last_slot(shard.first_slot),
-                voters: shard.members.clone(),
-                is_changing: false,
-                lost: Vec::new(),
-                requests_per_s: load(shard.id),
-            };
+            let report = settled(map, shard, load(shard.id));
             director.handle_report(shard.members[0], Report { shards: vec![report], ..Report::default() }, now);
         }
         let Some(new) = director.plan(map, now, &mut Default::default()) else { continue };
@@ -122,4 +119,94 @@ fn hot_shards_on_one_node_are_spread_a_swap_at_a_time() {
     direct(&mut map, 200, load);
     assert_eq!(owned(&map, load).into_iter().max(), Some(23_000));
     assert_eq!(owned(&map, |_| 1), [4; 8]);
+}
+
+/// Sixteen machines of four nodes, whose work waits longer the nearer they are to their capacities.
+struct Fleet {
+    map: ShardMap,
+    director: Director,
+    now: Micros,
+    /// By machine, in shards. Each is home to 16.
+    capacities: [f64; 16],
+    moves: usize,
+    random: fastrand::Rng,
+}
+
+impl Fleet {
+    fn of(capacity: f64) -> Fleet {
+        let map =
+            ShardMap::founding((0..64).map(|at| NodeInfo { id: at + 1, ..sibling(at % 16, at / 16) }).collect(), 4);
+        let (director, random) = (Director::default(), fastrand::Rng::with_seed(1));
+        Fleet { map, director, now: 0, capacities: [capacity; 16], moves: 0, random }
+    }
+
+    fn owned(&self, machine: usize) -> usize {
+        self.map.shards.iter().filter(|shard| (shard.members[0] as usize - 1) % 16 == machine).count()
+    }
+
+    fn busiest(&self) -> f64 {
+        (0..16).map(|machine| self.owned(machine) as f64 / self.capacities[machine]).fold(0.0, f64::max)
+    }
+
+    /// Returns for how many of the seconds some machine had more than it could do.
+    fn run(&mut self, seconds: usize) -> usize {
+        (0..seconds).filter(|_| self.run_a_second()).count()
+    }
+
+    fn run_a_second(&mut self) -> bool {
+        self.now += SECOND;
+        for node in 1..=64 {
+            let machine = (node as usize - 1) % 16;
+            let (owned, capacity) = (self.owned(machine) as f64, self.capacities[machine]);
+            let delay = 1_000.0 / (1.0 - owned / capacity).max(0.01) * (0.7 + 0.6 * self.random.f64());
+            let work_per_s = (1e6 * owned.min(capacity)) as u64;
+            let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity };
+            let own = self.map.shards.iter().filter(|shard| shard.members[0] == node);
+            let shards = own.map(|shard| settled(&self.map, shard, 2_000)).collect();
+            self.director.handle_report(node, Report { shards, strain, ..Report::default() }, self.now);
+        }
+        if let Some(new) = self.director.plan(&self.map, self.now, &mut Default::default()) {
+            let pairs = self.map.shards.iter().zip(&new.shards);
+            assert!(pairs.clone().all(|(old, new)| old.members.iter().all(|node| new.members.contains(node))));
+            self.moves += pairs.filter(|(old, new)| old.members[0] != new.members[0]).count();
+            self.map = new;
+        }
+        self.busiest() > 1.0
+    }
+}
+
+#[test]
+fn machines_that_are_equally_busy_keep_their_shards() {
+    for capacity in [100.0, 20.0, 16.5, 5.0] {
+        let mut fleet = Fleet::of(capacity);
+        fleet.run(300);
+        assert_eq!(fleet.moves, 0);
+    }
+}
+
+#[test]
+fn a_slow_machine_keeps_its_shards_if_the_rest_are_full_too() {
+    let mut fleet = Fleet::of(15.0);
+    fleet.capacities[5] = 5.0;
+    fleet.run(100);
+    assert_eq!(fleet.moves, 0);
+}
+
+#[test]
+fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_when_it_mends() {
+    let mut fleet = Fleet::of(24.0);
+    fleet.run(10);
+    fleet.capacities[5] = 8.0;
+    assert!(fleet.run(15) <= 3 && fleet.busiest() < 0.85, "{}", fleet.busiest());
+    let moves = fleet.moves;
+    assert_eq!((fleet.run(45), fleet.moves), (0, moves));
+
+    // A new director goes on from what the map shows.
+    fleet.director = Director::default();
+    assert_eq!((fleet.run(50), fleet.moves), (0, moves));
+    assert!(fleet.run(3_600) <= 10 && fleet.moves < moves + 100, "{} moves", fleet.moves);
+
+    fleet.capacities[5] = 24.0;
+    fleet.run(2_100);
+    assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
 }

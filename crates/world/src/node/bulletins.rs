@@ -92,11 +92,10 @@ impl Node {
     /// Only what was sent to the shards that have changed goes again.
     fn reroute(&mut self, old: &ShardMap, map: Arc<ShardMap>) {
         let has_split = map.shards.len() != old.shards.len();
-        for shard in self.cx.link.routes.set_map(map) {
-            self.cx.link.resends.note_rerouted(shard);
-        }
+        let changed = self.cx.link.routes.set_map(map);
+        changed.iter().for_each(|shard| self.cx.link.resends.note_rerouted(*shard));
         if has_split {
-            self.shards.owners.iter_mut().for_each(|owner| owner.handle_map_changed(&self.cx));
+            self.shards.owners.iter_mut().for_each(|owner| owner.reroute_letters(&changed, &self.cx));
         }
         self.placement.next_check = 0;
     }

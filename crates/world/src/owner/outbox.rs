@@ -44,7 +44,6 @@ pub struct Outbox {
     /// Each creator's session, and the size of its letters.
     creators: Map<Name, (u64, usize)>,
     next_reports: Micros,
-    map_version: u64,
 }
 
 fn size_of(letter: &Letter) -> usize {
@@ -97,9 +96,8 @@ impl Outbox {
 }
 
 impl Owner {
-    /// Sorts the ledger's letters into channels, at a takeover and when shards have split.
+    /// Sorts the ledger's letters into channels, at a takeover.
     pub(super) fn restore_outbox(&mut self, cx: &Context) {
-        self.outbox = Outbox { map_version: cx.link.routes.map().version, ..Outbox::default() };
         for (number, letter) in self.store.outbox.clone().iter() {
             self.add_letter(*number, letter, cx);
         }
@@ -150,9 +148,15 @@ impl Owner {
         self.record(Effect::Delivered { letter: number }, cx);
     }
 
-    pub fn handle_map_changed(&mut self, cx: &Context) {
-        if self.outbox.map_version != cx.link.routes.map().version {
-            self.restore_outbox(cx);
+    /// Some of these shards have split, so their letters are sorted again.
+    pub fn reroute_letters(&mut self, shards: &[ShardId], cx: &Context) {
+        self.outbox.listed.retain(|(_, to)| !shards.contains(to));
+        let stale = Vec::from_iter(self.outbox.channels.extract_if(|(_, to), _| shards.contains(to)));
+        for ((session, _), channel) in stale {
+            for number in channel.sent.into_iter().chain(channel.unsent) {
+                let letter = self.store.outbox.get(&number).expect("a letter leaves its channel when it ends");
+                self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
+            }
         }
     }
 
