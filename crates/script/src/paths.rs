@@ -190,11 +190,12 @@ impl Paths {
         is_write_back: &mut dyn FnMut(Change) -> bool,
     ) -> Option<Path> {
         let read = above.all.with(above.listed).with(self.last_read(path, Depth::Here, branch)).moment();
-        let is_lost = match (read, above.changed.max(self.changed(path, branch))) {
-            (Some(read), Some(changed)) => read < changed || is_write_back(self.change_of(path, branch, changed.0)),
-            (Some(_), None) => false,
-            (None, _) => above.fetched.is_some() && above.fetched < self.changed(path, branch),
+        let changed = above.changed.max(self.changed(path, branch));
+        let is_unseen = match read {
+            Some(read) => Some(read) < changed,
+            None => above.fetched.is_some() && above.fetched < self.changed(path, branch),
         };
+        let is_lost = is_unseen || changed.is_some_and(|(turn, _)| is_write_back(self.change_of(path, branch, turn)));
         if is_lost {
             return Some(path);
         }
@@ -205,8 +206,11 @@ impl Paths {
     fn change_of(&self, path: Path, branch: u32, turn: u32) -> Change {
         let parent = |node: &&Node| node.parent.as_ref().map(|(parent, _)| &self.nodes[*parent]);
         let ancestors = std::iter::successors(Some(&self.nodes[path]), parent).skip(1);
-        let listings = ancestors.flat_map(|node| node.listing_sites.of(branch));
-        (self.nodes[path].sites.of(branch).chain(listings).collect(), turn)
+        // To find no table there, before another made one, was to read all that is in it now.
+        let of_all = ancestors.flat_map(|node| {
+            node.listing_sites.of(branch).chain(node.sites.of(branch).filter(|_| !node.changes.is_empty()))
+        });
+        (self.nodes[path].sites.of(branch).chain(of_all).collect(), turn)
     }
 
     fn above(&mut self, path: Path, branch: u32) -> Above {

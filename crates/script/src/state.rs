@@ -173,23 +173,34 @@ impl State {
     pub fn is_outdated(&self, state: &Packed, version: u64) -> bool {
         self.version.is_some_and(|read| read != version)
             || self.whole.as_ref().is_some_and(|whole| whole != state)
-            || self.differs_in(state, |field| field.found.as_ref())
+            || self.any_in(state, |field| field.found.as_ref(), |old, now| !look_alike(old, now))
     }
 
-    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch.
+    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch, or
+    /// a field that such a turn found empty holds a table now.
     pub fn has_contested_table(&self, state: &Packed, open_turn: Option<u32>, has_rivals: bool) -> bool {
-        let is_old_table =
-            |field: &Field| field.turn != open_turn && matches!(field.value.value(), Value::List(_) | Value::Map(_));
-        (has_rivals && self.fields.iter().any(is_old_table))
-            || self.differs_in(state, |field| is_old_table(field).then_some(&field.value))
+        let is_old = |field: &Field| field.turn != open_turn;
+        let is_table = |field: &Field| Value::is_table(field.value.bytes());
+        let was_empty = |field: &Field| field.value.is_nil() && field.latest.is_some();
+        (has_rivals && self.fields.iter().any(|field| is_old(field) && is_table(field)))
+            || self.any_in(
+                state,
+                |field| (is_old(field) && (is_table(field) || was_empty(field))).then_some(&field.value),
+                |old, now| if old.is_empty() { Value::is_table(now) } else { !look_alike(old, now) },
+            )
     }
 
-    /// Whether any of these values of fields is another in `state`.
-    fn differs_in(&self, state: &Packed, value_of: impl Fn(&Field) -> Option<&Packed>) -> bool {
+    /// Whether any of these values of fields `differs` from the one in `state`.
+    fn any_in(
+        &self,
+        state: &Packed,
+        value_of: impl Fn(&Field) -> Option<&Packed>,
+        differs: impl Fn(&[u8], &[u8]) -> bool,
+    ) -> bool {
         let mut stored = state.fields().peekable();
         self.fields.iter().filter_map(|field| Some((field.key.as_bytes(), value_of(field)?))).any(|(key, value)| {
             while stored.next_if(|(name, _)| *name < key).is_some() {}
-            !look_alike(stored.next_if(|(name, _)| *name == key).map_or(&[], |(_, now)| now), value.bytes())
+            differs(value.bytes(), stored.next_if(|(name, _)| *name == key).map_or(&[], |(_, now)| now))
         })
     }
 }

@@ -320,10 +320,10 @@ impl Run {
         }
     }
 
-    pub fn trace_key<'a>(&mut self, stack: Stack<'a>, key: (&Name, &Name), table: Val<'a>) {
+    pub fn trace_key<'a>(&mut self, stack: Stack<'a>, key: (&Name, &Name), value: Val<'a>) {
         if let Some(mut tracer) = self.tracer(stack) {
             let place = tracer.stored(key);
-            tracer.fetch(place, table);
+            tracer.fetch(place, value);
         }
     }
 

@@ -4,11 +4,11 @@
 //! counts, also after a wait, unless another has changed the key since. A table is frozen once a later turn has got
 //! its key again, so that each key has one table to edit.
 
-use super::{Stores, key_name};
+use super::{Sighting, Stores, key_name};
 use crate::context::Context;
 use crate::luau::{Ref, Slot, Stack, Val};
 use crate::value::{self, look_alike};
-use lanternfall_model::{Error, Name, Packed};
+use lanternfall_model::{Error, Name, Packed, Value};
 
 pub struct Live {
     table: Ref,
@@ -24,7 +24,8 @@ impl Stores {
         tables.for_each(|live| stack.release(live.table));
     }
 
-    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch.
+    /// Whether a table from a turn that has ended may have been changed by another handler, or by a rival branch, or
+    /// a key that such a turn found empty holds a table now.
     pub fn has_contested_table(
         &self,
         mut stored: impl FnMut(&Name, &Name) -> Packed,
@@ -35,7 +36,11 @@ impl Stores {
             let is_drafted = |key| Some(notebook.turn) == open_turn && notebook.drafts.contains_key(key);
             let mut older =
                 notebook.tables.iter().filter(|(key, live)| Some(live.turn) != open_turn && !is_drafted(*key));
+            let was_empty = |seen: &Sighting| seen.value.is_nil() && Some(seen.turn) != open_turn;
+            let mut empty =
+                notebook.sightings.iter().filter(|(key, all)| all.iter().any(was_empty) && !is_drafted(*key));
             older.any(|(key, live)| has_rivals || !look_alike(stored(store, key).bytes(), live.value.bytes()))
+                || empty.any(|(key, _)| Value::is_table(stored(store, key).bytes()))
         })
     }
 }
@@ -54,7 +59,9 @@ impl Context<'_> {
         let turn = self.run.turn;
         let tables = &mut self.notebook(stack, store).tables;
         if let Some(live) = tables.get(key).filter(|live| live.turn == turn) {
-            return Ok(stack.kept(&live.table));
+            let table = stack.kept(&live.table);
+            self.run.trace_key(stack, (store, key), table);
+            return Ok(table);
         }
         let (old, decoded) = (tables.remove(key), value::decode(stack, value.bytes()));
         if let Some(old) = old {
@@ -72,6 +79,8 @@ impl Context<'_> {
             stack.pop(1);
             stack.meter().allocated_outside(2 * size_of::<Live>() + key.len());
             self.notebook(stack, store).tables.insert(key.clone(), live);
+        }
+        if decoded.table().is_some() || decoded.is_nil() {
             self.run.trace_key(stack, (store, key), decoded);
         }
         Ok(decoded)

@@ -78,17 +78,19 @@ impl Notebook {
         stack.meter().allocated_outside((all.len() - before) * (2 * size_of::<Sighting>() + key.len()));
     }
 
-    /// Call it before the read becomes a sighting.
-    fn note_read(&mut self, stack: Stack, key: &Name, value: &Packed, branch: u32) {
+    /// Call it before the read becomes a sighting. Says whether another has made the key since it was found empty.
+    fn note_read(&mut self, stack: Stack, key: &Name, value: &Packed, branch: u32) -> bool {
         let (turn, belief) = (self.turn, (self.turn > 0).then(|| self.belief(stack, key, branch)).flatten());
         let history = self.histories.entry(key.clone()).or_insert_with(|| {
             stack.meter().allocated_outside(size_of::<History>() + key.len());
             History::default()
         });
-        if belief.is_some_and(|seen| seen.turn < turn && !look_alike(seen.value.bytes(), value.bytes())) {
+        let outdated = belief.filter(|seen| seen.turn < turn && !look_alike(seen.value.bytes(), value.bytes()));
+        if outdated.is_some() {
             history.changed_turn = Some(turn);
         }
         history.reads.note(stack, Read::here(stack, branch, turn));
+        outdated.is_some_and(|seen| seen.value.is_nil())
     }
 
     /// The value that a `set` by this branch would be taken to replace, if the handler has read the key at all.
@@ -180,8 +182,11 @@ impl Context<'_> {
         self.save_older_table(stack, store, key)?;
         let value = self.current(stack, store, key)?;
         let notebook = self.notebook(stack, store);
-        notebook.note_read(stack, key, &value, branch);
+        let is_new = notebook.note_read(stack, key, &value, branch);
         notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), is_listed: false });
+        if is_new {
+            self.run.trace_key_change(stack, (store, key), &[], value.bytes());
+        }
         Ok(value)
     }
 
@@ -283,7 +288,10 @@ impl Context<'_> {
         }
         entries.truncate(most);
         for (key, value) in &entries {
-            notebook.note_read(stack, key, value, branch);
+            if self.notebook(stack, store).note_read(stack, key, value, branch) {
+                self.run.trace_key_change(stack, (store, key), &[], value.bytes());
+            }
+            let notebook = self.notebook(stack, store);
             // Showing the top ten must not let a score from before a wait be written back.
             if notebook.sighting(key, branch).is_none_or(|seen| seen.is_listed) {
                 notebook.sight(stack, key, Sighting { branch, turn, value: value.clone(), is_listed: true });
@@ -291,7 +299,7 @@ impl Context<'_> {
         }
         if let Some(after) = after {
             let last = entries.last().filter(|_| entries.len() == most).map(|(key, _)| key.clone());
-            notebook.spans.push(Span { after, last, turn });
+            self.notebook(stack, store).spans.push(Span { after, last, turn });
         }
         Ok(entries)
     }

@@ -139,3 +139,24 @@ fn a_count_from_before_a_sleep_guards_its_store() {
         assert_eq!(matches!(rig.resume(handler, 0), Step::Restart), restarts, "{rival}");
     }
 }
+
+#[test]
+fn finding_no_table_is_a_read_of_the_one_that_another_makes() {
+    for table in ["self.state.card", "self.state.cards.ada", "world.store('s'):get('ada')"] {
+        for (value, outcome) in
+            [("first + 1", Err(Code::Conflict)), ("card.level + 1", Ok(json!(2))), ("7", Ok(json!(7)))]
+        {
+            let body = format!(
+                "local function level() return ({table} or {{}}).level or 0 end
+                local first = level(); world.sleep(1); print(level())
+                local card = {table}; card.level = {value}; return card.level"
+            );
+            let mut rig = Rig::new(&body, json!({"cards": {}}));
+            rig.host.had_effect = true;
+            let handler = rig.start().waits();
+            rig.set(json!({"card": {"level": 1}, "cards": {"ada": {"level": 1}}}));
+            rig.host.store.set("ada".into(), packed(json!({"level": 1})));
+            assert_eq!(rig.resume(handler, 0).outcome().map_err(|error| error.code), outcome, "{body}");
+        }
+    }
+}

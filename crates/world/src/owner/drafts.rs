@@ -109,13 +109,13 @@ impl Owner {
     ) -> bool {
         let Some(object) = self.object_of(handler) else { return true };
         let (is_changed, bytes) = (object.version != actions.version, object.state.bytes().len());
-        let has_read_change =
-            is_changed && (frame.is_outdated(&object.state, object.version) || self.needs_trace(handler, frame));
+        let has_read_change = is_changed && frame.is_outdated(&object.state, object.version);
         let has_other_items = actions.items.as_ref().is_some_and(|items| *items != object.items)
             || actions.lacked.iter().any(|give| object.items.covers(give))
             || handler.draft.as_ref().is_some_and(|draft| draft.has_old_count);
         self.queues.charge(bytes / 8);
         has_read_change
+            || (is_changed && self.needs_trace(handler, frame))
             || (is_changed && self.has_other_answers(&handler.start.event.object, frame.store_reads()))
             || has_other_items
             || (handler.notes.is_empty() && self.is_view_outdated(&handler.start))

@@ -296,10 +296,15 @@ impl Owner {
 
     /// Whether another has changed a table of the state or of a store that the handler had in an earlier turn.
     #[inline]
-    pub(super) fn needs_trace(&self, handler: &Handler, frame: &script::Handler) -> bool {
-        let id = &handler.start.event.object;
-        let stored = |name: &Name, key: &Name| self.store.store_of(id, name).map(|it| it.get(key)).unwrap_or_default();
-        self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state, stored))
+    pub(super) fn needs_trace(&mut self, handler: &Handler, frame: &script::Handler) -> bool {
+        let (id, mut searches) = (&handler.start.event.object, 0);
+        let stored = |name: &Name, key: &Name| {
+            searches += 1;
+            self.store.store_of(id, name).map(|store| store.get(key)).unwrap_or_default()
+        };
+        let is_needed = self.object_of(handler).is_some_and(|object| frame.needs_trace(&object.state, stored));
+        self.queues.charge(searches * super::keyed::SEARCH_COST);
+        is_needed
     }
 
     /// A trade that lacked the object's own items is made again if they have come before its handler could hear of it.

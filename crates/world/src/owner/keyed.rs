@@ -16,7 +16,7 @@ use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, is_private};
 use lanternfall_script::{Call, StoreRead, budget::STRETCH_COST};
 
 /// In a large store, in the engine's units.
-const SEARCH_COST: usize = 1_000;
+pub const SEARCH_COST: usize = 1_000;
 const CHANGE_COST: usize = 3_000;
 
 /// What a turn's `set`s will add, at most.
