@@ -1,7 +1,7 @@
 //! What a caller asks for.
 
-use lanternfall_model::protocol::{Extra, Key, Op, Write};
-use lanternfall_model::{Name, limits, wire};
+use lanternfall_model::protocol::{Extra, Key, Op};
+use lanternfall_model::{Name, limits};
 
 /// One request to an object's owner.
 #[derive(Clone, Debug)]
@@ -31,29 +31,11 @@ impl Call {
     /// About how many bytes the request takes in a frame, and never fewer.
     pub(crate) fn weight(&self) -> usize {
         const FIXED: usize = 96;
-        let of_write = |write: &Write| write.set.bytes().len() + write.add.bytes().len();
-        let of_name = |name: &Option<Name>| name.as_ref().map_or(0, |name| name.len());
-        let op = match &self.op {
-            Op::Event { name, args, avatar, offer } => {
-                let offer = offer.as_ref().map_or(0, |offer| offer.give.0.bytes().len() + offer.want.0.bytes().len());
-                name.len() + args.bytes().len() + of_name(avatar) + offer
-            }
-            Op::Write(write) => of_write(write),
-            Op::Supply(supply) => of_write(&supply.write) + supply.mint.0.bytes().len() + supply.burn.0.bytes().len(),
-            Op::Create(new) => {
-                new.state.bytes().len() + new.items.0.bytes().len() + of_name(&new.script) + of_name(&new.creator)
-            }
-            Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
-            Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
-            Op::List { after, .. } => after.len(),
-            Op::Admin(_) | Op::Backup(_) => wire::encode(&self.op).len(),
-            _ => 0,
-        };
         let extra = self.extra.as_ref().map_or(0, |extra| {
             let key = if let Some(Key::Caller(text)) = &extra.key { text.len() } else { 0 };
             key + extra.acting_for.as_ref().map_or(0, |holder| holder.name.len())
         });
-        FIXED + self.object.len() + op + extra
+        FIXED + self.object.len() + self.op.payload_bytes() + extra
     }
 }
 

@@ -1,5 +1,6 @@
 //! What every part of Lanternfall agrees on: ids, values, errors, limits, the shard map and the client protocol.
 
+mod allowance;
 pub mod backup;
 pub mod deliveries;
 pub mod directory;
@@ -22,6 +23,7 @@ pub mod tokens;
 pub mod whole;
 pub mod wire;
 
+pub use allowance::Allowance;
 pub use error::{Code, Error};
 pub use hashing::{Map, Seeded, Set, repeat_hashes_from};
 pub use id::*;

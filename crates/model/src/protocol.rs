@@ -86,6 +86,12 @@ pub enum ToClient {
         shard: ShardId,
         reign: Reign,
     },
+    /// For a moment, the client should send the shard no more `Op::load` than this, and refuse the rest itself.
+    Busy {
+        shard: ShardId,
+        reign: Reign,
+        per_second: f32,
+    },
     Map(MapNews),
     /// `object` is `None` if there is no such object as of `version`.
     View {
@@ -231,6 +237,40 @@ pub enum Op {
 }
 
 impl Op {
+    /// About how many bytes its variable parts take.
+    #[inline]
+    pub fn payload_bytes(&self) -> usize {
+        let of_write = |write: &Write| write.set.bytes().len() + write.add.bytes().len();
+        let of_name = |name: &Option<Name>| name.as_ref().map_or(0, |name| name.len());
+        match self {
+            Op::Event { name, args, avatar, offer } => {
+                let offer = offer.as_ref().map_or(0, |offer| offer.give.0.bytes().len() + offer.want.0.bytes().len());
+                name.len() + args.bytes().len() + of_name(avatar) + offer
+            }
+            Op::Write(write) => of_write(write),
+            Op::Supply(supply) => of_write(&supply.write) + supply.mint.0.bytes().len() + supply.burn.0.bytes().len(),
+            Op::Create(new) => {
+                new.state.bytes().len() + new.items.0.bytes().len() + of_name(&new.script) + of_name(&new.creator)
+            }
+            Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
+            Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
+            Op::List { after, .. } => after.len(),
+            Op::Admin(_) | Op::Backup(_) => crate::wire::encode(self).len(),
+            _ => 0,
+        }
+    }
+
+    /// How many small requests it counts as towards a busy shard's rate. An operator's is free, as it may be the cure.
+    #[inline]
+    pub fn load(&self) -> u32 {
+        const BYTES_PER_REQUEST: usize = 1 << 10;
+        if matches!(self, Op::Admin(_) | Op::Backup(_)) {
+            0
+        } else {
+            1 + (self.payload_bytes() / BYTES_PER_REQUEST) as u32
+        }
+    }
+
     /// Whether it can never change anything.
     pub fn is_read(&self) -> bool {
         matches!(

@@ -1,49 +1,41 @@
-//! How many clients' requests a node takes while the cluster is congested.
+//! Whether this node is behind with its input.
 //!
-//! An owner's queues refuse what its own core cannot run. But what runs out first may be shared: a machine's cores, its
+//! An owner's queues show what its own core cannot run. But what runs out first may be shared: a machine's cores, its
 //! switch or its links. Then every queue stays short while every message is late. Watermarks and leases miss their
 //! bounds, reads turn into fetches and owners into elections, and that makes more messages.
 //!
 //! So a node watches how late its peers' frames are, each against the quickest that it has lately had from that peer.
-//! While most peers' are late, it limits the rate at which it takes new requests, and refuses the rest at once. Distance,
-//! a few slow peers and one stall make no difference. Lateness that outlasts taking almost nothing is the network's own,
-//! and is put up with.
+//! The median is its *lateness*, by which its shards `throttle` their clients and its log tells load from failure.
+//! Distance, a few slow peers and the backlog of an outage do not count. Lateness that no shard can blame on its load is
+//! the network's own, and is put up with.
 
-use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, SECOND};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
 
-/// Each peer has one vote in a window, which stays open until most peers have voted, or this many. A starved switch
+/// Each peer's last frame is its vote in a window, which stays open until most peers have voted, or this many. A starved switch
 /// brings frames in bursts, and the lulls between them must not pass for calm.
-const WINDOW: Micros = 50 * MS;
+pub const WINDOW: Micros = 50 * MS;
 const QUORUM: usize = 8;
 /// A window that is this long is over all the same, and counts as on time.
 const WINDOW_MAX: Micros = 500 * MS;
 /// Two windows whose median is later than this mean congestion.
-const LATE: Micros = 45 * MS;
-/// What a node takes as congestion begins also fills every queue, so it can keep up only part of that.
-const FIRST_SHARE: f64 = 0.6;
-/// A cut shows in the delays only after this long.
-const CUT_INTERVAL: Micros = 150 * MS;
+pub const LATE: Micros = 45 * MS;
 /// A peer's quickest frame is remembered for one or two of these.
 const MEMORY: Micros = 15 * SECOND;
-/// Requests a second. If so few leave frames late for this long, they are not the cause.
-const RATE_MIN: f64 = 300.0;
-const TRIAL: Micros = 3 * SECOND;
-/// How much the limit grows in a window whose frames are not late at all.
-const GROWTH: f64 = 0.12;
-/// How much of an unused rate is saved up.
-const BURST: Micros = 100 * MS;
+/// Frames that stop for this long and then come late were held up by an outage at one end. If that happens again within
+/// `OUTAGE_INTERVAL`, it is congestion after all.
+const OUTAGE: Micros = 300 * MS;
+const OUTAGE_INTERVAL: Micros = 2 * SECOND;
+/// How long lateness must go unblamed to be put up with.
+const TRIAL: Micros = 2 * SECOND;
 
 struct Peer {
     /// The least delay in the present spell of `MEMORY`, and in the last.
     quickest: [Micros; 2],
-    voted_at: Micros,
-}
-
-struct Limit {
-    per_second: f64,
-    allowance: f64,
-    cut_at: Micros,
-    refused_at: Micros,
+    heard_at: Micros,
+    /// When its last outage ended. What it sent before then has no vote.
+    returned_at: Micros,
+    /// When it last voted, and where that is in `votes`.
+    voted: (Micros, usize),
 }
 
 #[derive(Default)]
@@ -53,13 +45,12 @@ pub struct Intake {
     now: Micros,
     window_began: Micros,
     spell_began: Micros,
-    /// The last window's median, and how much of a median is the network's own.
-    last_median: Micros,
+    /// The medians of the last two windows, the latest first, and how much of a median is the network's own.
+    medians: [Micros; 2],
     tolerated: Micros,
-    taken: u64,
-    /// Requests taken in a second, smoothed.
-    rate: f64,
-    limit: Option<Limit>,
+    /// When frames were last on time, and when a shard last blamed its load.
+    punctual_at: Micros,
+    blamed_at: Micros,
 }
 
 impl Intake {
@@ -69,148 +60,126 @@ impl Intake {
         if sent_after == 0 {
             return;
         }
-        let delay = self.now.saturating_sub(sent_after);
-        let Some(peer) = self.peers.get_mut(&from) else {
-            self.peers.insert(from, Peer { quickest: [delay; 2], voted_at: self.now });
-            return;
-        };
+        let (now, delay) = (self.now, self.now.saturating_sub(sent_after));
+        let newcomer = Peer { quickest: [delay; 2], heard_at: now, returned_at: 0, voted: (0, 0) };
+        let peer = self.peers.entry(from).or_insert(newcomer);
         peer.quickest[0] = peer.quickest[0].min(delay);
-        if std::mem::replace(&mut peer.voted_at, self.now) < self.window_began {
-            self.votes.push(delay.saturating_sub(peer.quickest[0].min(peer.quickest[1])));
+        let lateness = delay.saturating_sub(peer.quickest[0].min(peer.quickest[1]));
+        let silence = now - std::mem::replace(&mut peer.heard_at, now);
+        if silence >= OUTAGE && lateness > LATE && now >= peer.returned_at + OUTAGE_INTERVAL {
+            peer.returned_at = now;
         }
-    }
-
-    /// Whether a new request would be refused.
-    #[inline]
-    pub fn is_full(&self) -> bool {
-        self.limit.as_ref().is_some_and(|limit| limit.allowance < 1.0)
-    }
-
-    #[inline]
-    pub fn check_room(&mut self) -> Result<(), Error> {
-        match &mut self.limit {
-            Some(limit) if limit.allowance < 1.0 => {
-                limit.refused_at = self.now;
-                Err(Code::Overloaded.because(const { Name::new_static("the cluster is busy") }))
-            }
-            _ => Ok(()),
+        if sent_after < peer.returned_at {
+            return;
         }
+        if peer.voted.0 < self.window_began || self.votes.is_empty() {
+            peer.voted = (now, self.votes.len());
+            self.votes.push(lateness);
+        }
+        self.votes[peer.voted.1] = lateness;
     }
 
     #[inline]
-    pub fn count_taken(&mut self) {
-        self.taken += 1;
-        self.limit.iter_mut().for_each(|limit| limit.allowance -= 1.0);
+    pub fn lateness(&self) -> Micros {
+        self.medians[0].saturating_sub(self.tolerated)
+    }
+
+    #[inline]
+    pub fn judged_at(&self) -> Micros {
+        self.window_began
+    }
+
+    /// One late window may be a stall, and a backlog that is draining needs no help.
+    pub fn is_congested(&self) -> bool {
+        let [latest, earlier] = self.medians.map(|median| median.saturating_sub(self.tolerated));
+        latest.min(earlier) > LATE && latest >= earlier - earlier / 10
+    }
+
+    /// A shard still has load that it can cut.
+    pub fn blame_load(&mut self) {
+        self.blamed_at = self.now;
     }
 
     pub fn set_time(&mut self, now: Micros) {
-        let elapsed = now - std::mem::replace(&mut self.now, now);
-        if let Some(limit) = &mut self.limit {
-            let most = limit.per_second * seconds(BURST.max(elapsed));
-            limit.allowance = (limit.allowance + limit.per_second * seconds(elapsed)).min(most);
-        }
+        self.now = now;
         let has_quorum = self.votes.len() >= QUORUM.min(self.peers.len() / 2 + 1);
         if now >= self.window_began + if has_quorum { WINDOW } else { WINDOW_MAX } {
             self.end_window(has_quorum);
         }
-        if now >= self.spell_began + MEMORY {
+        // Under a throttle no frame is quick, and the queue would come to pass for distance.
+        if now >= (self.spell_began + MEMORY).max(self.blamed_at + TRIAL) {
             self.spell_began = now;
-            self.peers.retain(|_, peer| now < peer.voted_at + MEMORY);
+            self.peers.retain(|_, peer| now < peer.heard_at + MEMORY);
             self.peers.values_mut().for_each(|peer| peer.quickest = [Micros::MAX, peer.quickest[0]]);
         }
     }
 
     fn end_window(&mut self, has_quorum: bool) {
-        let now = self.now;
-        let span = now - std::mem::replace(&mut self.window_began, now);
-        self.rate = (self.rate + std::mem::take(&mut self.taken) as f64 / seconds(span)) / 2.0;
         let middle = self.votes.len().saturating_sub(1) / 2;
         let median = if has_quorum { *self.votes.select_nth_unstable(middle).1 } else { 0 };
         self.votes.clear();
-        let last_median = std::mem::replace(&mut self.last_median, median);
+        (self.window_began, self.medians) = (self.now, [median, self.medians[0]]);
         if median < self.tolerated {
             self.tolerated -= self.tolerated.div_ceil(64);
         }
-        let lateness = |median: Micros| median.saturating_sub(self.tolerated) as f64 / LATE as f64;
-        let (lateness, last_lateness) = (lateness(median), lateness(last_median));
-        match &mut self.limit {
-            Some(limit) if lateness <= 1.0 && now >= limit.refused_at + SECOND => self.limit = None,
-            Some(limit) if lateness <= 1.0 => limit.per_second *= 1.0 + GROWTH * (1.0 - lateness),
-            Some(limit) if limit.per_second <= RATE_MIN && now < limit.cut_at + TRIAL => {}
-            Some(limit) if limit.per_second <= RATE_MIN => (self.limit, self.tolerated) = (None, median),
-            // A backlog that is already draining needs no more help.
-            Some(limit) if now < limit.cut_at + CUT_INTERVAL || lateness < 0.9 * last_lateness => {}
-            Some(limit) => (limit.per_second, limit.cut_at) = (cut(limit.per_second, lateness), now),
-            None if lateness.min(last_lateness) > 1.0 && self.rate > RATE_MIN => {
-                let per_second = cut(self.rate * FIRST_SHARE, lateness);
-                let allowance = per_second * seconds(BURST);
-                self.limit = Some(Limit { per_second, allowance, cut_at: now, refused_at: now });
-            }
-            None => {}
+        if self.lateness() <= LATE {
+            self.punctual_at = self.now;
+        } else if self.now >= self.punctual_at.max(self.blamed_at) + TRIAL {
+            self.tolerated = median;
         }
     }
-}
-
-fn cut(per_second: f64, lateness: f64) -> f64 {
-    (per_second * lateness.sqrt().recip().clamp(0.5, 0.9)).max(RATE_MIN)
-}
-
-fn seconds(span: Micros) -> f64 {
-    span as f64 / SECOND as f64
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
-    const STEP: Micros = 5 * MS;
+    pub const STEP: Micros = 5 * MS;
 
-    /// Offers 20,000 requests a second, while nine peers' frames take `delay(peer, taken in the last step)`. Returns
-    /// the share that is taken.
-    fn offer(intake: &mut Intake, span: Micros, mut delay: impl FnMut(NodeId, u64) -> Micros) -> f64 {
-        let (mut taken, mut last) = (0, 0);
-        for _ in 0..span / STEP {
-            intake.set_time(intake.now.max(10 * SECOND) + STEP);
-            (1..=9).for_each(|peer| intake.note_frame(peer, intake.now - delay(peer, last)));
-            last = (0..100).filter(|_| intake.check_room().map(|()| intake.count_taken()).is_ok()).count() as u64;
-            taken += last;
+    /// One step, in which nine peers' frames take `delay(peer)` or do not come. Returns the time.
+    pub fn step(intake: &mut Intake, delay: impl Fn(NodeId) -> Option<Micros>) -> Micros {
+        let now = intake.now.max(10 * SECOND) + STEP;
+        intake.set_time(now);
+        (1..=9).for_each(|peer| delay(peer).into_iter().for_each(|delay| intake.note_frame(peer, now - delay)));
+        now
+    }
+
+    /// The worst lateness in the span, and whether it was ever congestion.
+    fn run(intake: &mut Intake, span: Micros, delay: impl Fn(NodeId) -> Option<Micros>) -> (Micros, bool) {
+        (0..span / STEP).fold((0, false), |(worst, was_congested), _| {
+            step(intake, &delay);
+            (worst.max(intake.lateness()), was_congested || intake.is_congested())
+        })
+    }
+
+    #[test]
+    fn distance_a_slow_minority_and_one_stall_are_no_congestion() {
+        let intake = &mut Intake::default();
+        assert_eq!(run(intake, 40 * SECOND, |_| Some(150 * MS)), (0, false));
+        assert_eq!(run(intake, SECOND, |peer| Some(if peer <= 4 { SECOND } else { 150 * MS })), (0, false));
+        assert!(!run(intake, WINDOW, |_| Some(2 * SECOND)).1);
+        assert!(!run(intake, SECOND, |_| Some(150 * MS)).1);
+    }
+
+    #[test]
+    fn the_backlog_of_an_outage_is_not_late_even_if_most_peers_have_one() {
+        let intake = &mut Intake::default();
+        run(intake, SECOND, |_| Some(MS));
+        run(intake, 4 * SECOND, |peer| (peer > 7).then_some(MS));
+        for backlog in (1..=4).rev() {
+            assert_eq!(run(intake, 200 * MS, |peer| Some(if peer > 7 { MS } else { backlog * SECOND })), (0, false));
         }
-        taken as f64 / (100 * span / STEP) as f64
+        assert_eq!(run(intake, SECOND, |_| Some(MS)), (0, false));
     }
 
     #[test]
-    fn distance_a_slow_minority_and_one_stall_refuse_nothing() {
+    fn late_bursts_that_keep_coming_are_congestion() {
         let intake = &mut Intake::default();
-        assert_eq!(offer(intake, 40 * SECOND, |_, _| 150 * MS), 1.0);
-        assert_eq!(offer(intake, SECOND, |peer, _| if peer <= 4 { SECOND } else { 150 * MS }), 1.0);
-        assert_eq!(offer(intake, WINDOW, |_, _| 2 * SECOND), 1.0);
-        assert_eq!(offer(intake, SECOND, |_, _| 150 * MS), 1.0);
-    }
-
-    #[test]
-    fn a_shared_bottleneck_stays_busy_and_its_queue_short() {
-        let (intake, mut queued, mut longest) = (&mut Intake::default(), 0_u64, 0);
-        // It serves a third of what is offered.
-        let mut bottleneck = |peer: NodeId, taken: u64| {
-            queued = if peer == 1 { (queued + taken).saturating_sub(33) } else { queued };
-            MS + queued * STEP / 33
-        };
-        offer(intake, 3 * SECOND, &mut bottleneck);
-        let share = offer(intake, 60 * SECOND, |peer, taken| {
-            let delay = bottleneck(peer, taken);
-            longest = longest.max(delay);
-            delay
+        run(intake, SECOND, |_| Some(MS));
+        let bursts = [(); 4].map(|()| {
+            run(intake, 350 * MS, |_| None);
+            run(intake, 2 * STEP, |_| Some(350 * MS)).1
         });
-        assert!(share > 0.3 && longest < 150 * MS, "{share} were taken, and waited up to {longest}");
-        offer(intake, 2 * SECOND, |_, _| MS);
-        assert_eq!(offer(intake, SECOND, |_, _| MS), 1.0);
-    }
-
-    #[test]
-    fn a_network_that_has_become_slow_is_soon_put_up_with() {
-        let intake = &mut Intake::default();
-        offer(intake, SECOND, |_, _| MS);
-        assert!(offer(intake, 5 * SECOND, |_, _| 200 * MS) < 0.5);
-        assert_eq!(offer(intake, 40 * SECOND, |_, _| 200 * MS), 1.0);
+        assert_eq!(bursts, [false, false, true, true]);
     }
 }

@@ -8,6 +8,7 @@ use super::follows::Follows;
 use super::outbox::Outbox;
 use super::queue::{Pending, Queue};
 use super::reports::Report;
+use super::restraint::Restraint;
 use super::{Event, UNSTAMPED};
 use lanternfall_model::protocol::{Batch, Key, ToNode};
 use lanternfall_model::{MS, Micros, Reign, Route, Routes, SECOND, ShardId};
@@ -50,6 +51,7 @@ pub struct Lane {
     pub is_dirty: bool,
     pub timer: Option<Micros>,
     pub report: Report,
+    pub restraint: Restraint,
     /// The reign that last confirmed itself, and whether that still stands.
     reign: Reign,
     confirmed: bool,

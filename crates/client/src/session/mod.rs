@@ -12,6 +12,7 @@ mod queue;
 mod reads;
 mod receive;
 mod reports;
+mod restraint;
 
 use crate::{Call, Peek};
 use follows::Followed;
@@ -90,6 +91,8 @@ pub struct Session {
     inquiries: inquiries::Inquiries,
     marks: Marks,
     overlaps: Overlaps,
+    /// What may pass the rates of busy shards.
+    reserve: Allowance,
     outbox: Outbox,
     events: VecDeque<Event>,
 }
@@ -114,6 +117,7 @@ impl Session {
             inquiries: Default::default(),
             marks: Marks::default(),
             overlaps: Overlaps::default(),
+            reserve: Allowance::RESERVE,
             outbox: Outbox::default(),
             events: VecDeque::new(),
         };
@@ -152,6 +156,13 @@ impl Session {
         if queue.len() >= self.options.in_flight_per_shard || queue.weight() >= IN_FLIGHT_BYTES_PER_SHARD {
             return self
                 .refuse(tag, Code::Overloaded.because("this client has too many requests waiting for one shard"));
+        }
+        // Only the owner knows whether an earlier try under the same key has had an effect.
+        let is_new = call.extra.as_ref().is_none_or(|extra| extra.key.is_none() || extra.is_first_try);
+        let load = call.op.load();
+        let is_spared = !is_new || load == 0 || self.reserve.take(load, now);
+        if !self.lanes[shard as usize].restraint.admits(load, now) && !is_spared {
+            return self.refuse(tag, Code::Overloaded.because(const { Name::new_static("the shard is busy") }));
         }
         if wanted.is_some() {
             self.overlaps.begin(&call.object);

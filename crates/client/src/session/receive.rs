@@ -61,8 +61,11 @@ impl Session {
                 self.handle_not_owner(now, from, shard, hint)
             }
             ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
-            ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } => {}
             ToClient::Map(news) => self.handle_map(now, news),
+            ToClient::Busy { shard, reign, per_second } if self.is_current(shard, reign) => {
+                self.lanes[shard as usize].restraint.set_rate(per_second.into(), now);
+            }
+            ToClient::Answers { .. } | ToClient::NotOwner { .. } | ToClient::Gap { .. } | ToClient::Busy { .. } => {}
             ToClient::View { id, version, object } => self.handle_view(now, from, id, version, object),
             ToClient::Emit { id, name, data } => {
                 // Emits from a deposed owner, or from before a reset, have been reported as missed.

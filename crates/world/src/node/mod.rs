@@ -91,6 +91,7 @@ impl Node {
         self.cx.link.now = now.max(self.cx.link.now + 1);
         self.cx.link.unix_ms = unix_ms;
         self.cx.intake.set_time(self.cx.link.now);
+        self.log.note_lateness(self.cx.intake.lateness());
         self.time_shares.begin_step(self.cx.link.now, self.cx.real_time());
         self.shards.owners.iter_mut().for_each(|owner| owner.set_time(self.cx.link.now));
     }

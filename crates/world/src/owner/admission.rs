@@ -52,10 +52,11 @@ impl Owner {
         if batch.requests.is_empty() {
             self.free_heard(id, cx);
         }
+        self.throttle.note_batch(client, || batch.requests.iter().map(|request| u64::from(request.op.load())).sum());
         if self.queues.is_refusing() {
             // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
             self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
-        } else if !cx.intake.is_full() {
+        } else if !self.throttle.is_full(cx.link.now) {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
         for Request { seq, born_ms, left_ms, object, op, extra } in batch.requests {
@@ -67,12 +68,13 @@ impl Owner {
             }
             if born_ms.abs_diff(self.clock_ms) > limits::RESEND_WINDOW_MS {
                 self.skip(id, seq, too_old());
-            } else if extra.is_none()
-                && matches!(op, Op::Event { .. } | Op::Write(_))
-                && self.shed(id, seq, &object, holder, cx)
-            {
-                cx.link.counters.overloaded += 1;
-            } else if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
+                continue;
+            }
+            let is_plain = extra.is_none() && matches!(op, Op::Event { .. } | Op::Write(_));
+            if is_plain && self.shed(id, seq, &object, holder, cx) {
+                continue;
+            }
+            if let Some(origin) = self.admit(id, seq, (!op.is_read()).then_some(&object)) {
                 let extra = extra.map(|extra| *extra).unwrap_or_default();
                 let is_ordered = extra.acting_for.is_none();
                 if is_ordered && matches!(op, Op::Get { .. }) {
@@ -139,17 +141,20 @@ impl Owner {
     fn shed(&mut self, id: u64, seq: u64, object: &Name, holder: &Principal, cx: &mut Context) -> bool {
         let session = &self.sessions.by_id[&id];
         let is_new = seq > session.shed_up_to;
-        let is_refusing = self.queues.is_refusing() || cx.intake.is_full();
+        let is_refusing = self.queues.is_refusing() || self.throttle.is_full(cx.link.now);
         if (is_new && (!is_refusing || seq <= session.admitted)) || seq < session.heard || session.position(seq).is_ok()
         {
             return false;
         }
         let room = if is_new {
-            cx.intake.check_room().and_then(|()| self.check_room_for(object, holder.as_creator(), cx.link.now))
+            self.throttle
+                .check_room(cx.link.now)
+                .and_then(|()| self.check_room_for(object, holder.as_creator(), cx.link.now))
         } else {
             Err(was_shed())
         };
         let Err(error) = room else { return false };
+        self.count_refusal(&error, cx);
         (self.requests, cx.link.counters.requests) = (self.requests + 1, cx.link.counters.requests + 1);
         let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
         (session.admitted, session.shed_up_to) = (session.admitted.max(seq), session.shed_up_to.max(seq));

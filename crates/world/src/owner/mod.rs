@@ -53,6 +53,7 @@ mod scripts;
 mod sessions;
 mod stalls;
 mod store;
+mod throttle;
 mod timers;
 mod trades;
 mod turn;
@@ -104,6 +105,7 @@ pub struct Owner {
     keys: keys::Keys,
     listing: listing::Listing,
     queues: queue::Queues,
+    throttle: throttle::Throttle,
     order: order::Order,
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
@@ -141,6 +143,7 @@ impl Owner {
             keys: Default::default(),
             listing: Default::default(),
             queues: Default::default(),
+            throttle: Default::default(),
             order: Default::default(),
             scripts: Default::default(),
             handlers: Default::default(),
@@ -246,6 +249,7 @@ impl Owner {
 
     /// Queues or does whatever has come due.
     pub fn tick(&mut self, cx: &mut Context) {
+        self.adjust_throttle(cx);
         self.fire_timers(cx);
         self.fire_retries(cx);
         self.expire_waits(cx);

@@ -9,6 +9,7 @@ use super::guests::{Guests, Visits};
 use super::handlers::Preempted;
 use super::pressure::Pressure;
 use super::rounds::Rounds;
+use super::throttle::Backlog;
 use crate::Sender;
 use crate::context::Context;
 use crate::ledger::{Lane, Object, Origin, Plans};
@@ -253,6 +254,12 @@ impl Queues {
     #[inline]
     pub fn is_refusing(&self) -> bool {
         self.rounds.now < self.refusing_until
+    }
+
+    /// One creator's long queue counts only if there is no other creator whom it could wrong.
+    pub fn backlog(&self) -> Backlog {
+        let oldest = if let [only] = &self.all[..] { only.oldest() } else { self.rounds.oldest_of_all() };
+        Backlog { wait: oldest.map_or(0, |oldest| self.rounds.now - oldest), is_refusing: self.is_refusing() }
     }
 
     #[inline]

@@ -67,16 +67,14 @@ impl Owner {
             Some(Err(error)) => return self.refuse(job, error, self.store.revision, cx),
         };
         let queue = self.queue_for(&job, cx.link.now);
-        // A script's request is work already taken, and an operator's may be the cure.
-        let is_new_work = matches!(job.caller, Caller::Client(..)) && !matches!(job.op, Op::Admin(_) | Op::Backup(_));
-        let room = if is_new_work { cx.intake.check_room() } else { Ok(()) };
+        // A script's request is work already taken.
+        let load = if matches!(job.caller, Caller::Client(..)) { job.op.load() } else { 0 };
+        let room = if load > 0 { self.throttle.check_room(cx.link.now) } else { Ok(()) };
         if let Err(error) = room.and_then(|()| self.check_room(&job.object, queue, job.caller.creator(), cx.link.now)) {
-            cx.link.counters.overloaded += 1;
+            self.count_refusal(&error, cx);
             return self.refuse(job, error, 0, cx);
         }
-        if is_new_work {
-            cx.intake.count_taken();
-        }
+        self.throttle.count_taken(load, cx.link.now);
         job.origin.key = claim;
         self.keys.mark_running(&job.origin, is_first_try);
         match queue {
@@ -101,7 +99,9 @@ impl Owner {
 
     /// A request is about to be turned away. Its key stays free, so that it can be sent again.
     pub(super) fn free_key(&mut self, origin: &mut Origin, error: &Error, cx: &mut Context) {
-        cx.link.counters.overloaded += u64::from(error.code == Code::Overloaded);
+        if error.code == Code::Overloaded {
+            self.count_refusal(error, cx);
+        }
         for repeat in origin.key.take().map(|claim| self.keys.abandon(&claim)).unwrap_or_default() {
             self.answer(repeat, Err(error.clone()), Some(0), cx);
         }

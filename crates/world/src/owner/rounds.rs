@@ -66,6 +66,12 @@ impl Rounds {
         self.allowance += if self.is_light_now { spent as i64 } else { -(spent as i64) };
     }
 
+    /// Since when the first queue of the light round has waited, if that is long enough to refuse everyone.
+    pub fn oldest_of_all(&self) -> Option<Micros> {
+        let [_, Round { listed, .. }] = &self.rounds;
+        (listed.len() >= LONG_ROUND).then(|| listed[0].0)
+    }
+
     #[inline]
     pub fn has_room(&mut self, is_light: bool) -> bool {
         self.rounds[usize::from(is_light)..].iter_mut().all(|Round { listed, pressure }| {

@@ -1,0 +1,327 @@
+//! How many new requests a shard takes from clients while everyone's work is held up.
+//!
+//! That is so while the node's `intake` is congested, or while the shard's queues refuse whoever asks. Refusing a request
+//! after it has crossed the grid costs much of what is short, and the refusal is as late as everything else. So the
+//! throttle tells each client a rate, and the client refuses the rest itself. All are told the same, so a light client
+//! loses nothing. What comes beyond the limit all the same, from clients that have not heard, is refused here.
+//!
+//! The limit follows the *delay*, which it keeps near `LATE`: it falls at once as the delay rises, and its level drifts
+//! for as long as the delay is too high or too low.
+
+use super::Owner;
+use crate::ClientId;
+use crate::context::Context;
+use crate::intake::{Intake, LATE, WINDOW};
+use lanternfall_model::protocol::ToClient;
+use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, SECOND};
+
+/// This much more delay cuts the limit by a factor of e.
+const SOFTNESS: Micros = 220 * MS;
+/// How fast the level drifts, as a share in a second, at first and with a delay of 0 or of twice `LATE`.
+const DRIFT: f64 = 0.25;
+/// Requests a second. So few cannot be the cause.
+const RATE_MIN: f64 = 100.0;
+/// Clients hear of a cut late, so the shard itself takes this much more.
+const LEEWAY: f64 = 1.5;
+const BURST: Micros = 200 * MS;
+/// The limit ends once no client has come near its rate for this long.
+const CALM: Micros = 500 * MS;
+
+/// What holds the shard's work up.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// How long the work waits that any request would join, whoever's it is.
+    pub wait: Micros,
+    pub is_refusing: bool,
+}
+
+impl Backlog {
+    /// It is kept short enough that the queues stop refusing.
+    fn as_delay(self) -> Micros {
+        2 * self.wait
+    }
+}
+
+#[derive(Default)]
+struct Flow {
+    sent: u64,
+    per_second: f64,
+}
+
+struct Limit {
+    /// The limit at a delay of `LATE`.
+    level: f64,
+    per_client: f64,
+    allowance: Allowance,
+    /// When the delay last crossed `LATE`, and when a client was last held back.
+    crossed_at: Micros,
+    needed_at: Micros,
+}
+
+pub struct Throttle {
+    window_began: Micros,
+    last_delay: Micros,
+    was_refusing: bool,
+    /// Kept only while there is a limit, or soon may be.
+    flows: Map<ClientId, Flow>,
+    limit: Option<Limit>,
+    reserve: Allowance,
+}
+
+impl Default for Throttle {
+    fn default() -> Throttle {
+        let (flows, reserve) = (Map::default(), Allowance::RESERVE);
+        Throttle { window_began: 0, last_delay: 0, was_refusing: false, flows, limit: None, reserve }
+    }
+}
+
+impl Throttle {
+    fn is_limiting(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    #[inline]
+    pub fn note_batch(&mut self, client: ClientId, load: impl FnOnce() -> u64) {
+        if self.limit.is_some() || self.last_delay > LATE {
+            self.flows.entry(client).or_default().sent += load();
+        }
+    }
+
+    /// Whether a new request would be refused.
+    #[inline]
+    pub fn is_full(&mut self, now: Micros) -> bool {
+        self.limit.as_mut().is_some_and(|limit| !limit.allowance.has_room(now) && !self.reserve.has_room(now))
+    }
+
+    #[inline]
+    pub fn check_room(&mut self, now: Micros) -> Result<(), Error> {
+        match self.is_full(now) {
+            true => Err(Code::Overloaded.because(const { Name::new_static("the cluster is busy") })),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn count_taken(&mut self, load: u32, now: Micros) {
+        self.reserve.take(load, now);
+        self.limit.iter_mut().for_each(|limit| _ = limit.allowance.take(load, now));
+    }
+
+    #[inline]
+    fn is_due(&self, now: Micros, intake: &Intake) -> bool {
+        now >= self.window_began + if intake.judged_at() > self.window_began { WINDOW / 2 } else { 2 * WINDOW }
+    }
+
+    /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
+    fn adjust(&mut self, now: Micros, backlog: Backlog, intake: &mut Intake, mut tell: impl FnMut(ClientId, f64)) {
+        let span = now - std::mem::replace(&mut self.window_began, now);
+        let delay = intake.lateness().max(backlog.as_delay());
+        let last_delay = std::mem::replace(&mut self.last_delay, delay);
+        let is_refusing = backlog.is_refusing && backlog.as_delay() > LATE;
+        let is_swamped = std::mem::replace(&mut self.was_refusing, is_refusing) && is_refusing;
+        for flow in self.flows.values_mut() {
+            let latest = flow.sent as f64 / seconds(span);
+            flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
+        }
+        let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
+        if self.limit.is_none() && offered > RATE_MIN && (is_swamped || intake.is_congested()) {
+            // A delay grows by the share of the load that is too much.
+            let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
+            let allowance = Allowance::new(level, BURST, now);
+            self.limit = Some(Limit { level, per_client: f64::INFINITY, allowance, crossed_at: now, needed_at: now });
+        }
+        self.limit.take_if(|limit| delay <= LATE && (now >= limit.needed_at + CALM || limit.level <= RATE_MIN));
+        let Some(limit) = &mut self.limit else { return self.flows.clear() };
+
+        if (delay > LATE) != (last_delay > LATE) {
+            limit.crossed_at = now;
+        }
+        let per_second = limit.follow(delay, offered, span, now);
+        if limit.level > RATE_MIN {
+            intake.blame_load();
+        }
+        limit.allowance.set_rate(LEEWAY * per_second, BURST, now);
+        limit.share_out(per_second, self.flows.values().map(|flow| flow.per_second), now);
+        self.flows.retain(|client, flow| {
+            if std::mem::take(&mut flow.sent) > 0 {
+                tell(*client, limit.per_client);
+            }
+            flow.per_second >= 1.0
+        });
+    }
+}
+
+impl Limit {
+    /// Gives the limit for this delay.
+    fn follow(&mut self, delay: Micros, offered: f64, span: Micros, now: Micros) -> f64 {
+        let excess = delay as f64 - LATE as f64;
+        let haste = 1.0 + seconds(now - self.crossed_at).powi(2);
+        let drift = -DRIFT * haste * (excess / LATE as f64).min(3.0) * seconds(span);
+        let cut = (-excess / SOFTNESS as f64).exp().max(0.1);
+        // A level far above the load would take long to bite.
+        let most = if drift > 0.0 { self.level.max(3.0 * offered) } else { 1.5 * offered / cut };
+        self.level = (self.level * drift.clamp(-0.5, 0.5).exp()).min(most).max(RATE_MIN);
+        (self.level * cut).max(RATE_MIN)
+    }
+
+    /// Light clients keep what they send, and the others share the rest. One that is near its rate may want any amount.
+    fn share_out(&mut self, per_second: f64, sent: impl Iterator<Item = f64>, now: Micros) {
+        let mut wants =
+            Vec::from_iter(sent.map(|sent| if sent > 0.6 * self.per_client { f64::INFINITY } else { sent }));
+        wants.sort_unstable_by(f64::total_cmp);
+        let mut left = per_second;
+        for (want, sharers) in wants.iter().zip((1..=wants.len()).rev()) {
+            self.per_client = left / sharers as f64;
+            if *want > self.per_client {
+                self.needed_at = now;
+                return;
+            }
+            left -= want;
+        }
+    }
+}
+
+impl Owner {
+    #[inline]
+    pub(super) fn adjust_throttle(&mut self, cx: &mut Context) {
+        let (shard, reign, now, was_limiting) = (self.shard, self.reign, cx.link.now, self.throttle.is_limiting());
+        if !self.throttle.is_due(now, &cx.intake) {
+            return;
+        }
+        let backlog = self.queues.backlog();
+        self.throttle.adjust(now, backlog, &mut cx.intake, |client, per_second| {
+            cx.link.send_to_client(client, &ToClient::Busy { shard, reign, per_second: per_second as f32 })
+        });
+        if self.throttle.is_limiting() != was_limiting {
+            let lateness = cx.intake.lateness();
+            cx.link.incidents.note(now, "throttle", || match was_limiting {
+                true => format!("shard {shard} no longer holds its clients back"),
+                false if lateness > backlog.as_delay() => {
+                    format!(
+                        "shard {shard} holds its clients back, because most nodes' frames come {} ms late",
+                        lateness / MS
+                    )
+                }
+                false => {
+                    format!("shard {shard} holds its clients back, because its work waits {} ms", backlog.wait / MS)
+                }
+            });
+        }
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.throttle.is_limiting()
+    }
+
+    /// Counts a refusal for load, and tells the operator of each spell of them.
+    #[inline]
+    pub(super) fn count_refusal(&self, error: &Error, cx: &mut Context) {
+        cx.link.counters.overloaded += 1;
+        cx.link
+            .incidents
+            .count(cx.link.now, "refusals", || format!("first in shard {}: {}", self.shard, error.message));
+    }
+}
+
+fn seconds(span: Micros) -> f64 {
+    span as f64 / SECOND as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::intake::tests::{STEP, step};
+    use std::collections::VecDeque;
+
+    const CAPACITY: f64 = 20_000.0;
+
+    /// Clients, a shard, and a bottleneck that delays all frames. A notice takes as long as they do.
+    #[derive(Default)]
+    struct Bench {
+        intake: Intake,
+        throttle: Throttle,
+        queued: f64,
+        network_delay: Micros,
+        notices: VecDeque<(Micros, ClientId, f64)>,
+        rates: Map<ClientId, (f64, Micros)>,
+        is_deaf: bool,
+    }
+
+    #[derive(Debug, Default)]
+    struct Seen {
+        /// For each client, in a second.
+        taken: Vec<f64>,
+        refused_here: u64,
+        longest_delay: Micros,
+    }
+
+    impl Bench {
+        fn offer(&mut self, span: Micros, demands: &[f64]) -> Seen {
+            let mut seen = Seen { taken: vec![0.0; demands.len()], ..Seen::default() };
+            for _ in 0..span / STEP {
+                self.queued = (self.queued - CAPACITY * seconds(STEP)).max(0.0);
+                let delay = MS + self.network_delay + (self.queued / CAPACITY * SECOND as f64) as Micros;
+                let now = step(&mut self.intake, |_| Some(delay));
+                seen.longest_delay = seen.longest_delay.max(delay);
+                while let Some((_, client, rate)) = self.notices.pop_front_if(|(due, ..)| now >= *due) {
+                    self.rates.insert(client, (rate, now + 500 * MS));
+                }
+                for (client, demand) in (0..).zip(demands) {
+                    let rate = self.rates.get(&client).filter(|(_, lapses_at)| now < *lapses_at && !self.is_deaf);
+                    let due = |at: Micros| (rate.map_or(*demand, |(rate, _)| rate.min(*demand)) * seconds(at)) as u64;
+                    self.throttle.note_batch(client, || due(now) - due(now - STEP));
+                    for _ in due(now - STEP)..due(now) {
+                        if self.throttle.is_full(now) {
+                            seen.refused_here += 1;
+                            continue;
+                        }
+                        self.throttle.count_taken(1, now);
+                        self.queued += 1.0;
+                        seen.taken[client as usize] += 1.0 / seconds(span);
+                    }
+                }
+                if self.throttle.is_due(now, &self.intake) {
+                    let tell = |client, rate| self.notices.push_back((now + delay, client, rate));
+                    self.throttle.adjust(now, Backlog::default(), &mut self.intake, tell);
+                }
+            }
+            seen
+        }
+    }
+
+    fn is_near(rate: f64, wanted: f64) -> bool {
+        (rate / wanted - 1.0).abs() < 0.03
+    }
+
+    #[test]
+    fn a_shared_bottleneck_stays_busy_and_its_queue_short() {
+        for is_deaf in [false, true] {
+            let bench = &mut Bench { is_deaf, ..Bench::default() };
+            bench.offer(SECOND, &[0.7 * CAPACITY]);
+            let onset = bench.offer(3 * SECOND, &[3.0 * CAPACITY]);
+            assert!(onset.taken[0] > 0.9 * CAPACITY && onset.longest_delay < 700 * MS, "{onset:?}");
+            let seen = bench.offer(60 * SECOND, &[3.0 * CAPACITY]);
+            assert!(is_near(seen.taken[0], CAPACITY) && seen.longest_delay < 150 * MS, "{seen:?}");
+            assert_eq!(seen.refused_here > 0, is_deaf);
+            assert!(is_near(bench.offer(2 * SECOND, &[0.7 * CAPACITY]).taken[0], 0.7 * CAPACITY));
+            assert!(!bench.throttle.is_limiting());
+        }
+    }
+
+    #[test]
+    fn a_light_client_loses_nothing_and_heavy_ones_share_the_rest() {
+        let (bench, demands) = (&mut Bench::default(), [2_000.0, 15_000.0, 50_000.0]);
+        bench.offer(3 * SECOND, &demands);
+        let seen = bench.offer(10 * SECOND, &demands);
+        assert!(seen.taken.iter().zip([2_000.0, 9_000.0, 9_000.0]).all(|(got, due)| is_near(*got, due)), "{seen:?}");
+    }
+
+    #[test]
+    fn a_network_that_has_become_slow_is_soon_put_up_with() {
+        let bench = &mut Bench::default();
+        bench.offer(SECOND, &[10_000.0]);
+        bench.network_delay = 200 * MS;
+        assert!(bench.offer(5 * SECOND, &[10_000.0]).taken[0] < 5_000.0);
+        assert!(is_near(bench.offer(40 * SECOND, &[10_000.0]).taken[0], 10_000.0));
+    }
+}
