@@ -275,7 +275,7 @@ impl Run<'_> {
         if self.cluster.map().version > 1 {
             by("progress", progress::await_preferred_owners(self.cluster))?;
         }
-        by("progress", progress::await_rest(self.cluster))?;
+        by("progress", progress::await_rest(self.cluster, self.plan))?;
         if self.rng.u8(..3) == 0 {
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.crash(node, Crash::PowerLoss));
             self.cluster.nodes().into_iter().for_each(|node| self.cluster.start(node));

@@ -4,8 +4,10 @@
 use super::Verdict;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
+use crate::workload::{Plan, market};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::Op;
+use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{MS, Micros, SECOND};
 use lanternfall_world::Gauges;
 
@@ -76,7 +78,7 @@ pub fn await_answers(cluster: &mut Cluster) -> Verdict {
     Ok(())
 }
 
-pub fn await_rest(cluster: &mut Cluster) -> Verdict {
+pub fn await_rest(cluster: &mut Cluster, plan: &Plan) -> Verdict {
     let end = cluster.now() + DRAINING;
     // A client puts off its last report for 10 ms for each shard, and a nudge would put it off again.
     let patience = SECOND.max(cluster.map().shards.len() as u64 * 13 * MS);
@@ -87,9 +89,19 @@ pub fn await_rest(cluster: &mut Cluster) -> Verdict {
             busy(cluster, is_working),
             groups(cluster)
         );
+        plan.market.shops.iter().for_each(|shop| clear_hopeless(cluster, &shop.id));
         nudge_sessions(cluster);
     }
     Ok(())
+}
+
+/// Some shops' handlers always raise a code that is tried again for a day. Their creator gives up on those.
+fn clear_hopeless(cluster: &mut Cluster, shop: &str) {
+    let Ok(Reply::Failed(list)) = cluster.call(shop, Op::Failed(FailedOp::List)) else { return };
+    for delivery in list.retrying.iter().filter(|it| it.error.as_ref().is_some_and(market::is_raised_by_script)) {
+        // One that is being tried just now is cleared next time.
+        _ = cluster.call(shop, Op::Failed(FailedOp::Clear(Some(delivery.number))));
+    }
 }
 
 /// A client's last report of what it has heard can be lost. Its next request repeats that, or else its outcomes stay
@@ -125,6 +137,7 @@ fn is_working(gauges: &Gauges) -> bool {
         + locks
         + gauges.unheard_outcomes
         + gauges.timers
+        + gauges.waiting_deliveries
         + gauges.unsaved_bytes
         > 0
 }

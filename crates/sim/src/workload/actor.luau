@@ -59,6 +59,13 @@ local function run_steps(actions: any, run: Run, steps: { Step }?)
     end
 end
 
+-- A sent or timed handler may refuse to run for a while after this moment, and must then be tried again.
+local function stamped(handler: Step): Step
+    local copy = table.clone(handler)
+    copy.set_at = world.now()
+    return copy
+end
+
 -- A read notes the time before it does anything else, since a long turn may be preempted.
 local actions = {}
 
@@ -120,7 +127,7 @@ function actions.call(run: Run, step: Step, note: Note)
 end
 
 function actions.send(run: Run, step: Step)
-    world.send(step.id, "run", step.handler)
+    world.send(step.id, "run", stamped(step.handler))
     mark(run, step.tag)
 end
 
@@ -173,7 +180,7 @@ end
 
 function actions.after(run: Run, step: Step)
     local name, id = table.unpack(string.split(step.name, "/"))
-    world.after(step.ms, name, step.handler, { id = id })
+    world.after(step.ms, name, stamped(step.handler), { id = id })
     mark(run, step.tag)
 end
 
@@ -204,6 +211,9 @@ local function run_handler(self: Self, event: Event): { Note }
     assert(self.state.is_ready, "an event ran before _init had succeeded")
     assert(self.state._shape == SHAPE, "an event ran before _upgrade had succeeded")
     local handler, began = event.args, world.now()
+    if handler.balks_ms and (began - handler.set_at) % WALL_STEP_MS < handler.balks_ms then
+        error({ code = "refused", message = "not yet" })
+    end
     -- A handler that is rebuilt on other code or with other dice signs its later marks differently.
     -- After a draw, an offer that wants anything would cover no trade. Such a handler signs with its start.
     local is_wanted = event.offer and event.offer.want and next(event.offer.want)

@@ -80,6 +80,16 @@ impl Plan {
         if step.keyed { call.key(Key::Caller(format!("key-{tag}"))) } else { call }
     }
 
+    /// One in four sent or timed handlers fails with no effect until this long after it was sent or set.
+    fn balks_ms(&self, handler: Tag) -> Option<u64> {
+        let due_ms = match self.action(self.steps[handler].parent?) {
+            Action::Send { .. } => 0,
+            Action::After { ms, .. } => *ms,
+            _ => return None,
+        };
+        handler.is_multiple_of(4).then_some(due_ms + handler as u64 * 37 % 900)
+    }
+
     fn tables(&self, tags: &[Tag]) -> Json {
         tags.iter().map(|tag| self.table(*tag)).collect()
     }
@@ -90,7 +100,8 @@ impl Plan {
         let host_of = |handler: &Tag| &self.steps[*handler].host;
         let mut table = match &step.action {
             Action::Handler(handler) => {
-                json!({ "steps": self.tables(&handler.steps), "closes": handler.closes, "doomed": self.tables(&handler.doomed) })
+                json!({ "steps": self.tables(&handler.steps), "closes": handler.closes, "doomed": self.tables(&handler.doomed),
+                    "balks_ms": self.balks_ms(tag) })
             }
             Action::Mark => json!({ "op": "mark" }),
             Action::Claim => json!({ "op": "claim" }),
