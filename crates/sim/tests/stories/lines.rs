@@ -4,8 +4,8 @@ use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Supply, Write};
-use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, SECOND};
-use lanternfall_sim::cluster::{Crash, Fate, RequestId, event_op};
+use lanternfall_model::{Code, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Crash, Fate, RequestId, create_op, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -238,4 +238,20 @@ fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
         hall.cluster.let_go();
         assert_eq!(hall.trail(), trail);
     }
+}
+
+#[test]
+fn a_create_that_is_given_up_while_its_script_is_fetched_leaves_its_id_free() {
+    let mut hall = Hall::new();
+    let home = hall.cluster.owner_of(&script_object_id(OPERATOR, "kit")).unwrap();
+    let id = hall.cluster.id_on(home % 9 + 1, "new");
+    hall.cluster.hold(|it| matches!(it, PeerMessage::Fetched { .. } | PeerMessage::Feed(_)));
+    let create = || create_op(Some("kit"), json!({}), &[]);
+    for _ in 0..25 {
+        hall.cluster.submit(0, Call::new(id.clone(), create()).timeout_ms(50));
+        hall.cluster.run_for(100 * MS);
+    }
+    hall.cluster.let_go();
+    assert_eq!(hall.cluster.get(&id).unwrap_err().code, Code::NotFound);
+    hall.cluster.call(&id, create()).unwrap();
 }

@@ -89,13 +89,14 @@ impl Owner {
         }
     }
 
+    /// The first under each name stays until it is let go, since it may be the one that a script is being fetched for.
     pub(super) fn drop_overdue_parked(&mut self, cx: &mut Context) {
         let clock_ms = self.clock_ms;
         let is_late =
             |work: &Work| matches!(work, Work::Request(Job { due_ms: Some(due_ms), .. }) if *due_ms <= clock_ms);
-        let stuck = self.queues.parked.iter().filter(|(_, works)| works.iter().any(is_late));
+        let stuck = self.queues.parked.iter().filter(|(_, works)| works.iter().skip(1).any(is_late));
         for name in stuck.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            for work in std::mem::take(self.queues.park(&name)) {
+            for work in self.queues.park(&name).split_off(1) {
                 match work {
                     Work::Request(job) if self.is_overdue(job.due_ms, &job.origin) => {
                         self.queues.uncount_parked(&name, &job);
