@@ -1,5 +1,6 @@
 //! This node's member of one shard's group: raft-rs, and what must reach the disk before what is said.
 
+mod catching_up;
 mod compaction;
 mod election;
 mod follower;
@@ -297,6 +298,7 @@ impl Group {
         }
         self.take_over_if_ready(cx);
         self.log_changes(cx);
+        self.send_rations(cx);
         let durable = cx.wal.durable();
         while let Some((_, end)) = self.unsynced.pop_front_if(|(frame, _)| *frame <= durable) {
             self.raft.on_persist_entries(end.index, end.term);

@@ -4,7 +4,7 @@
 //! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
 //! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
 
-use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, loading::Preparation, store};
+use super::{APPENDS_IN_FLIGHT_MAX, Group, catching_up::Ration, handover::Handover, loading::Preparation, store};
 use crate::{
     Vacancy,
     context::Context,
@@ -20,7 +20,6 @@ use raft::{
 };
 use std::collections::BTreeMap;
 
-const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 12;
 pub const DEPOSED: &str = "the other members stopped hearing this node, and held an election";
 
 pub struct Owner {
@@ -53,6 +52,8 @@ pub struct Peer {
     pub holds: u64,
     /// It is being sent a snapshot, or the entries that follow one.
     pub is_rebuilding: bool,
+    /// Present while its backlog is paced.
+    pub ration: Option<Ration>,
 }
 
 impl Peer {
@@ -111,6 +112,7 @@ impl Group {
                     answering_since: cx.now,
                     holds: self.raft.store().base_index(),
                     is_rebuilding: false,
+                    ration: None,
                 });
             }
         }
@@ -192,7 +194,7 @@ impl Group {
             // After a refusal raft-rs resends from its match index, even if the follower has more.
             peer.holds =
                 if refusal.is_some() { peer.holds.min(hint.index).max(matched) } else { peer.holds.max(index) };
-            self.fit_window(from);
+            self.fit_window(cx, from);
         }
         let message = eraftpb::Message {
             term,
@@ -203,16 +205,6 @@ impl Group {
             ..Default::default()
         };
         self.step_raft(cx, from, MessageType::MsgAppendResponse, message);
-    }
-
-    /// raft-rs counts its window in appends. Those of a backlog are all of full size, and would go out in one burst.
-    fn fit_window(&mut self, to: Replica) {
-        let (last_index, mean_bytes) = (self.last_index(), self.raft.store().mean_entry_bytes());
-        if let Some(progress) = self.raft.mut_prs().get_mut(to.raft_id()) {
-            let unsent_bytes = (last_index + 1).saturating_sub(progress.next_idx) * mean_bytes;
-            let is_backlog = progress.state == ProgressState::Probe || unsent_bytes > APPEND_BYTES_MAX;
-            progress.ins.set_cap(if is_backlog { BACKLOG_APPENDS_IN_FLIGHT_MAX } else { APPENDS_IN_FLIGHT_MAX });
-        }
     }
 
     /// Resends only when the follower has answered all that it got, so that a slow disk is not taken for a loss.

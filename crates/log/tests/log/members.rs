@@ -65,13 +65,27 @@ fn a_follower_that_was_away_briefly_gets_the_backlog_a_little_at_a_time() {
     sim.cut_both_ways(0, 3);
     sim.run_for(SECOND);
     sim.cuts.clear();
+    // A snapshot of this state would fit in one small burst.
+    sim.is_bulk_cut = true;
     let has_caught_up = |_| {
         sim.run_for(20 * MS);
         sim.stored_count(3, 0) + 60 > sim.process(0).chains[&0].count
     };
     assert!((0..50).any(has_caught_up));
-    // A snapshot of this state would fit in one small burst.
-    assert!((1 << 20..2 << 20).contains(&sim.largest_burst), "{} bytes at once", sim.largest_burst);
+    assert!(sim.largest_burst < 512 << 10, "{} bytes at once", sim.largest_burst);
+}
+
+#[test]
+fn a_follower_that_the_quorum_needs_gets_its_backlog_at_full_speed() {
+    let setup = Setup { proposal_gap: MS, entry_bytes: 6000, snapshot_after_bytes: 8 << 20, ..Setup::default() };
+    let mut sim = Sim::settled(1, setup);
+    sim.cut_both_ways(0, 3);
+    sim.run_for(SECOND);
+    sim.cuts.clear();
+    sim.kill(2);
+    let before = sim.process(0).chains[&0].count;
+    sim.run_for(240 * MS);
+    assert!(sim.stored_count(3, 0) > before + 100, "it has {} of {before}", sim.stored_count(3, 0));
 }
 
 #[test]
