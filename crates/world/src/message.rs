@@ -62,6 +62,9 @@ pub enum PeerMessage {
         view: View,
     },
     Subscribe(Subscribe),
+    Credit {
+        mark: u64,
+    },
 
     Letters(Letters),
     /// The outcomes of letters from `shard`.
@@ -126,7 +129,7 @@ impl PeerMessage {
             Bulletin(bulletin) if !bulletin.is_brief() => Class::Bulk,
             // The director must hear of a swamped machine, and that machine of the remedy.
             Bulletin(_) | Publish(_) | Report(_) | Reported => Class::Streams,
-            Locate { .. } | Owner { .. } | TookOver { .. } | Subscribe(_) | Feed(_) => Class::Streams,
+            Locate { .. } | Owner { .. } | TookOver { .. } | Subscribe(_) | Credit { .. } | Feed(_) => Class::Streams,
             NotOwner { .. } | WantBulletins { .. } | HasMap { .. } => Class::Requests,
             Fetch(_) | Fetched { .. } => Class::Requests,
             Letters(_) | Receipts { .. } | LetterGap { .. } | Remind { .. } | Retired { .. } => Class::Requests,
@@ -224,6 +227,8 @@ pub enum Feed {
         is_leased: bool,
         view: View,
     },
+    /// Asks for `Credit`, once the first views before it have been read.
+    Mark(u64),
     Ended(Name),
     /// All of the epoch's subscriptions have ended.
     Forgotten {

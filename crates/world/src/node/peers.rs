@@ -126,6 +126,7 @@ impl Node {
                     self.redirect(from, self.cx.link.routes.shard_of(&id));
                 }
             }
+            PeerMessage::Credit { mark } => self.feeds.first_views.handle_credit(from, mark),
             PeerMessage::Feed(feed) => {
                 if let Feed::First { shard, reign, .. } = feed {
                     self.learn_owner(shard, from, reign);

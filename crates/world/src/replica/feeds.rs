@@ -8,11 +8,11 @@
 //! goes, the stream says so before the next watermark, unless the reign that the watermark names has ended too.
 
 use super::PERIODS_MS;
+use super::first_views::FirstViews;
 use crate::context::Link;
 use crate::table::Table;
 use crate::{Feed, Leases, PeerMessage, Subscribe, Terms, View};
 use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, ShardId};
-use std::collections::VecDeque;
 
 /// After an eager update, a topic rests this long for each subscriber: 20 ms for 2,000.
 const REST_PER_SUBSCRIBER: Micros = 10;
@@ -60,8 +60,7 @@ pub struct Feeds {
     marked: Vec<Name>,
     /// Each with the end of its rest.
     marked_eager: Vec<(Micros, Name)>,
-    /// New subscriptions, which are owed a first view, each with the revision that its subscriber holds.
-    joined: VecDeque<(NodeId, Name, Option<u64>)>,
+    pub first_views: FirstViews,
 }
 
 impl Nodes {
@@ -124,7 +123,7 @@ impl Feeds {
         let new = || Subscriber { epoch, periods: Map::default(), wanting: Default::default() };
         self.subscribers.entry(node).or_insert_with(new);
         self.set_period(node, &id, Some(pace.position()), now);
-        self.joined.push_back((node, id, held));
+        self.first_views.owe(node, id, held);
     }
 
     fn remove(&mut self, node: NodeId, id: Name, link: &mut Link) {
@@ -173,6 +172,7 @@ impl Feeds {
 
     /// Ends all of a node's subscriptions. After a reset it asks again for those that it still wants, unless it is dead.
     pub fn forget(&mut self, node: NodeId, link: &mut Link) {
+        self.first_views.forget(node);
         let Some(subscriber) = self.subscribers.remove(&node) else { return };
         subscriber.audience().into_iter().for_each(|period| self.audiences[period].nodes.remove(node));
         subscriber.periods.keys().for_each(|id| self.leave_topic(node, id));
@@ -234,23 +234,23 @@ impl Feeds {
     }
 
     fn send_first_views(&mut self, sources: &impl Sources, link: &mut Link) {
-        let mut bytes = 0;
-        while let Some((node, id, held)) = self.joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
-            let Some(subscriber) = self.subscribers.get(&node).filter(|it| it.periods.contains_key(&id)) else {
-                continue;
+        self.first_views.flush(link, |node, id, held, link| {
+            let Some(subscriber) = self.subscribers.get(&node).filter(|it| it.periods.contains_key(id)) else {
+                return 0;
             };
-            let shard = self.topics.get(&id).expect("a subscription has a topic").shard;
+            let shard = self.topics.get(id).expect("a subscription has a topic").shard;
             let (reign, is_leased) = sources.reign(shard).expect("a shard's topics end with its reign");
-            let mut view = sources.saved_view(shard, &id);
+            let mut view = sources.saved_view(shard, id);
             let is_held = held.is_some_and(|held| held >= view.revision);
             view.object.take_if(|_| is_held);
-            bytes += view.bytes();
+            let bytes = view.bytes();
             link.counters.updates_sent += 1;
             link.send(
                 node,
                 PeerMessage::Feed(Feed::First { epoch: subscriber.epoch, shard, reign, is_leased, is_held, view }),
             );
-        }
+            bytes
+        });
     }
 
     fn publish(&mut self, id: &Name, sources: &impl Sources, link: &mut Link) {
@@ -279,6 +279,6 @@ impl Feeds {
 
     pub fn deadline(&self) -> Micros {
         let rests = self.marked_eager.iter().map(|(rests_until, _)| *rests_until);
-        if self.joined.is_empty() { rests.fold(self.next_watermark(), Micros::min) } else { 0 }
+        rests.fold(self.next_watermark().min(self.first_views.deadline()), Micros::min)
     }
 }

@@ -10,6 +10,7 @@
 
 mod feeds;
 mod fetch;
+mod first_views;
 mod raises;
 mod upstream;
 

@@ -168,6 +168,7 @@ impl Replicas {
                 let source = is_current.then(|| self.open_cover(from, shard, link.now));
                 self.take_streamed(from, view, vouched(is_leased), source);
             }
+            Feed::Mark(mark) => link.send(from, PeerMessage::Credit { mark }),
             Feed::Ended(id) => {
                 if let Some(replica) = self.table.get_mut(&id) {
                     replica.source = None;
