@@ -55,6 +55,8 @@ pub struct Channel {
     pub class: Class,
     /// If the peer is a client, its machine on each path.
     pub ways: [Option<StationId>; 2],
+    /// The machine that its detours begin at. It stays until an acknowledgement is late again.
+    pub detour: Option<(StationId, u8)>,
     pub heard_at: Micros,
     /// Whether it is on the station's lists of channels to send from, and to check on.
     pub is_dirty: bool,
@@ -112,6 +114,7 @@ impl Channel {
             peer,
             class,
             ways: [None; 2],
+            detour: None,
             heard_at: now,
             is_dirty: false,
             is_watched: false,
@@ -159,6 +162,13 @@ impl Channel {
         self.kept.is_empty() && self.open.is_empty()
     }
 
+    /// What is on its way may have had only the other way to take.
+    pub fn note_way(&mut self, now: Micros, path: usize, way: StationId) {
+        if self.ways[path].replace(way).is_none() && self.flying > 0 {
+            self.send_again(now);
+        }
+    }
+
     pub fn widen(&mut self, now: Micros) {
         self.wide_until = now + WIDE_TIME;
     }
@@ -169,6 +179,10 @@ impl Channel {
 
     pub fn is_stalled(&self) -> bool {
         self.timeouts > 0
+    }
+
+    pub fn has_just_stalled(&self) -> bool {
+        self.timeouts == 1 && self.kept_bytes > 0
     }
 
     #[inline]
@@ -349,7 +363,7 @@ impl Channel {
                 return Check::GiveUp;
             }
             if now >= self.waiting_since + self.patience() {
-                self.timeouts += 1;
+                (self.timeouts, self.detour) = (self.timeouts + 1, None);
                 self.send_again(now);
                 return Check::TimedOut;
             }

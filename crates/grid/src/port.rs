@@ -1,22 +1,30 @@
-//! What passes between a node and its switch: one batch each way for each turn.
+//! What passes between a node and its switch. A turn usually makes one batch each way.
 
+use crate::queue::Queue;
 use crate::{Class, StationId};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::{Error, Micros, NodeId, wire};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
+/// The lines are those of the classes, and then this one.
+const CLIENTS_LINE: usize = 4;
+/// The most of each line in one batch.
+const BATCH_BYTES: [usize; 5] = [256 << 10, 64 << 10, 64 << 10, 16 << 10, 64 << 10];
+/// What may wait in each line when a turn begins. Leases ride on the first.
+const CREDIT_BYTES: [usize; 5] = [0, 256 << 10, 256 << 10, 16 << 20, 1 << 20];
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command<'a> {
-    /// The time that later frames are stamped with.
-    Stamp(Micros),
     Send {
+        stamp: Micros,
         to: NodeId,
         class: Class,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
     },
     Multicast {
+        stamp: Micros,
         to: Cow<'a, [NodeId]>,
         class: Class,
         #[serde(with = "serde_bytes")]
@@ -37,32 +45,35 @@ pub(crate) enum Command<'a> {
     Revoke(Cow<'a, [u64]>),
 }
 
-/// One turn's output of a node. Its first batch after attaching must start with its whole directory.
+/// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
+/// The first batch after attaching must start with the node's whole directory.
 #[derive(Default)]
 pub struct Commands {
-    batch: Vec<u8>,
-    stamp: Option<Micros>,
+    lines: [Queue; 5],
+    stamp: Micros,
 }
 
 impl Commands {
     /// Receivers learn that the frames which follow were sent no earlier than this.
     pub fn set_stamp(&mut self, now: Micros) {
-        self.stamp = Some(now);
+        self.stamp = now;
     }
 
     fn put(&mut self, command: Command) {
-        if let Some(stamp) = self.stamp.take() {
-            wire::put(&mut self.batch, &Command::Stamp(stamp));
-        }
-        wire::put(&mut self.batch, &command);
+        let line = match command {
+            Command::Send { class, .. } | Command::Multicast { class, .. } => class as usize,
+            Command::SendToClient { .. } | Command::CloseClient(_) => CLIENTS_LINE,
+            _ => Class::Log as usize,
+        };
+        self.lines[line].push(|bytes| wire::put(bytes, &command));
     }
 
     pub fn send(&mut self, to: NodeId, class: Class, frame: &[u8]) {
-        self.put(Command::Send { to, class, frame });
+        self.put(Command::Send { stamp: self.stamp, to, class, frame });
     }
 
     pub fn multicast(&mut self, to: &[NodeId], class: Class, frame: &[u8]) {
-        self.put(Command::Multicast { to: to.into(), class, frame });
+        self.put(Command::Multicast { stamp: self.stamp, to: to.into(), class, frame });
     }
 
     pub fn send_to_client(&mut self, client: StationId, frame: &[u8]) {
@@ -81,13 +92,20 @@ impl Commands {
         }
     }
 
-    /// For `Switch::handle_commands`.
-    pub fn batch(&self) -> &[u8] {
-        &self.batch
+    pub fn is_empty(&self) -> bool {
+        self.lines.iter().all(|line| line.len() == 0)
     }
 
-    pub fn clear(&mut self) {
-        self.batch.clear();
+    /// Whether some line is past its credit. The node should then begin no turn, which is what bounds the lines.
+    pub fn is_behind(&self) -> bool {
+        self.lines.iter().zip(CREDIT_BYTES).any(|(line, credit)| line.len() > credit)
+    }
+
+    /// Fills `batch` with the front of each line, for `Switch::handle_commands`. Says whether there was anything.
+    pub fn take_batch(&mut self, batch: &mut Vec<u8>) -> bool {
+        batch.clear();
+        self.lines.iter_mut().zip(BATCH_BYTES).for_each(|(line, most)| _ = line.take(batch, most));
+        !batch.is_empty()
     }
 }
 
@@ -127,4 +145,28 @@ pub fn deliveries(batch: &[u8]) -> impl Iterator<Item = Result<Delivery<'_>, Err
 /// Ends after the first error.
 pub(crate) fn read_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, Error>> {
     std::iter::from_fn(move || (!bytes.is_empty()).then(|| wire::take(&mut bytes).inspect_err(|_| bytes = &[])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_passes_a_snapshot_and_only_live_lines_hold_a_node_back() {
+        let (mut commands, mut batch) = (Commands::default(), Vec::new());
+        commands.set_stamp(1);
+        (0..100).for_each(|_| commands.send(2, Class::Bulk, &[0; 64 << 10]));
+        assert!(!commands.is_behind());
+        commands.set_stamp(2);
+        commands.send(2, Class::Log, b"beat");
+        assert!(commands.is_behind());
+
+        assert!(commands.take_batch(&mut batch));
+        let sent = read_all(&batch).map(|command| match command.unwrap() {
+            Command::Send { class, stamp, .. } => (class, stamp),
+            _ => panic!("only frames were sent"),
+        });
+        assert_eq!(sent.collect::<Vec<_>>(), [(Class::Log, 2), (Class::Bulk, 1)]);
+        assert!(!commands.is_behind() && !commands.is_empty());
+    }
 }

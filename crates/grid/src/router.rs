@@ -185,6 +185,10 @@ impl Router {
         self.queued_bytes
     }
 
+    pub fn peer(&self, link: usize) -> StationId {
+        self.links[link].peer
+    }
+
     pub fn link_count(&self) -> usize {
         self.links.len()
     }

@@ -192,7 +192,7 @@ impl Station {
         self.early_bytes -= channel.early_bytes();
         match is_client(peer) {
             true if target.flags & Target::FORKS != 0 => channel.ways = [Some(target.way.get()); 2],
-            true => channel.ways[target.path()] = Some(target.way.get()),
+            true => channel.note_way(now, target.path(), target.way.get()),
             false => {}
         }
         if channel.handle_target(now, target) {
@@ -231,7 +231,7 @@ impl Station {
     }
 
     fn starts(&mut self, key: usize, is_wide: bool) -> Starts {
-        let (me, router, channel) = (self.me, &mut self.router, &self.channels[key]);
+        let (me, router, channel) = (self.me, &mut self.router, &mut self.channels[key]);
         let peer = channel.peer;
         let ways =
             if is_client(me) { router.first_hops(peer).map_or([None; 2], |it| it.map(Some)) } else { channel.ways };
@@ -259,7 +259,10 @@ impl Station {
             true if has_client => direct.filter(|_| ![first, second].contains(&direct)),
             true => {
                 let taken = [first, second].map(|start| start.map(|it| it.link));
-                router.any_link(taken).map(|(link, flags)| Start { link, path: 0, flags, way: 0 })
+                let known = channel.detour.and_then(|(machine, flags)| Some((router.link_to(machine)?, flags)));
+                let detour = known.or_else(|| router.any_link(taken));
+                channel.detour = detour.map(|(link, flags)| (router.peer(link), flags));
+                detour.map(|(link, flags)| Start { link, path: 0, flags, way: 0 })
             }
             false => None,
         };
@@ -344,6 +347,12 @@ impl Station {
                 Check::Send => self.mark_dirty(key),
                 Check::TimedOut => {
                     self.router.counters.timeouts += 1;
+                    let channel = &self.channels[key];
+                    if channel.has_just_stalled() && !is_client(channel.peer) {
+                        let cause =
+                            format_args!("{:?}: {} bytes are unacknowledged", channel.class, channel.kept_bytes());
+                        self.router.tell(now, "sending again", channel.peer, cause);
+                    }
                     self.mark_dirty(key);
                 }
                 Check::GiveUp => {

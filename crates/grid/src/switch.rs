@@ -132,18 +132,16 @@ impl Switch {
     pub fn handle_commands(&mut self, now: Micros, from: NodeId, batch: &[u8]) -> Result<(), Error> {
         debug_assert!(self.ports.is_attached(from));
         self.reset_placed(now);
-        let mut stamp = 0;
         for command in read_all(batch) {
             match command? {
-                Command::Stamp(time) => stamp = time,
-                Command::Send { to, class, frame } => match self.ports.home(to) {
+                Command::Send { stamp, to, class, frame } => match self.ports.home(to) {
                     Some(machine) if machine != self.id() => {
                         self.station.channel(now, machine, class).put(stamp, &Record::Frame { from, to, frame });
                     }
                     Some(_) => self.ports.push(to, class, &Delivery::Frame { from, sent_after: stamp, frame }),
                     None => _ = self.unplaced.insert((to, from, class)),
                 },
-                Command::Multicast { to, class, frame } => self.multicast(now, stamp, from, &to, class, frame),
+                Command::Multicast { stamp, to, class, frame } => self.multicast(now, stamp, from, &to, class, frame),
                 Command::SendToClient { client, frame } if self.ports.is_open(client, from) => {
                     self.station.put(now, client, Class::Requests, &Record::ClientFrame { node: from, frame });
                 }

@@ -56,8 +56,10 @@ impl EventLoop {
         let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
         let (mut phase_check_at, mut longest_turn, mut rests_until, mut awaits_sync_until) = (0, 0, 0, 0);
         loop {
-            let due = self.core.deadline().min(phase_check_at).max(rests_until);
-            if !self.await_sync(std::mem::take(&mut awaits_sync_until)) {
+            let turn_due = if self.port.has_batch() { 0 } else { self.core.deadline().max(rests_until) };
+            let due = turn_due.max(self.port.holds_turn_until(clock::now())).min(phase_check_at.max(rests_until));
+            let polls = !self.await_sync(std::mem::take(&mut awaits_sync_until));
+            if polls {
                 self.wait(&mut events, due)?;
                 events.iter().for_each(|event| self.port.note(event));
                 if let Some(switch) = &mut self.switch {
@@ -65,11 +67,12 @@ impl EventLoop {
                     self.port.expect_input(switch.turn(clock::now()));
                 }
             }
-            let has_input = self.port.has_input();
             self.port.read();
             self.mailer.collect(&mut mail);
 
             let now = clock::now();
+            let may_turn = now >= self.port.holds_turn_until(now);
+            let has_input = may_turn && self.port.has_batch();
             if !has_input && mail.is_empty() && now < due {
                 // Only the switch had work, or the port has room again.
                 self.port.flush();
@@ -95,11 +98,13 @@ impl EventLoop {
                     }
                 }
             }
-            if has_input || now >= rests_until {
+            if has_input || (may_turn && now >= rests_until) {
                 let bytes = self.port.deliver(|delivery| self.admission.pass(delivery, &mut self.core));
                 let gap = self.pace.gap_after(now, bytes);
                 // Longer than the switch gathers for, so that input usually ends the rest.
-                (rests_until, awaits_sync_until) = (now + gap * 3 / 2, now + gap / 2);
+                rests_until = now + gap * 3 / 2;
+                // Never twice in a row, or a node that always has work would never look at its sockets.
+                awaits_sync_until = if polls { now + gap / 2 } else { 0 };
                 self.core.step();
             } else {
                 self.core.acknowledge();
@@ -122,8 +127,9 @@ impl EventLoop {
     }
 
     fn wait(&mut self, events: &mut Events, due: Micros) -> io::Result<()> {
-        let deadline = if self.port.has_input() { 0 } else { due };
-        let is_switch_idle = self.switch.as_mut().map_or(Ok(true), |switch| switch.rest(deadline))?;
+        let deadline = if self.port.is_readable() { 0 } else { due };
+        let rest_limit = if self.port.has_output() { 0 } else { deadline };
+        let is_switch_idle = self.switch.as_mut().map_or(Ok(true), |switch| switch.rest(rest_limit))?;
         let now = clock::now();
         let may_block = now < deadline && is_switch_idle && self.mailer.begin_waiting();
         wait_for_events(&mut self.poll, events, Some(if may_block { (deadline - now).min(SECOND) } else { 0 }))

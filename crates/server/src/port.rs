@@ -1,32 +1,38 @@
-//! A node's connection to its switch: one batch of commands out for each turn, and batches of deliveries in.
+//! A node's connection to its switch: batches of commands out, and batches of deliveries in.
 //!
-//! While there is none, commands are dropped. The first delivery on the next one resets everything, which is how the core
-//! learns of that. A side thread does the connecting, so the core never waits for a switch that is paused.
+//! The socket holds less than a busy turn makes. So commands wait in their lines, and the next turn waits until the switch
+//! has taken enough of them. A node whose switch is paused can reach no one, and loses nothing by standing still with it.
+//!
+//! While there is no connection, commands are dropped. The first delivery on the next one resets everything, which is how
+//! the core learns of that. A side thread does the connecting.
 
 use crate::door::{Door, Purpose};
 use crate::mailbox::{Mail, Mailer};
 use crate::net::{READ_BYTES, Stream, TRUSTED_FRAME_BYTES};
 use lanternfall_grid::{Commands, Delivery, deliveries};
-use lanternfall_model::{NodeId, directory::Directory};
+use lanternfall_model::{MS, Micros, NodeId, directory::Directory};
 use mio::{Registry, Token, event::Event};
 use socket2::Socket;
 use std::sync::{Arc, mpsc};
 use std::{io, thread, time::Duration};
 
 const READS_PER_TURN: usize = 16;
-/// A switch that leaves this much unread is paused or stuck, and the node starts afresh with it.
-const BACKLOG_BYTES: usize = 64 << 20;
+/// How long a turn waits for the rest of a batch. Otherwise each turn would read only a socket's worth.
+const BATCH_PATIENCE: Micros = 4 * MS;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Port {
     pub commands: Commands,
     stream: Option<Stream>,
     is_readable: bool,
+    /// When a part of a batch was first found waiting, since the last turn.
+    part_seen_at: Option<Micros>,
     registry: Arc<Registry>,
     token: Token,
     /// Each message asks for one connection, which comes as `Mail::Attached`.
     attacher: mpsc::Sender<()>,
     scratch: Vec<u8>,
+    batch: Vec<u8>,
 }
 
 impl Port {
@@ -45,7 +51,8 @@ impl Port {
             }
         })?;
         let (commands, registry, scratch) = (Commands::default(), registry.into(), vec![0; READ_BYTES]);
-        Ok(Port { commands, stream: None, is_readable: false, registry, token, attacher, scratch })
+        let (stream, is_readable, part_seen_at, batch) = Default::default();
+        Ok(Port { commands, stream, is_readable, part_seen_at, registry, token, attacher, scratch, batch })
     }
 
     pub fn adopt(&mut self, socket: Socket, directory: &Directory) -> io::Result<()> {
@@ -69,8 +76,28 @@ impl Port {
         self.stream.is_some()
     }
 
-    pub fn has_input(&self) -> bool {
+    pub fn is_readable(&self) -> bool {
         self.is_readable
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.stream.as_ref().is_some_and(Stream::has_whole_frame)
+    }
+
+    /// Whether the socket is too full to take what waits.
+    pub fn has_output(&self) -> bool {
+        self.stream.as_ref().is_some_and(Stream::has_output)
+    }
+
+    /// No turn should begin before this time, unless the socket moves.
+    pub fn holds_turn_until(&mut self, now: Micros) -> Micros {
+        match &self.stream {
+            Some(_) if self.commands.is_behind() => Micros::MAX,
+            Some(stream) if stream.has_untaken_input() && !stream.has_whole_frame() => {
+                *self.part_seen_at.get_or_insert(now) + BATCH_PATIENCE
+            }
+            _ => 0,
+        }
     }
 
     /// It is apart from `deliver` so that the clock can be read between: leases need a time that is later than the input.
@@ -87,6 +114,7 @@ impl Port {
     pub fn deliver(&mut self, mut receive: impl FnMut(Delivery)) -> usize {
         let Some(stream) = &mut self.stream else { return 0 };
         let mut bytes = 0;
+        self.part_seen_at = None;
         stream.take_frames(TRUSTED_FRAME_BYTES, |batch| {
             bytes += batch.len();
             deliveries(batch).try_for_each(|delivery| delivery.map(&mut receive))
@@ -96,19 +124,20 @@ impl Port {
 
     pub fn flush(&mut self) {
         if let Some(stream) = &mut self.stream {
-            if stream.backlog() > BACKLOG_BYTES {
-                stream.fail("it does not read");
-            } else if !self.commands.batch().is_empty() {
-                stream.queue(self.commands.batch());
-            }
             stream.flush();
+            while !stream.has_output() && self.commands.take_batch(&mut self.batch) {
+                stream.queue(&self.batch);
+                stream.flush();
+            }
             if let Some(reason) = stream.failure.take() {
                 tracing::warn!(reason, "lost the switch");
                 (self.stream, self.is_readable) = (None, false);
                 self.attacher.send(()).expect("the attacher outlives the core");
             }
         }
-        self.commands.clear();
+        if self.stream.is_none() {
+            self.commands = Commands::default();
+        }
     }
 }
 
@@ -127,5 +156,37 @@ fn attach(door: &Door, purpose: Purpose) -> Socket {
             }
         }
         thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_grid::Class;
+    use socket2::{Domain, Type};
+    use std::io::Read;
+
+    #[test]
+    fn a_node_that_outruns_its_switch_waits_for_it_and_loses_nothing() {
+        let (poll, (near, mut far)) =
+            (mio::Poll::new().unwrap(), Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap());
+        let (registry, token) = (Arc::new(poll.registry().try_clone().unwrap()), Token(0));
+        let stream = Some(Stream::new(near, None, &registry, token).unwrap());
+        let ((commands, is_readable, part_seen_at, scratch, batch), (attacher, _)) =
+            (Default::default(), mpsc::channel());
+        let mut port = Port { commands, stream, is_readable, part_seen_at, registry, token, attacher, scratch, batch };
+        for _ in 0..100 {
+            port.commands.send(2, Class::Log, &vec![0; 1 << 20]);
+            port.flush();
+        }
+        assert!(port.is_attached());
+        assert_eq!(port.holds_turn_until(1), Micros::MAX);
+
+        let (mut received, mut buffer) = (0, vec![0; READ_BYTES]);
+        while received < 100 << 20 {
+            received += far.read(&mut buffer).unwrap();
+            port.flush();
+        }
+        assert_eq!(port.holds_turn_until(1), 0);
     }
 }

@@ -43,6 +43,17 @@ fn a_backlog_takes_the_path_that_works() {
 }
 
 #[test]
+fn a_busy_channel_keeps_the_detour_that_works() {
+    let mut net = Net::new(8, 8, 8, 0, Settings::default());
+    net.cuts.extend([(0, 7), (1, 7)]);
+    let stream = |net: &mut Net| net.send(Node(1), &[Node(15)], Class::Log, 5_000);
+    net.run(400 * MS, stream);
+    net.ends.delays.clear();
+    net.run(400 * MS, stream);
+    assert!(net.ends.take_longest_delay() < 10 * MS);
+}
+
+#[test]
 fn a_machine_that_returns_is_not_sent_what_is_past_its_deadline_and_the_log_says_why() {
     let mut net = Net::new(3, 4, 4, 0, Settings::default());
     net.cuts.extend((0..3).map(|other| (3, other)));

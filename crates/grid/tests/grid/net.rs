@@ -254,7 +254,9 @@ impl Net {
             _ => commands.multicast(&nodes, class, &frame),
         }
         let (now, switch) = self.switch(machine_of(from));
-        switch.handle_commands(now, from, commands.batch()).unwrap();
+        let mut batch = Vec::new();
+        commands.take_batch(&mut batch);
+        switch.handle_commands(now, from, &batch).unwrap();
     }
 
     pub fn run(&mut self, span: Micros, mut each_tick: impl FnMut(&mut Net)) {

@@ -146,6 +146,15 @@ impl Stream {
         }
     }
 
+    pub fn has_whole_frame(&self) -> bool {
+        take_frame(&mut &self.input[..], usize::MAX).is_ok_and(|frame| frame.is_some())
+    }
+
+    /// Whether bytes have been read and not taken, as when a frame is larger than the socket.
+    pub fn has_untaken_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     pub fn take_one_frame(&mut self, bytes_max: usize) -> Result<Option<Vec<u8>>, Error> {
         let mut rest = &self.input[..];
         let frame = take_frame(&mut rest, bytes_max)?.map(<[u8]>::to_vec);

@@ -91,7 +91,10 @@ impl Machine {
     fn command(&mut self, write: impl FnOnce(&mut Commands)) {
         let mut commands = Commands::default();
         write(&mut commands);
-        put_frame(&mut self.unwritten, commands.batch());
+        let mut batch = Vec::new();
+        while commands.take_batch(&mut batch) {
+            put_frame(&mut self.unwritten, &batch);
+        }
     }
 
     /// All that its node has been sent by others.

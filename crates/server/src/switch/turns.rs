@@ -120,7 +120,7 @@ impl Turns {
         }
         let deadline = self.grid.deadline().min(machines.deadline()).min(self.lobby.deadline());
         let (mut now, rest_until) = (clock::now(), self.grid.resting_until().min(deadline).min(at_most_until));
-        if now < rest_until {
+        if now < rest_until && !nodes.is_passing_batch(now) {
             thread::sleep(Duration::from_micros(rest_until - now));
             now = clock::now();
         }

@@ -1,7 +1,7 @@
 //! One machine: its clock, and the process that drives its switch as the server does.
 
 use super::links::{LinkWires, News, Signal};
-use super::{Address, Clock, Cluster, Crash, Event, Host, MachineNumber};
+use super::{Address, Clock, Cluster, Crash, Event, Host, MachineNumber, Processor};
 use lanternfall_grid::{Counters, LinkId, NodeWires, Opening, StationId, Switch, Wires, machine_id};
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardMap};
 use std::{collections::BTreeMap, sync::Arc};
@@ -20,6 +20,7 @@ pub(super) enum Input {
 pub struct Machine {
     /// Its nodes and its switch all read it.
     pub clock: Clock,
+    pub processor: Processor,
     pub nodes: Vec<NodeId>,
     pub(super) id: StationId,
     pub(super) has_power: bool,
@@ -115,6 +116,7 @@ impl Cluster {
             let (clock, address) = (Clock::new(self.rng.u64(1..1000 * SECOND)), String::new());
             self.machines.push(Machine {
                 clock,
+                processor: Processor::default(),
                 nodes: Vec::new(),
                 id,
                 has_power: false,
@@ -169,6 +171,7 @@ impl Cluster {
         }
         let was_running = machine.process.take().is_some();
         self.end_links_of(Address::Machine(number), how == Crash::PowerLoss);
+        self.machine(number).nodes.clone().into_iter().for_each(|node| self.note_commands_read(node));
         was_running
     }
 
@@ -232,9 +235,23 @@ impl Cluster {
         if process.paused_until > true_now {
             return self.wake_switch_at(number, true_now);
         }
+        let free_at = machine.processor.free_at();
+        if free_at > true_now {
+            let time = free_at + self.rng.u64(..=self.setup.step_delay);
+            return self.wake_switch_at(number, time);
+        }
         let (now, mut process) = (machine.clock.monotonic(true_now), machine.process.take().expect("it runs"));
         let Process { switch, inbox, attached, .. } = &mut *process;
+        let (mut bytes, mut writers, sent_before) = (0, Vec::new(), switch.counters().bytes_sent);
         for input in inbox.drain(..) {
+            match &input {
+                Input::Link(_, Signal::Packet(packet)) => bytes += packet.len(),
+                Input::Commands(node, batch) => {
+                    bytes += batch.len();
+                    writers.push(*node);
+                }
+                _ => {}
+            }
             match input {
                 Input::Link(link, signal) => match self.read_signal(station, link, signal) {
                     Some(News::Accepted(peer)) => switch.link_opened(now, link, peer, Opening::Accepted),
@@ -258,7 +275,13 @@ impl Cluster {
         let mut wires = SwitchWires { links, hosts: &self.hosts, attached, socket_bytes, batches: Vec::new() };
         switch.step(now, &mut wires);
         let (orders, batches, deadline) = (wires.links.orders, wires.batches, switch.deadline());
-        self.machine_mut(number).process = Some(process);
+        bytes += (switch.counters().bytes_sent - sent_before) as usize;
+        let incidents = Vec::from_iter(std::iter::from_fn(|| switch.poll_incident(now)));
+        incidents.iter().for_each(|line| self.trace(format_args!("machine {number} notes: {line}")));
+        let machine = self.machine_mut(number);
+        machine.process = Some(process);
+        machine.processor.spend(true_now, bytes);
+        writers.into_iter().for_each(|node| self.note_commands_read(node));
         orders.into_iter().for_each(|order| self.carry_out_order(station, order));
         batches.into_iter().for_each(|(node, batch)| self.take_deliveries(node, &batch));
         self.wake_switch_at(number, self.machine(number).clock.when(deadline).max(true_now + 1));

@@ -14,6 +14,7 @@ mod machine;
 mod meddling;
 mod network;
 mod packet;
+mod processor;
 mod requests;
 mod restore;
 mod stopwatch;
@@ -26,6 +27,7 @@ pub use machine::Machine;
 pub use meddling::Fate;
 pub use network::{Network, Weather};
 pub use packet::{Address, ClientIndex, MachineNumber, Packet};
+pub use processor::Processor;
 pub use requests::{create_op, event_op};
 
 use agenda::Agenda;

@@ -18,6 +18,7 @@ pub enum GridFault {
     SlowLink,
     BreakLinks,
     LinkWeather,
+    SlowMachine,
 }
 
 impl GridFault {
@@ -73,6 +74,12 @@ impl GridFault {
                     cluster.tell(format!("the link between {this} and {other} breaks"));
                     cluster.break_link(*link);
                 }
+            }
+            GridFault::SlowMachine => {
+                let slowness = spread(rng, 3, 300);
+                cluster.tell(format!("machine {machine} is {slowness} times as slow for {} ms", 3 * ms));
+                cluster.machine_mut(machine).processor.slowness = slowness;
+                faults.at(end + 2 * span, move |_, cluster| cluster.machine_mut(machine).processor.slowness = 1);
             }
             GridFault::LinkWeather => {
                 let [stalls, breaks] = [0.1, 0.03].map(|most| most * [0.0, 0.03, 0.2, 1.0][rng.usize(..4)]);

@@ -44,7 +44,7 @@ enum Kind {
     Grid(GridFault),
 }
 
-const USUAL_MIX: [(Kind, usize); 30] = [
+const USUAL_MIX: [(Kind, usize); 31] = [
     (Kind::Crash, 8),
     (Kind::CrashAll, 2),
     (Kind::Pause, 4),
@@ -75,6 +75,7 @@ const USUAL_MIX: [(Kind, usize); 30] = [
     (Kind::Grid(GridFault::SlowLink), 2),
     (Kind::Grid(GridFault::BreakLinks), 2),
     (Kind::Grid(GridFault::LinkWeather), 2),
+    (Kind::Grid(GridFault::SlowMachine), 3),
 ];
 
 type Deed = Box<dyn FnOnce(&mut Faults, &mut Cluster)>;
@@ -120,6 +121,11 @@ impl Faults {
         };
         for node in cluster.nodes() {
             faults.drift(cluster, node);
+        }
+        for machine in cluster.machines() {
+            // The other runs' limits on time allow for the network and the disks, and not for CPU.
+            let slowness = faults.rng.u64(1..=3);
+            cluster.machine_mut(machine).processor.slowness = if scenario.trouble.is_stormy() { slowness } else { 0 };
         }
         let start = cluster.now();
         if scenario.trouble == Trouble::Calm {

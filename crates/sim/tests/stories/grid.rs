@@ -1,12 +1,14 @@
 //! What the grid does for those who only pass through a machine, and what it costs at rest.
 
 use crate::world::{World, world_of};
-use lanternfall_model::{MS, SECOND};
-use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::Fate;
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{MS, Micros, Name, Packed, SECOND};
+use lanternfall_sim::cluster::{Address, Crash, Fate};
 use lanternfall_sim::scale::{self, Load};
-use lanternfall_world::PeerMessage;
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::{Feed, PeerMessage};
 use serde_json::json;
+use std::{cell::Cell, rc::Rc};
 
 #[test]
 fn a_paused_machine_delays_no_one_who_only_passes_through_it() {
@@ -68,4 +70,97 @@ fn an_idle_nodes_traffic_does_not_grow_with_the_cluster() {
     assert!(small.per_machine.packets.mean > 0);
     assert!(large.per_machine.packets.mean <= small.per_machine.packets.mean * 11 / 10, "{small:?} {large:?}");
     assert!(large.per_node.frames_received.mean <= small.per_node.frames_received.mean * 11 / 10);
+}
+
+/// Writes 8 KB to each object every 4 ms. Returns the longest wait. No request may fail.
+fn write_for(cluster: &mut Cluster, ids: &[Name], span: Micros) -> Micros {
+    let mut requests = Vec::new();
+    for _ in 0..span / (4 * MS) {
+        let set = Packed::from_json(&json!({ "trail": format!("{:8000}", cluster.now()) }));
+        let write = Op::Write(Write { set, ..Write::default() });
+        requests.extend(ids.iter().map(|id| cluster.begin(id, write.clone())));
+        cluster.run_for(4 * MS);
+    }
+    let waits = requests.into_iter().map(|request| {
+        cluster.wait(request).unwrap();
+        cluster.requests[request].answered_at - cluster.requests[request].sent_at
+    });
+    waits.max().unwrap()
+}
+
+#[test]
+fn a_machine_that_returns_catches_up_without_slowing_the_owners_that_it_follows() {
+    let cut = |cluster: &mut Cluster| {
+        for other in (1..=5).filter(|other| *other != 4).map(Address::Machine) {
+            cluster.network.cut_one_way(other, Address::Machine(4));
+            cluster.network.cut_one_way(Address::Machine(4), other);
+        }
+    };
+    let faults: [&dyn Fn(&mut Cluster); 3] =
+        [&|it| it.pause_machine(4, 60 * SECOND), &cut, &|it| it.crash_machine(4, Crash::PowerLoss)];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let mut cluster = world_of(Setup { snapshot_after_bytes: 32 << 20, ..Setup::new(5, 1) });
+        let ids = [1, 2, 3].map(|node| cluster.object_on(node, "desk", &[]));
+        (1..=5).for_each(|machine| cluster.machine_mut(machine).processor.slowness = 1);
+        let usual = write_for(&mut cluster, &ids, SECOND);
+        fault(&mut cluster);
+        write_for(&mut cluster, &ids, 3 * SECOND);
+
+        cluster.network.heal();
+        cluster.resume_switch(4);
+        cluster.resume(4);
+        cluster.start(4);
+        let longest = write_for(&mut cluster, &ids, 3 * SECOND);
+        assert!(longest <= 2 * usual, "fault {number}: {longest} µs, where {usual} is usual");
+        assert!(cluster.is_ready(), "fault {number}: it has not caught up");
+        assert_eq!(cluster.breach(), None);
+    }
+}
+
+#[test]
+fn first_views_leave_as_their_subscriber_reads_them_and_a_slow_one_holds_up_no_other() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let ids = Vec::from_iter((0..40).map(|n| cluster.id_on(1, &format!("mural{n}-"))));
+    ids.iter()
+        .for_each(|id| _ = cluster.create(id, None, json!({ "n": 0, "paint": "x".repeat(50_000) }), &[]).unwrap());
+    let readers = [2, 3].map(|node| cluster.object_on(node, "reader", &[]));
+    let firsts = Rc::new([Cell::new(0), Cell::new(0)]);
+    let counted = firsts.clone();
+    cluster.intercept(move |packet| {
+        match (packet.peer_message(), packet.from, packet.to) {
+            (Some(PeerMessage::Credit { .. }), Address::Node(2), _) => return Fate::Stall,
+            (Some(PeerMessage::Feed(Feed::First { view, .. })), _, Address::Node(to))
+                if view.id.starts_with("mural") =>
+            {
+                counted[to as usize - 2].update(|count| count + 1)
+            }
+            _ => {}
+        }
+        Fate::Pass
+    });
+    // The second read subscribes. The murals then change, so that what the readers hold will not do.
+    for reader in &readers {
+        ids.iter().for_each(|id| _ = cluster.read_n(reader, id, json!({})).unwrap());
+    }
+    ids.iter().for_each(|id| cluster.set_n(id, 1));
+    for reader in &readers {
+        ids.iter().for_each(|id| _ = cluster.begin_event(reader, "read", json!({ "id": id, "opts": {} })));
+    }
+    cluster.run_for(200 * MS);
+    assert!((1..=8).contains(&firsts[0].get()) && firsts[1].get() == 40, "{firsts:?}");
+    cluster.let_go();
+    assert!(cluster.host(1).status().unwrap().counters.updates_sent >= 80);
+    ids.iter().for_each(|id| assert_eq!(cluster.read_n(&readers[0], id, json!({})), Ok(json!(1))));
+}
+
+#[test]
+fn a_client_leaves_a_machine_that_is_short_of_cpu() {
+    let mut cluster = world_of(Setup::new(8, 1));
+    let slow = cluster.ways_of(0)[0];
+    let elsewhere = (1..=8).find(|node| !cluster.ways_of(0).contains(node)).unwrap();
+    let ids = [cluster.object_on(elsewhere, "desk", &[])];
+    cluster.machine_mut(slow).processor.slowness = 40;
+    let longest = write_for(&mut cluster, &ids, 3 * SECOND);
+    assert!(!cluster.ways_of(0).contains(&slow));
+    assert!(longest < 10 * MS, "{longest}");
 }

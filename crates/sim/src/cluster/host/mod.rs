@@ -5,6 +5,7 @@ mod steps;
 use super::meddling::Item;
 use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
+use lanternfall_grid::Commands;
 use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{Error, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
@@ -67,6 +68,9 @@ struct Process {
     node: Node,
     inbox: Vec<Input>,
     unread_bytes: usize,
+    /// Its output that the socket to the switch has no room for, and how much that socket holds.
+    commands: Commands,
+    written_bytes: usize,
     /// The life of the switch that it last attached to.
     attached_to: Option<u32>,
     open_clients: Set<ClientIndex>,
@@ -190,6 +194,8 @@ impl Cluster {
             node,
             inbox: Vec::new(),
             unread_bytes: 0,
+            commands: Commands::default(),
+            written_bytes: 0,
             attached_to: None,
             open_clients: Set::default(),
             wake_at: Micros::MAX,

@@ -11,6 +11,9 @@ use lanternfall_script::Script;
 use lanternfall_world::{Node, Output};
 use std::cell::RefCell;
 
+/// A byte costs a node this many times what it costs a switch.
+const NODE_EFFORT: usize = 4;
+
 impl Process {
     fn take(&mut self, delivery: Delivery) -> Result<(), Error> {
         self.node.handle_delivery(delivery, |credentials| wire::decode(credentials))
@@ -107,7 +110,7 @@ impl Cluster {
         let (machine, life) = (self.host(node).machine, self.host(node).life);
         let switch_life = self.machine(machine).switch_life();
         let process = self.process(node).expect("it is about to step");
-        process.attached_to = switch_life;
+        (process.attached_to, process.commands, process.written_bytes) = (switch_life, Commands::default(), 0);
         let map = process.node.map().clone();
         self.give_switch(machine, machine::Input::Attach(node, life, map));
     }
@@ -119,13 +122,23 @@ impl Cluster {
         if process.paused_until > now || !process.unsent.0.is_empty() {
             return;
         }
+        let free_at = self.machine(self.host(id).machine).processor.free_at();
+        if free_at > now {
+            let time = free_at + self.rng.u64(..=self.setup.step_delay);
+            return self.wake_at(id, time);
+        }
         if self.setup.has_stopwatch {
             stopwatch::wind(&mut self.rng);
         }
         if !self.is_attached(id) {
             self.attach(id);
         }
+        self.write_commands(id);
         let Some(Host { machine, disk, process: Some(process), .. }) = self.hosts.get_mut(&id) else { return };
+        if process.commands.is_behind() {
+            return;
+        }
+        let (machine_number, input_bytes) = (*machine, process.unread_bytes);
         let clock = &self.machines[*machine as usize - 1].clock;
         let stamp = clock.monotonic(now);
         (process.rests_until, process.unread_bytes) = (now + self.setup.step_gap, 0);
@@ -158,7 +171,10 @@ impl Cluster {
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
         let next_step = clock.when(process.node.deadline());
+        let sent_before = self.host(id).frames.bytes_sent;
         outputs.iter_mut().for_each(|output| self.tag(id, output));
+        let output_bytes = (self.host(id).frames.bytes_sent - sent_before) as usize;
+        self.machine_mut(machine_number).processor.spend(now, NODE_EFFORT * (input_bytes + output_bytes));
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it has just stepped");
         if let Some(span) = process.pause_in_step.take_if(|_| !outputs.is_empty()) {
             let sent = if self.rng.bool() { 0 } else { self.rng.usize(..outputs.len()) };
@@ -192,13 +208,33 @@ impl Cluster {
 
     /// A node whose switch is down loses its frames.
     fn carry_out_all(&mut self, node: NodeId, outputs: Vec<Output>, stamp: Micros) {
-        let mut commands = Commands::default();
+        let mut commands = self.process(node).map(|process| std::mem::take(&mut process.commands)).unwrap_or_default();
         commands.set_stamp(stamp);
         for output in outputs {
             output.pass_to(&mut commands).into_iter().for_each(|output| self.carry_out(node, output));
         }
-        if !commands.batch().is_empty() && self.is_attached(node) {
-            self.give_switch(self.host(node).machine, machine::Input::Commands(node, commands.batch().to_vec()));
+        if self.is_attached(node) {
+            self.process(node).expect("it is attached").commands = commands;
+            self.write_commands(node);
+        }
+    }
+
+    fn write_commands(&mut self, node: NodeId) {
+        let (machine, socket_bytes, mut batch) = (self.host(node).machine, self.setup.socket_bytes, Vec::new());
+        while let Some(process) = self.process(node).filter(|process| process.written_bytes < socket_bytes)
+            && process.commands.take_batch(&mut batch)
+        {
+            process.written_bytes += batch.len();
+            self.give_switch(machine, machine::Input::Commands(node, std::mem::take(&mut batch)));
+        }
+    }
+
+    /// The switch has emptied the node's socket.
+    pub(in crate::cluster) fn note_commands_read(&mut self, node: NodeId) {
+        let Some(process) = self.process(node) else { return };
+        process.written_bytes = 0;
+        if !process.commands.is_empty() {
+            self.wake(node);
         }
     }
 
