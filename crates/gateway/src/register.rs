@@ -94,7 +94,8 @@ pub async fn list(caller: Caller, Query(After { after }): Query<After>) -> Answe
     let own = records.into_iter().filter(|record| record.signer == tokens.signer());
     let rows =
         own.map(|TokenRecord { number, holder, made_by, unix_ms, .. }| row(number, holder, made_by, Some(unix_ms)));
-    Ok(Json(json!({ "tokens": Vec::from_iter(root.into_iter().chain(rows)), "next": next })))
+    let signer = format!("{:016x}", tokens.signer());
+    Ok(Json(json!({ "tokens": Vec::from_iter(root.into_iter().chain(rows)), "next": next, "signer": signer })))
 }
 
 pub async fn whoami(caller: Caller) -> Json<Value> {

@@ -1,7 +1,7 @@
 //! Bearer tokens: `role.name.id.signature`, signed with the cluster's secret so that any node can check one alone.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use lanternfall_model::tokens::{TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
+use lanternfall_model::tokens::{ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
 use lanternfall_model::{Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
 use std::sync::{Mutex, RwLock};
@@ -92,7 +92,7 @@ impl Tokens {
     pub(crate) fn identify(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
         if self.is_revoked(id) {
-            return Err(Code::Denied.because("the token has been revoked"));
+            return Err(Code::Denied.because("the token has been revoked, or retired by a restore"));
         }
         Ok((holder, id))
     }
@@ -114,7 +114,7 @@ impl Tokens {
 
     pub fn is_revoked(&self, id: TokenId) -> bool {
         let revoked = self.revoked.read().expect("no holder of the lock panics");
-        id.number != NODES && id.is_among(|number| revoked.contains(number))
+        id.number != NODES && id.is_dead(self.signer, |number| revoked.contains(number))
     }
 
     /// Refuses these tokens from now on, on this node.
@@ -134,6 +134,7 @@ impl Tokens {
         match u64::from_str_radix(text, 16) {
             _ if text == "unlisted" => Ok(UNLISTED_TOKENS),
             Ok(NODES) => Err(Code::Invalid.because("that is the nodes' own token, which never leaves them")),
+            Ok(mark) if mark == RETIRED || ERAS.contains(&mark) => Err(Code::Invalid.because("no token has that id")),
             Ok(shown) if text.len() == 16 && !text.starts_with('+') => Ok(self.number_of(shown)),
             _ => Err(Code::Invalid.because("a token's id is the 16 hex digits before its last dot")),
         }

@@ -1,4 +1,7 @@
 //! The register of tokens, which the director keeps. It holds no secret: only a node can sign a token.
+//!
+//! A restore must end tokens that no one has a list of. It does so with marks in the list of revoked numbers, which
+//! every node already has: one of [`ERAS`], with which each later token's number begins, and then [`RETIRED`].
 
 use crate::{Name, Role};
 use serde::{Deserialize, Serialize};
@@ -7,6 +10,16 @@ use serde::{Deserialize, Serialize};
 pub const TOKENS_OBJECT: &str = "$map:tokens";
 /// Revoking this number ends every token that was made before there was a register.
 pub const UNLISTED_TOKENS: u64 = u64::MAX;
+/// Ends every token but the root token, those of a marked era, and those that are [spared](sparing).
+pub const RETIRED: u64 = 1 << 31;
+pub const ERAS: std::ops::Range<u64> = RETIRED + 1..u32::MAX as u64;
+/// The bits of a token's number that follow its era.
+pub const SERIAL_BITS: u32 = 32;
+
+/// The mark that exempts one token from [`RETIRED`].
+pub fn sparing(number: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenId {
@@ -22,6 +35,13 @@ impl TokenId {
 
     pub fn is_among(self, has: impl Fn(&u64) -> bool) -> bool {
         has(&self.number) || (self.is_unlisted && has(&UNLISTED_TOKENS))
+    }
+
+    /// Whether a list of revoked numbers revokes or retires it. `signer` is the root token's number.
+    pub fn is_dead(self, signer: u64, has: impl Fn(&u64) -> bool) -> bool {
+        let era = self.number >> SERIAL_BITS;
+        let is_exempt = || self.number == signer || (ERAS.contains(&era) && has(&era)) || has(&sparing(self.number));
+        self.is_among(&has) || (has(&RETIRED) && !is_exempt())
     }
 }
 

@@ -6,7 +6,7 @@ use crate::terminal::{say_json, say_table, time};
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_gateway::claims_of;
-use lanternfall_model::tokens::{TokenHolder, TokenRole};
+use lanternfall_model::tokens::TokenRole;
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::files::write_private;
 use serde::{Deserialize, Serialize};
@@ -70,9 +70,9 @@ struct Delivery {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Made {
-    token: String,
-    id: String,
+pub struct Made {
+    pub token: String,
+    pub id: String,
 }
 
 pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
@@ -105,7 +105,7 @@ impl Delivery {
 }
 
 /// The path of a token's route.
-fn route_of(token_or_id: &str) -> anyhow::Result<String> {
+pub fn route_of(token_or_id: &str) -> anyhow::Result<String> {
     let id = claims_of(token_or_id).map_or_else(|| token_or_id.into(), |(_, id)| format!("{id:016x}"));
     anyhow::ensure!(!id.is_empty() && id.bytes().all(|byte| byte.is_ascii_alphanumeric()), "give a token or its id");
     Ok(format!("/v1/tokens/{id}"))
@@ -154,12 +154,7 @@ fn rotate(token: &str, delivery: &Delivery, common: &Common) -> anyhow::Result<(
     // First, so that a file that cannot be written does not lose the token.
     common.answer(&made, &made.token);
     if is_in_file {
-        rewrite(&path, &made.token)?;
-        // `up` writes the cluster's file anew at each start, from the credentials beside it.
-        let beside = Credentials::read(&path.canonicalize()?.with_file_name("credentials")).ok();
-        if let Some(credentials) = beside.filter(|it| it.operator_token().is_ok_and(|token| token == in_file)) {
-            credentials.write_operator_token(&made.token)?;
-        }
+        replace_token(&path, &made.token)?;
     }
     delivery.write(&made, common)
 }
@@ -170,13 +165,29 @@ fn recover(folder: &Path, common: &Common) -> anyhow::Result<()> {
     let made: Made = http.post("/v1/tokens", &json!({ "role": "operator", "name": "operator" }))?;
     common.answer(&made, &made.token);
     credentials.write_operator_token(&made.token)?;
-    // A client's file must never gain an operator's token.
-    let is_operators = |(holder, _): (TokenHolder, _)| holder.role == TokenRole::Operator;
-    if claims_of(&ClusterFile::read(&path)?.token).is_some_and(is_operators) {
-        rewrite(&path, &made.token)
-    } else {
-        Ok(())
-    }
+    if is_operators(&path)? { rewrite(&path, &made.token) } else { Ok(()) }
+}
+
+/// A client's file must never gain an operator's token.
+fn is_operators(path: &Path) -> anyhow::Result<bool> {
+    Ok(claims_of(&ClusterFile::read(path)?.token).is_some_and(|(holder, _)| holder.role == TokenRole::Operator))
+}
+
+/// Says where it was written.
+pub fn save_operator_token(token: &str, common: &Common) -> anyhow::Result<String> {
+    let path = common.cluster_path()?;
+    anyhow::ensure!(is_operators(&path)?, "{} is not an operator's file", path.display());
+    let beside = if replace_token(&path, token)? { " and the credentials beside it" } else { "" };
+    Ok(format!("{}{beside}", path.display()))
+}
+
+/// `up` writes the cluster's file anew at each start, from the credentials beside it. Says whether those had the token too.
+fn replace_token(path: &Path, token: &str) -> anyhow::Result<bool> {
+    let old = ClusterFile::read(path)?.token;
+    rewrite(path, token)?;
+    let beside = Credentials::read(&path.canonicalize()?.with_file_name("credentials")).ok();
+    let beside = beside.filter(|it| it.operator_token().is_ok_and(|token| token == old));
+    Ok(beside.map(|credentials| credentials.write_operator_token(token)).transpose()?.is_some())
 }
 
 /// Changes a cluster file's token, and nothing else in it.

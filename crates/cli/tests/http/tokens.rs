@@ -157,9 +157,85 @@ fn a_restored_cluster_knows_who_made_each_token() {
     std::os::unix::fs::symlink(old.dir().join("credentials"), folder.path().join("credentials")).unwrap();
     let (heir, stranger) = (Cluster::start_in(folder, &["--nodes", "4"]), Cluster::start(4));
     for cluster in [&heir, &stranger] {
-        run(cluster, &["restore", backup.to_str().unwrap()]);
+        run(cluster, &["restore", backup.to_str().unwrap(), "--keep-tokens"]);
     }
     run(&heir, &["token", "revoke", &ops]);
     expect(&heir, &[&new_root], &[&old.file.token, &ops, &game]);
     assert_eq!(makers(&stranger, &stranger.file.token), json!({ "operator": null }));
+}
+
+/// A new cluster with only the secret of another, so its operator starts with the root token.
+fn heir_of(old: &Cluster) -> Cluster {
+    let (folder, secret) = (tempfile::tempdir().unwrap(), "credentials/cluster.secret");
+    std::fs::create_dir(folder.path().join("credentials")).unwrap();
+    for file in [secret, "credentials/ca.pem", "credentials/node.pem", "credentials/node.key"] {
+        std::fs::copy(old.dir().join(file), folder.path().join(file)).unwrap();
+    }
+    Cluster::start_in(folder, &["--nodes", "4"])
+}
+
+fn back_up(cluster: &Cluster) -> String {
+    let file = cluster.dir().join("world.jsonl").to_str().unwrap().to_owned();
+    run(cluster, &["backup", &file]);
+    file
+}
+
+/// What it told the operator, and the token that it left in the cluster's file.
+fn restore(cluster: &Cluster, file: &str, options: &[&str]) -> (String, String) {
+    let output = lanternfall().args(["restore", file]).args(options).arg("--cluster").arg(cluster.path()).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    (String::from_utf8(output.stderr).unwrap(), ClusterFile::read(cluster.path()).unwrap().token)
+}
+
+#[test]
+fn a_restore_retires_every_old_token_and_gives_the_operator_a_new_one() {
+    let old = Cluster::start(4);
+    let root = old.file.token.clone();
+    old.ok(1, "PUT", "/v1/objects/ann", "");
+    let (live, leaked) = (make(&old, &root, "game", "north"), make(&old, &root, "operator", "ops"));
+    let backup = back_up(&old);
+    let unknown = make(&old, &root, "creator", "late");
+    [&leaked, &unknown].iter().for_each(|token| drop(run(&old, &["token", "revoke", token])));
+    let new_root = run(&old, &["token", "rotate", ROOT]);
+
+    let mut heir = heir_of(&old);
+    let early = make(&heir, &leaked, "operator", "early");
+    let (told, operator) = restore(&heir, &backup, &[]);
+    assert!(["cluster.json", "token ROLE NAME", "game north"].iter().all(|it| told.contains(it)), "{told}");
+    assert!(!told.contains(&operator));
+    let fresh = run(&heir, &["token", "game", "north"]);
+    let dead = [&root, &new_root, &live, &leaked, &unknown, &early].map(String::as_str);
+    expect(&heir, &[&operator, &fresh], &dead);
+    assert_eq!(makers(&heir, &operator), json!({ "operator": null, "north": id_of(&operator) }));
+    heir.kill_all_and_restart();
+    assert_eq!(heir.file.token, operator);
+    heir.ok(1, "GET", "/v1/objects/ann", "");
+    expect(&heir, &[&operator, &fresh], &dead);
+
+    // Keeping the tokens of a restored cluster brings back none that it had retired.
+    let (backup, keeper) = (back_up(&heir), heir_of(&heir));
+    let (told, successor) = restore(&keeper, &backup, &["--keep-tokens"]);
+    assert!(told.contains("works again"), "{told}");
+    expect(&keeper, &[&operator, &fresh, &successor], &dead);
+    drop(keeper);
+
+    let third = heir_of(&heir);
+    let (_, latest) = restore(&third, &backup, &[]);
+    expect(&third, &[&latest], &[&dead[..], &[&operator, &fresh, &successor]].concat());
+}
+
+#[test]
+fn a_restore_replaces_the_root_token_only_under_the_old_credentials() {
+    let old = Cluster::start(4);
+    let (backup, heir) = (back_up(&old), heir_of(&old));
+    let (_, operator) = restore(&heir, &backup, &[]);
+    expect(&heir, &[&operator], &[&old.file.token]);
+    for (backup, options) in [(backup, &[][..]), (back_up(&heir), &["--keep-tokens"])] {
+        let stranger = Cluster::start(4);
+        let ready = make(&stranger, &stranger.file.token, "game", "north");
+        assert_eq!(restore(&stranger, &backup, options).1, stranger.file.token);
+        let later = make(&stranger, &stranger.file.token, "game", "south");
+        expect(&stranger, &[&stranger.file.token, &ready, &later], &[]);
+    }
 }

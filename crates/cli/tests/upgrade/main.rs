@@ -209,11 +209,12 @@ fn every_released_versions_backup_restores_with_everything_in_it() {
     let folders: Vec<_> = releases().filter(|folder| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());
     for folder in folders {
-        let cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
+        let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
         run_on(&cluster, "restore", &folder.path().join(BACKUP));
+        cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
         unfinished::finish(&cluster);
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
-        assert_eq!(token_status(&cluster, "revoked"), 401);
+        assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (401, 401));
     }
 }
 

@@ -4,7 +4,9 @@
 //! token's descendants on that list, in the same log entry as the token itself.
 
 use lanternfall_model::directory::Revocations;
-use lanternfall_model::tokens::{TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest};
+use lanternfall_model::tokens::{
+    ERAS, SERIAL_BITS, TOKENS_OBJECT, TokenHolder, TokenId, TokenRecord, TokenReply, TokenRequest,
+};
 use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
 
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
@@ -57,14 +59,14 @@ impl Register<'_> {
                     later.filter_map(|(_, value)| decode(value)).take(limits::LIST_PAGE).collect();
             }
             TokenRequest::Make { holder, asker, signer } => {
-                self.check_asker(*asker)?;
+                self.check_asker(*asker, Some(*signer))?;
                 if self.table.fields().count() >= limits::TOKENS {
                     return Err(Code::Limit.because(format!("a cluster may have {} live tokens", limits::TOKENS)));
                 }
                 self.make(holder.clone(), *asker, *signer, random, &mut amendment);
             }
             TokenRequest::Rotate { number, holder, asker, signer } => {
-                self.check_asker(*asker)?;
+                self.check_asker(*asker, Some(*signer))?;
                 let old = self.record(*number);
                 let holder = old.as_ref().map(|old| &old.holder).or(holder.as_ref());
                 let holder = holder.filter(|_| !self.is_revoked(number)).ok_or_else(|| unknown(*number))?;
@@ -77,7 +79,7 @@ impl Register<'_> {
                 amendment.ended = vec![*number];
             }
             TokenRequest::Revoke { number, asker } => {
-                self.check_asker(*asker)?;
+                self.check_asker(*asker, None)?;
                 let family = self.family(*number, *asker);
                 let spared = asker.and_then(|asker| self.record(asker.number));
                 let orphan = spared.filter(|it| it.made_by.is_some_and(|maker| maker.is_among(|n| family.contains(n))));
@@ -109,9 +111,9 @@ impl Register<'_> {
         self.revoked.contains(number)
     }
 
-    /// The asker's node may have missed a revocation.
-    fn check_asker(&self, asker: Option<TokenId>) -> Result<(), Error> {
-        match asker.is_some_and(|asker| asker.is_among(|number| self.is_revoked(number))) {
+    /// The asker's node may have missed a revocation. Without the signer, a retired token looks like the root token.
+    fn check_asker(&self, asker: Option<TokenId>, signer: Option<u64>) -> Result<(), Error> {
+        match asker.is_some_and(|it| it.is_dead(signer.unwrap_or(it.number), |number| self.is_revoked(number))) {
             true => Err(Code::Denied.because("the token has been revoked")),
             false => Ok(()),
         }
@@ -140,7 +142,13 @@ impl Register<'_> {
         random: &mut fastrand::Rng,
         amendment: &mut Amendment,
     ) -> TokenId {
-        let number = random.u64(FIRST_NUMBER..u64::MAX);
+        let range = match self.revoked.numbers().iter().rfind(|number| ERAS.contains(number)) {
+            Some(era) => era << SERIAL_BITS..(era + 1) << SERIAL_BITS,
+            None => FIRST_NUMBER..u64::MAX,
+        };
+        let number = std::iter::repeat_with(|| random.u64(range.clone()))
+            .find(|number| !self.is_revoked(number) && self.record(*number).is_none())
+            .expect("the draws never end");
         let record = TokenRecord { number, holder, made_by, unix_ms: self.unix_ms, signer };
         amendment.written.push(record.clone());
         amendment.reply.records.push(record);

@@ -26,6 +26,9 @@ pub enum Line {
         revoked_tokens: Vec<u64>,
         #[serde(default)]
         tokens: Vec<TokenRecord>,
+        /// The fingerprint of the token that took the backup.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        taken_with: Option<u64>,
     },
     Script(backup::Script),
     Object {
@@ -254,7 +257,13 @@ mod tests {
         let contents =
             backup::Object { creator: "alice".into(), script: None, state, items, version: 3, state_version: None };
         writer
-            .write(&Line::LanternfallBackup { format: FORMAT, unix_ms: 1, revoked_tokens: vec![2], tokens: vec![] })
+            .write(&Line::LanternfallBackup {
+                format: FORMAT,
+                unix_ms: 1,
+                revoked_tokens: vec![2],
+                tokens: vec![],
+                taken_with: None,
+            })
             .unwrap();
         writer.write(&Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
         writer.finish().unwrap();

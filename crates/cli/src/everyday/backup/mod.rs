@@ -4,6 +4,7 @@ mod file;
 mod register;
 pub mod restore;
 pub mod take;
+mod tokens;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};

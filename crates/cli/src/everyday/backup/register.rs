@@ -22,7 +22,11 @@ pub async fn read(client: &Client) -> Result<Vec<TokenRecord>, Error> {
     }
 }
 
+pub fn revoke(number: u64) -> Call {
+    call(Admin::Revoke(number))
+}
+
 pub fn restore(records: &[TokenRecord], revoked: &[u64]) -> Vec<Call> {
     let pages = records.chunks(limits::LIST_PAGE).map(|page| Admin::Tokens(TokenRequest::Restore(page.into())));
-    revoked.iter().copied().map(Admin::Revoke).chain(pages).map(call).collect()
+    revoked.iter().copied().map(revoke).chain(pages.map(call)).collect()
 }

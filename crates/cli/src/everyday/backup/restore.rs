@@ -1,7 +1,7 @@
 //! Restoring a backup. The file is read whole before the cluster is touched, and no script runs until the world is whole.
 
 use super::file::{self, Line, Summary};
-use super::{call, count, progress, register};
+use super::{call, count, progress, tokens};
 use crate::everyday::Common;
 use anyhow::Context;
 use indicatif::ProgressBar;
@@ -21,12 +21,17 @@ const UNHEEDED: u64 = u64::MAX;
 /// A restore cannot be resumed, so it waits out a failover whatever the deadline that was asked for.
 const TIMEOUT_MS: u32 = limits::TIMEOUT_MS;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+const STOPPED: &str = "the restore stopped part of the way; run it again on a new, empty cluster";
 
 #[derive(clap::Args)]
-#[command(after_help = "Keep game servers away from the cluster until this has finished.")]
+#[command(after_help = "Keep game servers away from the cluster until this has finished.
+Old tokens are retired. If yours is one, a new one is written to the cluster's file.")]
 pub struct Args {
     /// A file from `lanternfall backup`
     file: PathBuf,
+    /// Let the old tokens work, if the cluster has the old credentials. Any that was revoked after the backup works again
+    #[arg(long)]
+    keep_tokens: bool,
 }
 
 fn deploy(script: &Script, source: &str) -> Call {
@@ -40,8 +45,7 @@ fn deploy(script: &Script, source: &str) -> Call {
 /// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
 #[derive(Default)]
 struct Outline {
-    /// The calls that bring back the register of tokens, and the revocations.
-    tokens: Vec<Call>,
+    tokens: tokens::Saved,
     scripts: Vec<Script>,
     sources: Map<u128, Source>,
     mail: Mail,
@@ -58,8 +62,8 @@ impl Outline {
         let mut outline = Outline::default();
         for line in file::read(path)? {
             match line? {
-                Line::LanternfallBackup { revoked_tokens, tokens, .. } => {
-                    outline.tokens = register::restore(&tokens, &revoked_tokens)
+                Line::LanternfallBackup { revoked_tokens: revoked, tokens: records, taken_with, .. } => {
+                    outline.tokens = tokens::Saved { records, revoked, taken_with }
                 }
                 Line::Script(script) => outline.scripts.push(script),
                 Line::Object { id, plans: Some(plans), .. } => {
@@ -107,6 +111,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let message = format!("a restore needs an empty cluster, and this one has {found} objects and scripts");
         return Err(Code::Exists.because(message).into());
     }
+    let tokens::Settlement { client, calls: tokens, advice } =
+        tokens::settle(tokens, args.keep_tokens, client, common).await.context(STOPPED)?;
 
     let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
     let (first, map): (Vec<Call>, _) = (tokens.into_iter().chain(previous).collect(), client.map());
@@ -152,12 +158,13 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         }
         send_all(&client, calls_of(&args.file, starts)?, &progress).await
     };
-    stages.await.context("the restore stopped part of the way; run it again on a new, empty cluster")?;
+    stages.await.context(STOPPED)?;
     progress.finish_and_clear();
     if let count @ 1.. = summary.suspended_handlers_left_out {
         eprintln!("warning: the version that wrote this backup left out {count} large suspended handlers");
     }
     common.answer(&summary, format!("restored {summary}"));
+    advice.inspect(|advice| eprintln!("{advice}"));
     Ok(())
 }
 

@@ -33,16 +33,18 @@ struct Attempt<'a> {
     shards: Vec<Name>,
     take: u64,
     timeout_ms: u32,
+    taken_with: u64,
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
+    let taken_with = super::tokens::fingerprint(&common.cluster_file()?.token);
     let (mut tries, mut interrupted) = (0, std::pin::pin!(tokio::signal::ctrl_c()));
     let summary = loop {
         tries += 1;
         count(&client, timeout_ms).await?;
         let take = getrandom::u64().expect("the system has randomness");
-        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms };
+        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, taken_with };
         let saved = tokio::select! {
             saved = attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)) => saved,
             _ = &mut interrupted => Err(anyhow::anyhow!("interrupted")),
@@ -111,7 +113,13 @@ impl Attempt<'_> {
         let revoked = captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
         let tokens = register::read(self.client).await?;
         let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), revoked.into());
-        writer.write(&Line::LanternfallBackup { format: FORMAT, unix_ms, revoked_tokens, tokens })?;
+        writer.write(&Line::LanternfallBackup {
+            format: FORMAT,
+            unix_ms,
+            revoked_tokens,
+            tokens,
+            taken_with: Some(self.taken_with),
+        })?;
         let total = captures.iter().map(|it| it.objects).sum();
         let (settlement, mut sources) = (Settlement::of(captures), Set::default());
 
