@@ -525,8 +525,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [tokens, next]
+                required: [tokens, next, signer]
                 properties:
+                  signer: { type: string, description: Names the cluster's credentials. }
                   next: { type: [string, "null"] }
                   tokens:
                     type: array
