@@ -18,6 +18,7 @@ mod redelivery;
 mod remade;
 mod replicas;
 mod resends;
+mod restarts;
 mod restore;
 mod returning;
 mod shares;
