@@ -45,3 +45,21 @@ The write is refused if an older read can reach it and no newer one can. Fields,
 
 It follows data and not branches, on purpose: "check, wait, check again, take it" is right, and must pass. So `if before == 0 then n = 1 end`
 after a second look is missed, as is a value that a helper leaves in its caller's table. Claims keep rival handlers out of all of these, except across a sleep or a lock.
+
+**A wrong guess:** that only a handler which kept a table needs the trace. The `serial` checker's seed 440 read a level of 0 from a card that
+did not exist, and after a sleep wrote it into the card that a rival had made. Finding no table now counts as a read of all that is later put there.
+
+## Cost
+
+Instructions for each event in the engine alone, by the `events` example under callgrind. The builds are the parent of `42789e9`, and `37b5c6b`,
+which has some other changes too.
+
+| Case | Before | After |
+|---|---|---|
+| An empty handler | 1,860 | 1,899 |
+| A key check | 4,302 | 4,337 |
+| A door | 10,865 | 11,056 |
+| A lamp, which only uses its own state | 8,980 | 9,615 |
+| A purchase | 17,162 | 17,918 |
+
+No one function has it: the places are copied, and each touched field is larger. The effect on a whole cluster was not measured.
