@@ -3,8 +3,9 @@
 use crate::restore::{back_up, restore};
 use crate::world::{World, world};
 use fastrand::Rng;
-use lanternfall_model::protocol::{Op, Outcome};
-use lanternfall_model::{Code, MS, SECOND};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Create, Op, Outcome};
+use lanternfall_model::{Code, MS, OPERATOR, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate};
 use lanternfall_world::PeerMessage;
@@ -162,6 +163,22 @@ fn a_start_may_catch_its_errors() {
     let (mut cluster, _) =
         jar("_init", "if not pcall(world.call, 'far:late', 'note') then self.state.amount += 1 end", |_| Fate::Pass);
     assert_eq!(amount(&mut cluster), Ok(json!(701)));
+}
+
+#[test]
+fn an_id_is_free_after_its_creation_has_timed_out_waiting_for_a_script() {
+    for phase_ms in [0, 700, 1_400] {
+        let mut cluster = world();
+        deploy(&mut cluster, "jar", "");
+        let id = cluster.id_on(cluster.owner_of(&script_object_id(OPERATOR, "jar")).unwrap() % 5 + 1, "jar");
+        cluster.run_for(phase_ms * MS);
+        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+        let create = Op::Create(Box::new(Create { script: Some("jar".into()), ..Create::default() }));
+        cluster.submit(0, Call::new(id.clone(), create).timeout_ms(100));
+        cluster.run_for(3 * SECOND);
+        cluster.let_go();
+        cluster.create(&id, Some("jar"), json!({}), &[]).unwrap();
+    }
 }
 
 const TICKING: &str =

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_sim::cluster::{Crash, event_op, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -193,6 +193,22 @@ fn plain_requests_pass_the_events_that_wait_with_an_upgrade() {
 }
 
 #[test]
+fn an_avatars_events_keep_their_order_around_a_delete_that_passes_them_and_waits() {
+    let mut cluster = first_version();
+    let giver = cluster.id_on(cluster.owner_of(ID).unwrap() % 5 + 1, "giver");
+    cluster.create(&giver, Some("aged"), json!({ "trail": "" }), &[("gem", 1)]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.event(&giver, "give", json!(ID)).unwrap();
+    cluster.begin_event(ID, "nap", json!(500));
+    deploy(&mut cluster, 2, "");
+    let go = || event_op("go", json!(null), Some("ada"), None);
+    let [first, _, second] = [go(), Op::Delete, go()].map(|op| cluster.begin(ID, op));
+    cluster.run_for(600 * MS);
+    cluster.let_go();
+    assert_eq!([first, second].map(|event| cluster.wait_for_result(event).unwrap()), ["1 1 1>2 2 ", "1 1 1>2 2 2 "]);
+}
+
+#[test]
 fn a_call_back_runs_on_the_code_of_the_handler_that_the_upgrade_waits_for() {
     let mut cluster = first_version();
     let recurring = cluster.begin_event(ID, "recur", json!(null));
@@ -303,11 +319,11 @@ fn a_deploy_that_raises_the_version_needs_an_upgrade_and_none_is_counted_that_ne
 #[test]
 fn an_upgrade_can_move_a_whole_state_into_a_store() {
     let mut cluster = first_version();
-    let accounts: serde_json::Map<_, _> = (0..3_000).map(|n| (format!("{n:x}"), json!(n % 100))).collect();
+    let accounts: serde_json::Map<_, _> = (0..8_000).map(|n| (format!("{n:x}"), json!(n % 100))).collect();
     cluster.create("hall:bank", Some("aged"), json!({ "trail": "", "accounts": accounts }), &[]).unwrap();
     let upgrade = "local store = world.store('accounts')
         for name, coins in self.state.accounts do store:set(name, coins) end
-        self.state.accounts, self.state.trail = nil, `{store:count()} {store:get('bb7')} `";
+        self.state.accounts, self.state.trail = nil, `{store:get('0')} {store:get('1f3f')} `";
     deploy(&mut cluster, 2, upgrade);
-    assert_eq!(go(&mut cluster, "hall:bank"), "3000 99 1>2 2 ");
+    assert_eq!(go(&mut cluster, "hall:bank"), "0 99 1>2 2 ");
 }

@@ -126,11 +126,31 @@ impl Owner {
 
     /// Refuses a request that would not reach the head of the line in time.
     pub(super) fn join_line(&mut self, line: &Name, job: Job, cx: &mut Context) {
+        if self.follows_parked_event(&job) {
+            return self.park_request(&job.object.clone(), job, cx);
+        }
         let ([last_ms, earlier_ms], ahead) = (self.order.lines[line].took_ms, self.queues.park(line).len() as u64);
         if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + ahead * last_ms.min(earlier_ms)) {
             return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
         }
         self.park_request(line, job, cx);
+    }
+
+    /// Whether its client has an event for the same avatar waiting for the object to start. It must wait there too, or
+    /// that one could later join the line behind it.
+    fn follows_parked_event(&mut self, job: &Job) -> bool {
+        let (Op::Event { avatar, .. }, Some(parked)) = (&job.op, self.queues.parked.get(&job.object)) else {
+            return false;
+        };
+        let is_earlier = |work: &Work| match work {
+            Work::Request(Job { origin, op: Op::Event { avatar: other, .. }, .. }) => {
+                origin.session == job.origin.session && other == avatar
+            }
+            _ => false,
+        };
+        let (follows, looks) = (job.is_ordered && parked.iter().any(is_earlier), parked.len());
+        self.queues.charge(8 * looks);
+        follows
     }
 
     /// The request's wait is over, and it is done before any queued work.

@@ -295,11 +295,16 @@ impl Owner {
 
     /// Fails the work that asked for a script, if the lookup failed, and lets the object's other work go on.
     fn end_lookup(&mut self, id: &Name, creator: &Name, failure: Option<&Error>, cx: &mut Context) {
-        let Some(parked) = self.queues.parked.get_mut(id).filter(|parked| !parked.is_empty()) else { return };
-        let is_request =
-            matches!(&parked[0], Work::Request(job) if !matches!(job.caller, Caller::Script { is_send: true, .. }));
+        // A running start keeps its object parked. Otherwise there may be no work left, if it has passed its deadline.
+        let is_starting = self.unfinished_start(id).is_some();
+        let Some(parked) = self.queues.parked.get_mut(id).filter(|parked| !parked.is_empty() || !is_starting) else {
+            return;
+        };
+        let is_request = |work: &Work| matches!(work, Work::Request(job) if !matches!(job.caller, Caller::Script { is_send: true, .. }));
         // What no one is waiting for tries again until the script's home answers.
-        if let Some(error) = failure.filter(|error| is_request || error.code == Code::NotFound) {
+        if let Some(error) =
+            failure.filter(|error| parked.first().is_some_and(|work| is_request(work) || error.code == Code::NotFound))
+        {
             let work = parked.remove(0);
             self.fail_work(work, error.clone(), cx);
         }

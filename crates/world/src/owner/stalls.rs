@@ -177,8 +177,11 @@ impl Owner {
 
     /// The object is going, and those of its handlers that only it could wake must learn so.
     pub(super) fn wake_held_back(&mut self, id: &Name, cx: &mut Context) {
-        if self.queues.is_parked(id) {
+        // A start that is running may be in mid-turn, and finds out by itself.
+        if self.start_timer(id).is_some() && !self.is_dormant(id) {
             self.abandon_start(id, cx);
+        }
+        if self.queues.is_parked(id) {
             self.wake_shelved(id);
         }
     }

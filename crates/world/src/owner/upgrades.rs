@@ -8,7 +8,7 @@
 //! wait. The object then goes on with that handler's code until it has ended, which is better than not at all.
 
 use super::Owner;
-use super::handlers::{Handler, Lived};
+use super::handlers::{Frame, Handler, Lived};
 use super::init::UPGRADE;
 use super::waits::START_AGAIN;
 use crate::context::Context;
@@ -61,7 +61,8 @@ pub fn too_old(id: &Name, version: u32, script: &Script) -> Error {
 
 impl Handler {
     fn is_shelved(&self) -> bool {
-        self.progress.waits.is_empty() && self.draft.is_none() && !self.start.is_init
+        let is_in_turn = self.draft.is_some() || matches!(self.frame, Frame::Suspended(_));
+        self.progress.waits.is_empty() && !is_in_turn && !self.start.is_init
     }
 }
 
