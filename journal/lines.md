@@ -20,7 +20,7 @@ object that can wait was under way at the time, and never by the same avatar's e
 
 ## Deadlines
 
-**Problem.** An owner did not know when its client gave up. A stall that got 200 purchases a second and could make 45 never
+**Problem.** An owner did not know when its client gave up. A stall that got more purchases than it could make never
 refused one, and went on charging buyers long after they had timed out.
 
 | Question | Choice | Why |
@@ -31,3 +31,17 @@ refused one, and went on charging buyers long after they had timed out.
 | A handler that sleeps? | It is not dropped | `world.sleep(5000)` before closing a door works in 76422ca with the default 2 s, and is no backlog |
 | A script's write or call? | It is not dropped | It is an effect of its handler, which may already have taken payment |
 | How are waiting handlers found? | A look before each turn, and a sweep when the earliest deadline has passed | An ordered set would cost every purchase an insertion and a removal |
+
+**Result** (`0165eb9`). Five real nodes, 20 ms apart, on one busy host. For 10 s, 200 purchases a second went to a stall
+whose price follows its count, so that each sale outdates all the others. One run of each; the new build also has claims.
+
+| | 76422ca | Now |
+|---|---|---|
+| Refused as `overloaded` | 0 | 1,695 |
+| Timed out | 1,951 | 0 |
+| Handlers still waiting once every buyer had its answer | 1,750 | 0 |
+| Sold in the next 6 s | 133 | None left to sell to |
+| A new buyer then | 504 | 200 |
+
+**A mistake.** The first sweep of parked requests could drop the `create` that a script was being fetched for, and its id then
+stayed parked. The simulator's `progress` checker found that. The first request under a name now waits to be let go.

@@ -212,3 +212,21 @@ fn a_modules_code_is_fixed_at_deploy() {
     cluster.ok(1, "PUT", "/v1/scripts/stand", script);
     wait_for("the new code", || (price(&cluster, "x:stand") == 3).then_some(()));
 }
+
+#[test]
+fn a_test_lists_and_retries_failed_sends() {
+    let tests = "test('failed', function()
+        sim.spawn('hall:jar', { script = 's' })
+        sim.send('hall:jar', 'go')
+        sim.advance(50)
+        local first = sim.failed('hall:jar')[1]
+        expect({ first.kind, first.handler, first.args, first.error.code }, { 'send', 'add', 2, 'script_error' })
+        sim.write('hall:jar', { set = { n = 1 } })
+        expect({ sim.retry_failed('hall:jar'), sim.get('hall:jar').state.n, sim.failed('hall:jar') }, { 1, 3, {} })
+    end)";
+    let script = "return {
+        go = function(self) world.send(self.id, 'add', 2) end,
+        add = function(self, event) self.state.n += event.args end,
+    }";
+    assert_eq!(errors_of(tests, script), [Value::Null]);
+}
