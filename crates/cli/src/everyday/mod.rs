@@ -34,7 +34,7 @@ pub enum Command {
     Deploy(With<deploy::Args>),
     /// Print the deployed scripts, or delete one
     Scripts(With<scripts::Args>),
-    /// Give an object another script; it keeps its state and items, and the new `_init` runs
+    /// Give an object another script; it keeps its state and items, and `_init` runs only with --init or on no state
     SetScript(With<objects::SetScript>),
     /// Make an object
     Spawn(With<objects::Spawn>),

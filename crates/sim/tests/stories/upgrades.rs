@@ -3,8 +3,8 @@
 use crate::restore::{back_up, restore};
 use crate::world::{World, world};
 use fastrand::Rng;
-use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, SECOND, script_object_id};
+use lanternfall_model::protocol::{Admin, Op, Write};
+use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, Packed, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, event_op, node_info};
 use lanternfall_world::PeerMessage;
@@ -206,6 +206,18 @@ fn an_avatars_events_keep_their_order_around_a_delete_that_passes_them_and_waits
     cluster.run_for(600 * MS);
     cluster.let_go();
     assert_eq!([first, second].map(|event| cluster.wait_for_result(event).unwrap()), ["1 1 1>2 2 ", "1 1 1>2 2 2 "]);
+}
+
+#[test]
+fn a_write_does_not_pass_one_that_came_before_the_upgrade_began_to_wait() {
+    let mut cluster = first_version();
+    deploy(&mut cluster, 2, "world.sleep(500)");
+    cluster.begin_event(ID, "go", json!(null));
+    cluster.begin(ID, Op::Write(Write { set: Packed::from_json(&json!({ "n": 1 })), ..Write::default() }));
+    cluster.run_for(100 * MS);
+    cluster.set_n(ID, 2);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(ID, "n"), 2);
 }
 
 #[test]
