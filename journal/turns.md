@@ -1,5 +1,7 @@
 # Atomic until the first effect
 
+[Claims](claims.md) have since carried this past the first effect, and replaced the right of way.
+
 ## The problem
 
 In 0.1 every wait ended a turn, and only a real wait did. Scripts written the ordinary way went wrong with no fault at all:
