@@ -61,6 +61,19 @@ impl Job {
         !matches!(self.op, Op::Event { .. })
     }
 
+    /// Whether both are one client's events for one avatar, or one object's sends.
+    fn shares_line_with(&self, other: &Job) -> bool {
+        match ((&self.caller, &self.op), (&other.caller, &other.op)) {
+            ((Caller::Script { sender, is_send: true }, _), (Caller::Script { sender: other, is_send: true }, _)) => {
+                sender.object == other.object
+            }
+            ((_, Op::Event { avatar, .. }), (_, Op::Event { avatar: other_avatar, .. })) => {
+                self.is_ordered && self.origin.session == other.origin.session && avatar == other_avatar
+            }
+            _ => false,
+        }
+    }
+
     /// The line that it heads if it waits for verdicts.
     fn line_behind(&self) -> Option<Name> {
         (self.is_ordered && !self.op.is_read()).then(|| line_of_client(self.origin.session, &self.object))
@@ -136,19 +149,12 @@ impl Owner {
         self.park_request(line, job, cx);
     }
 
-    /// Whether its client has an event for the same avatar waiting for the object to start. It must wait there too, or
-    /// that one could later join the line behind it.
+    /// Whether an earlier event of its line waits for the object to start. It must wait there too, or that one could
+    /// later join the line behind it.
     fn follows_parked_event(&mut self, job: &Job) -> bool {
-        let (Op::Event { avatar, .. }, Some(parked)) = (&job.op, self.queues.parked.get(&job.object)) else {
-            return false;
-        };
-        let is_earlier = |work: &Work| match work {
-            Work::Request(Job { origin, op: Op::Event { avatar: other, .. }, .. }) => {
-                origin.session == job.origin.session && other == avatar
-            }
-            _ => false,
-        };
-        let (follows, looks) = (job.is_ordered && parked.iter().any(is_earlier), parked.len());
+        let Some(parked) = self.queues.parked.get(&job.object) else { return false };
+        let is_earlier = |work: &Work| matches!(work, Work::Request(earlier) if job.shares_line_with(earlier));
+        let (follows, looks) = (parked.iter().any(is_earlier), parked.len());
         self.queues.charge(8 * looks);
         follows
     }
