@@ -206,13 +206,12 @@ impl Owner {
         let (plain, creator): (Vec<_>, _) =
             (parked.extract_if(.., passes).collect(), self.store.kind_of(object).creator.clone());
         if !plain.is_empty() {
-            let name = format_name!("{id} plain");
             for work in &plain {
                 let Work::Request(job) = work else { unreachable!("only requests pass") };
                 self.queues.uncount_parked(id, job);
             }
-            *self.queues.park(&name) = plain;
-            self.requeue(&name, &creator, self.queues.rounds.now);
+            let queue = self.queues.of_creator(&creator);
+            self.queues.push_passing(queue, plain);
         }
     }
 

@@ -73,6 +73,8 @@ pub enum Work {
 pub struct Queue {
     creator: Name,
     pub preempted: Option<Box<Preempted>>,
+    /// Requests that are passing their object's start. If that ended first, later events would overtake them.
+    passing: VecDeque<Work>,
     /// Handlers that have begun come before new work.
     resumes: VecDeque<(u64, Ticket)>,
     works: VecDeque<(Micros, Work)>,
@@ -267,6 +269,10 @@ impl Queues {
         self.list(position).watches.push_back((object, target));
     }
 
+    pub fn push_passing(&mut self, position: usize, works: Vec<Work>) {
+        self.list(position).passing.extend(works);
+    }
+
     pub fn push_resume_first(&mut self, position: usize, handler: u64, ticket: Ticket) {
         self.list(position).resumes.push_front((handler, ticket));
     }
@@ -276,10 +282,9 @@ impl Queues {
     }
 
     pub fn len(&self) -> usize {
-        let queued = self
-            .all
-            .iter()
-            .map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len());
+        let queued = self.all.iter().map(|queue| {
+            queue.passing.len() + queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len()
+        });
         queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
     }
 
@@ -455,6 +460,8 @@ impl Owner {
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
+            } else if let Some(work) = queue.passing.pop_front() {
+                self.run(work, engine, cx)
             } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
                 self.resume(handler, ticket, engine, cx)
             } else if queue.is_guest_next() {
