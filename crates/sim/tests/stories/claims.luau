@@ -140,6 +140,23 @@ function shop.dawdle(self: any)
     self.state.n += 5
 end
 
+function shop.survey(self: any)
+    local function branch(field: string)
+        return function()
+            return world.call(self.id, "appraise", field)
+        end
+    end
+    local found = world.all({ branch("gold"), branch("left") })
+    self.state.price += 1
+    return found
+end
+
+function shop.appraise(self: any, event: any)
+    local price = self.state.price
+    ask(self.state.far)
+    return price + self.state[event.args]
+end
+
 function shop.gift(self: any, event: any)
     local gold = self.state.gold
     world.call(event.args, "receive")

@@ -225,6 +225,12 @@ fn a_call_back_that_outlasts_its_call_still_ends_inside_its_caller() {
 }
 
 #[test]
+fn two_calls_back_do_not_wait_for_each_other_over_what_their_caller_will_do() {
+    let mut shop = Shop::new(&[]);
+    assert_eq!(shop.cluster.event(&shop.id, "survey", json!(null)), Ok(json!([101, 4])));
+}
+
+#[test]
 fn of_two_mutual_calls_one_gives_up_and_never_applies() {
     let mut shop = Shop::new(&[]);
     let (id, far) = (shop.id.clone(), shop.far.clone());

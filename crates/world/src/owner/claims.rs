@@ -77,6 +77,7 @@ impl Claims {
             let contest = self.contests.entry(key(&handler.start)).or_default();
             contest.hold(handler.id, &claim.uses);
             contest.gained.add(&claim.gained);
+            contest.callers.extend(handler.progress.callers.clone().map(|callers| (handler.id, callers)));
             self.holders.insert(claim.token, handler.id);
         }
     }
@@ -88,6 +89,7 @@ impl Claims {
             let contest = self.contests.get_mut(&key(&handler.start)).expect("it holds a claim");
             contest.release(handler.id, &old.uses);
             contest.gained = contest.gained.minus(&old.gained);
+            contest.callers.remove(&handler.id);
             self.holders.remove(&old.token);
         }
         self.hold(handler);
@@ -210,9 +212,9 @@ impl Owner {
             Arc::new(Claim { token, uses: all, foreseen, gained })
         });
         let inherited = callers.iter().flat_map(|caller| &self.handlers.by_id[caller].progress.claim);
-        inherited.filter(|claim| !used.0.is_subset(&claim.uses.0)).for_each(|claim| wanted.join(&claim.foreseen));
+        let enclosing = inherited.filter(|claim| !used.0.is_subset(&claim.uses.0)).cloned().collect();
         self.queues.charge(LOOK_COST * (wanted.0.len() + claim.as_ref().map_or(0, |claim| claim.uses.0.len())));
-        let want = handler.want(wanted, claim.is_some(), &callers);
+        let want = Want { enclosing, ..handler.want(wanted, claim.is_some(), &callers) };
         if self.contest(handler).is_some_and(|contest| contest.is_blocked(handler.id, &want)) {
             return Ruling::Waits(Box::new(want));
         }
@@ -469,6 +471,6 @@ impl Handler {
         let friends = [self.id].iter().chain(callers).flat_map(|id| [*id, id | LAPSING]).collect();
         let has_precedence = self.draft.as_ref().is_some_and(|draft| draft.standing.lapsing.is_some());
         let is_first = self.progress.claim.is_none() && callers.is_empty() && !has_precedence;
-        Want { uses, friends, queues: would_claim && is_first }
+        Want { uses, enclosing: Vec::new(), friends, queues: would_claim && is_first }
     }
 }

@@ -1,8 +1,10 @@
 //! The claims on one object, and the turns that wait for them. It knows nothing of handlers but their ids.
 
-use crate::ledger::{Mode, Part, Uses};
+use crate::ledger::{Claim, Mode, Part, Uses};
+use lanternfall_model::backup::Callers;
 use lanternfall_model::{Items, MS, Map, Micros, Set};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 const FIRST_TURN_TIME: Micros = 10 * MS;
 
@@ -38,6 +40,8 @@ impl Index {
 /// What a turn needs to be free before it may end.
 pub struct Want {
     pub uses: Uses,
+    /// The claims that it would add to, whose code ahead must be free too: but not of the calls back inside them.
+    pub enclosing: Vec<Arc<Claim>>,
     /// The holders that do not count: its own handler, and those that wait for it.
     pub friends: Vec<u64>,
     /// It would make its handler's first claim, so it may not pass a waiter that it clashes with.
@@ -54,6 +58,8 @@ struct Waiter {
 #[derive(Default)]
 pub struct Contest {
     held: Index,
+    /// For holders that are calls, the claims of those who wait for them.
+    pub callers: Map<u64, Arc<Callers>>,
     /// By all the holders together.
     pub gained: Items,
     /// By place in the line.
@@ -83,7 +89,13 @@ impl Contest {
 
     /// The holders that it clashes with, some of them more than once.
     pub fn blockers<'a>(&'a self, want: &'a Want) -> impl Iterator<Item = u64> {
-        self.held.rivals(&want.uses).flatten().copied().filter(|holder| !want.friends.contains(holder))
+        let of_caller = |claim: &'a Arc<Claim>| {
+            let is_inside =
+                |holder| self.callers.get(holder).is_some_and(|it| it.claims.iter().any(|it| it.0 == claim.token));
+            self.held.rivals(&claim.foreseen).flatten().filter(move |holder| !is_inside(*holder))
+        };
+        let all = self.held.rivals(&want.uses).flatten().chain(want.enclosing.iter().flat_map(of_caller));
+        all.copied().filter(|holder| !want.friends.contains(holder))
     }
 
     pub fn is_blocked(&self, handler: u64, want: &Want) -> bool {
