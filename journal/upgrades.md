@@ -47,11 +47,21 @@ Running only the failed turn again is not enough. Inside `world.all` the first b
 every later try. So an error that no `pcall` would catch is never given to the start. One case is left: a start that catches
 an error, saves a turn, and then raises it. It needs a deploy.
 
-## Versions that cannot be refused
+## Versions that a deploy cannot refuse
 
 A deploy is checked against the script that it replaces. That misses a script that was deleted first, one that hides the
-operator's, and what 76422ca accepted. Closing those objects would make an outage of a world that ran before. They run, and keep
-their old version, so a later `_upgrade` still converts them. A restore skips the check, since the backup's scripts were accepted once.
+operator's, one that drops its `_upgrade` while objects lie idle, and what 76422ca accepted. A restore skips the check, since the
+backup's scripts were accepted once.
+
+At first such objects ran, and kept their old version, so as not to make an outage of a world that ran before. But that is new code
+on old state, and a later `_upgrade` would convert what the new code had written. They are now closed, as after a rollback, with a
+message that names the missing handler. The mend is one deploy.
+
+## Two upgrades in a row
+
+A shelved handler took its script's newest code when the upgrade ended. If another deploy had come meanwhile, that code was one
+version ahead of the state. The simulator found it. A shelved handler now asks for code as a new event does, and so sets off the
+next upgrade. An `_init` that `set-script` has planned could likewise change the version under older handlers, and now waits for them.
 
 ## `set-script`
 

@@ -12,6 +12,7 @@ use serde_json::{Value as Json, json};
 
 const ID: &str = "hall:a";
 const GIVER: &str = "hall:giver";
+const WITHOUT: &str = "return { state_version = 2, go = function(self) self.state.trail ..= 'unfit ' end }";
 
 /// Its `trail` has each upgrade, and the version of the script that ran each other handler.
 fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
@@ -314,18 +315,60 @@ fn older_code_is_refused_and_sends_and_timers_wait_for_newer() {
 }
 
 #[test]
-fn a_deploy_that_raises_the_version_needs_an_upgrade_and_none_is_counted_that_never_ran() {
-    const WITHOUT: &str = "return { state_version = 2, go = function(self) return self.state.trail end }";
+fn a_deploy_that_raises_the_version_needs_an_upgrade() {
     let mut cluster = first_version();
     let error = cluster.deploy("aged", WITHOUT).unwrap_err();
     assert!(error.code == Code::Invalid && error.message.contains("needs an `_upgrade`"), "{error}");
     assert_eq!(go(&mut cluster, ID), "1 ");
+}
 
-    cluster.call(&script_object_id(OPERATOR, "aged"), Op::RestoreScript { source: WITHOUT.into() }).unwrap();
-    cluster.run_for(100 * MS);
-    assert_eq!(go(&mut cluster, ID), "1 ");
-    deploy(&mut cluster, 2, "");
-    assert_eq!(go(&mut cluster, ID), "1 1>2 2 ");
+#[test]
+fn newer_code_with_no_upgrade_is_refused_however_it_came() {
+    let script = script_object_id(OPERATOR, "aged");
+    for way in ["restored", "deleted first", "upgrade removed"] {
+        let mut cluster = first_version();
+        cluster.event(ID, "later", json!(null)).unwrap();
+        match way {
+            "restored" => _ = cluster.call(&script, Op::RestoreScript { source: WITHOUT.into() }).unwrap(),
+            "deleted first" => _ = cluster.call(&script, Op::Delete).unwrap(),
+            _ => deploy(&mut cluster, 2, ""),
+        }
+        cluster.deploy("aged", WITHOUT).unwrap();
+        cluster.run_for(5 * SECOND);
+        let error = cluster.event(ID, "go", json!(null)).unwrap_err();
+        assert!(error.code == Code::Conflict && error.message.contains("has no `_upgrade`"), "{way}: {error}");
+        deploy(&mut cluster, 2, "");
+        assert_eq!(go(&mut cluster, ID), "1>2 2 2 ", "{way}");
+    }
+}
+
+#[test]
+fn a_draft_that_has_waited_for_one_upgrade_waits_for_the_next() {
+    let mut cluster = first_version();
+    let dozing = cluster.begin_event(ID, "doze", json!(500));
+    deploy(&mut cluster, 2, "world.sleep(1000)");
+    cluster.begin_event(ID, "rouse", json!(null));
+    deploy(&mut cluster, 3, "world.sleep(1000)");
+    assert_eq!(cluster.wait_for_result(dozing).unwrap(), "1>2 2>3 3 ");
+}
+
+#[test]
+fn an_init_that_a_deploy_gives_a_new_version_waits_for_the_earlier_code() {
+    let source = |version, in_init| {
+        format!(
+            "return {{
+                state_version = {version}, _upgrade = function() end, go = function(self) return self.state.trail end,
+                _init = function(self) {in_init}; self.state.trail ..= 'init{version} ' end,
+            }}"
+        )
+    };
+    let mut cluster = first_version();
+    let napping = cluster.begin_event(ID, "nap", json!(3_000));
+    cluster.deploy("other", &source(1, "error('broken')")).unwrap();
+    cluster.call(ID, Op::SetScript { script: "other".into(), init: true }).unwrap();
+    cluster.deploy("other", &source(2, "local _")).unwrap();
+    assert_eq!(cluster.wait_for_result(napping).unwrap(), "1 1 ");
+    assert_eq!(go(&mut cluster, ID), "1 1 init2 ");
 }
 
 #[test]

@@ -109,6 +109,10 @@ impl Owner {
         if *timer == UPGRADE_TIMER {
             return self.begin_upgrade(id, script, cx).map(|args| (UPGRADE, args));
         }
+        if let Err(error) = self.make_way_for_init(id, script, cx) {
+            self.start_failed(id, INIT_TIMER, &error, cx);
+            return None;
+        }
         if script.has_handler(&INIT) {
             return Some((INIT, Packed::NIL));
         }

@@ -6,7 +6,7 @@
 use super::Owner;
 use super::queue::{Job, Work};
 use super::scripts::no_such_script;
-use super::upgrades::{check_upgradable, too_old};
+use super::upgrades::{check_fit, check_upgradable, has_other_handlers};
 use crate::context::Context;
 use crate::ledger::Effect;
 use lanternfall_model::protocol::Reply;
@@ -75,15 +75,10 @@ impl Owner {
     fn check_versions(&self, id: &Name, script: &Script, init: bool) -> Result<(), Error> {
         let version = self.store.state_version_of(id);
         if !init {
-            return if version > script.state_version() {
-                Err(too_old(id, version, script))
-            } else {
-                check_upgradable(version, script)
-            };
+            return check_upgradable(version, script).and_then(|()| check_fit(id, version, script));
         }
         if version != script.state_version() && self.handlers_of(id).any(|handler| !handler.start.is_init) {
-            let message = format!("{id} has unfinished handlers of another state_version; try again when they end");
-            return Err(Code::Conflict.because(message));
+            return Err(has_other_handlers(id));
         }
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! Keeps code away from state of another `state_version`.
 //!
 //! The first event, timer or watch that finds its object's version unlike its script's plans an upgrade, so a deploy
-//! costs nothing for objects that lie idle. If the script is the older, the object stays closed until that changes.
+//! costs nothing for objects that lie idle. If the script is the older, or has no `_upgrade`, the object stays closed until
+//! that changes.
 //!
 //! `_upgrade` waits for handlers that have had an effect, and the object's events wait with it. Other handlers are
 //! *shelved* when it begins, and start again on the new code. A handler may *linger* for longer than any event can
@@ -15,7 +16,7 @@ use crate::context::Context;
 use crate::ledger::{Awaited, Start, UPGRADE_TIMER, Wait};
 use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
 use lanternfall_script::{Engine, Script};
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
 /// Of looking at one handler, in the engine's units.
@@ -42,7 +43,7 @@ impl Upgrades {
     }
 }
 
-/// Checks that objects of version `from` can be brought to the script's.
+/// Checks that the script may be deployed in place of one of version `from`.
 pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
     let (to, name) = (script.state_version(), &script.name);
     if from < to && !script.has_handler(&UPGRADE) {
@@ -52,11 +53,20 @@ pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
     Ok(())
 }
 
-pub fn too_old(id: &Name, version: u32, script: &Script) -> Error {
+/// Checks that the script can take an object whose state has this version, at once or after its `_upgrade`.
+pub fn check_fit(id: &Name, version: u32, script: &Script) -> Result<(), Error> {
     let (name, own) = (&script.name, script.state_version());
-    Code::Conflict.because(format!(
-        "the state of {id} is newer than script {name}: it has state_version {version}, and the script has {own}"
-    ))
+    let misfit = match version.cmp(&own) {
+        Ordering::Greater => format!("newer than script {name}"),
+        Ordering::Less if !script.has_handler(&UPGRADE) => format!("older than script {name}, which has no `_upgrade`"),
+        _ => return Ok(()),
+    };
+    let message = format!("the state of {id} is {misfit}: it has state_version {version}, and the script has {own}");
+    Err(Code::Conflict.because(message))
+}
+
+pub fn has_other_handlers(id: &Name) -> Error {
+    Code::Conflict.because(format!("{id} has unfinished handlers of another state_version; try again when they end"))
 }
 
 impl Handler {
@@ -81,9 +91,7 @@ impl Owner {
 
     #[cold]
     fn meet_other_version(&mut self, id: &Name, kind: u32, depth: u8, cx: &Context) -> Option<Arc<Script>> {
-        let script = self.scripts.kinds[kind as usize].script.as_ref().filter(|_| !self.scripts.is_deleted(kind))?;
-        // Without an `_upgrade` the version stays, so that a later script's still runs.
-        if check_upgradable(self.store.state_version_of(id), script).is_err() {
+        if self.scripts.kinds[kind as usize].script.is_none() || self.scripts.is_deleted(kind) {
             return None;
         }
         if let Some(handler) = self.upgrades.lingering.get(id).and_then(|handler| self.handlers.by_id.get(handler)) {
@@ -113,14 +121,13 @@ impl Owner {
     pub(super) fn begin_upgrade(&mut self, id: &Name, script: &Script, cx: &mut Context) -> Option<Packed> {
         let (from, to) = (self.store.state_version_of(id), script.state_version());
         let kind = self.store.objects.get(id).expect("its timer has fired").kind;
-        if from > to && !self.scripts.is_deleted(kind) {
-            let error = too_old(id, from, script);
-            self.log_line(kind, id, true, error.to_string(), cx);
-            self.close_object(id, UPGRADE_TIMER, error.code, cx, |_| error.message.to_string());
+        if from == to || self.scripts.is_deleted(kind) {
+            self.open_object(id, cx);
             return None;
         }
-        if from >= to || !script.has_handler(&UPGRADE) {
-            self.open_object(id, cx);
+        if let Err(error) = check_fit(id, from, script) {
+            self.log_line(kind, id, true, error.to_string(), cx);
+            self.close_object(id, UPGRADE_TIMER, error.code, cx, |_| error.message.to_string());
             return None;
         }
         self.queues.charge(LOOK_COST * self.handlers_of(id).count());
@@ -129,12 +136,27 @@ impl Owner {
             self.let_plain_requests_go(id);
             return None;
         }
+        self.shelve_drafts(id, cx);
+        Some(Packed::map([("from", Packed::number(from.into())), ("to", Packed::number(to.into()))]))
+    }
+
+    /// `_init` is about to give the object the script's version. After a `set-script`, other code may still be at work.
+    pub(super) fn make_way_for_init(&mut self, id: &Name, script: &Script, cx: &mut Context) -> Result<(), Error> {
+        if self.store.state_version_of(id) != script.state_version() {
+            if self.holding_up_upgrade(id).next().is_some() {
+                return Err(has_other_handlers(id));
+            }
+            self.shelve_drafts(id, cx);
+        }
+        Ok(())
+    }
+
+    fn shelve_drafts(&mut self, id: &Name, cx: &mut Context) {
         self.upgrades.forget(id);
         let drafts = self.handlers_of(id).filter(|handler| !handler.progress.had_effect && !handler.is_shelved());
         for draft in drafts.map(|handler| handler.id).collect::<Vec<_>>() {
             self.work_on(draft, |owner, handler| owner.shelve(handler, cx));
         }
-        Some(Packed::map([("from", Packed::number(from.into())), ("to", Packed::number(to.into()))]))
     }
 
     fn wait_for_handlers(&mut self, id: &Name, kind: u32, cx: &mut Context) {
@@ -198,18 +220,14 @@ impl Owner {
         let Some(kind) = self.object_of(handler).map(|object| object.kind).filter(|_| !handler.start.is_init) else {
             return self.restart(handler, engine, cx);
         };
-        let (id, version) = (&handler.start.event.object, self.store.state_version_of(&handler.start.event.object));
-        if self.queues.is_parked(id) {
+        let id = handler.start.event.object.clone();
+        let is_outdated = handler.script.state_version() != self.store.state_version_of(&id);
+        // A further deploy may have come since the upgrade that it has waited for.
+        let earlier = if is_outdated { self.earlier_code(&id, kind, 0, cx) } else { None };
+        if self.queues.is_parked(&id) {
             return (true, 0);
         }
-        if handler.script.state_version() < version
-            && let Some(script) = self.scripts.kinds[kind as usize].script.clone()
-        {
-            if script.state_version() < version {
-                let error = too_old(id, version, &script);
-                self.fail(handler, error, None, cx);
-                return (false, 0);
-            }
+        if is_outdated && let Some(script) = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone()) {
             (handler.start.kind, handler.start.script, handler.script) = (kind, script.hash, script);
         }
         self.restart(handler, engine, cx)
