@@ -57,17 +57,22 @@ impl Market {
             let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
             Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
-        Market { handlers, entries, shops: (0..2).map(shop).collect() }
+        Market { handlers, entries, has_transfers: false, shops: (0..2).map(shop).collect() }
     }
 
-    /// A market of one case. A handler counts its pearls and then its buyer's, and waits on, while another gives pearls
-    /// away. If it runs again on its new count and the old fresh one, a pearl is on neither side.
+    /// A market of drafts whose items change while they wait. One counts its pearls and then its buyer's: if it runs again
+    /// on its new count and the old fresh one, a pearl is on neither side. Another acts on a failed sale, which a restock
+    /// may overtake.
     pub fn of_recounts(name: impl Fn(&str, usize) -> Name) -> Market {
-        let count = [CountItems(0, PEARLS), Audit, Look(FRESH_LOOK), Look(LOOKS[6]), Look(LOOKS[7])];
-        let mut handlers = vec![lines(count), lines([Trade(Deal::GivePearl, 0)])];
-        handlers.iter_mut().flat_map(|lines| lines.iter_mut().enumerate()).for_each(|(id, line)| line.id = id);
-        let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[0; 3]; 3])).collect();
-        Market { entries: handlers.len(), handlers, shops }
+        // Another look at the buyer would bring its replica up to date.
+        let looks = [(); 3].map(|()| Look("world.read(book, { fresh = true })"));
+        let count = [CountItems(0, PEARLS), Audit].into_iter().chain(looks.clone());
+        let sell = [Try(lines([Trade(Deal::Sell, 0)])), store("busy", None, 1)].into_iter().chain(looks);
+        let mut handlers =
+            vec![lines(count), lines([Trade(Deal::GivePearl, 0)]), lines(sell), lines([Trade(Deal::Restock, 0)])];
+        handlers.iter_mut().for_each(|lines| number(lines, &mut 0));
+        let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[60, 20, 0]; 3])).collect();
+        Market { entries: handlers.len(), has_transfers: true, handlers, shops }
     }
 
     /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
@@ -79,8 +84,11 @@ impl Market {
         let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
         let visit = Visit { shop: rng.usize(..2), handler, buyer, route: *route, raises, bound_ms: TIGHT_BOUND_MS };
         let visit = if *route == Route::Event { visit } else { visit.sincere() };
+        let is_transfer = self.has_transfers && rng.u8(..4) == 0;
+        let visit = if is_transfer { Visit { handler: 1, route: Route::Transfer, ..visit } } else { visit };
         match (rival_of, rng.u8(..8)) {
             (None, _) => visit,
+            (Some(last), _) if self.has_transfers => Visit { shop: last.shop, buyer: last.buyer, ..visit },
             (Some(last), 0 | 1) => last,
             (Some(last), 2) => Visit { shop: 1 - last.shop, ..last },
             (Some(last), 3 | 4) => Visit { shop: last.shop, buyer: last.buyer, ..visit },
@@ -113,10 +121,16 @@ fn store(place: Place, local: Option<usize>, plus: i64) -> Act {
     Store { place, value: Sum(local, plus), replaces: false }
 }
 
+fn number(lines: &mut [Line], next: &mut usize) {
+    for line in lines {
+        (line.id, *next) = (*next, *next + 1);
+        number(line.act.inner_mut(), next);
+    }
+}
+
 /// What is known of a handler up to some line.
 #[derive(Default)]
 struct Past {
-    lines: usize,
     has_used_offer: bool,
     may_have_effect: bool,
 }
@@ -144,6 +158,7 @@ impl Author<'_> {
             self.enclose_some(&mut lines);
         }
         self.finish(&mut lines, &mut Past { has_used_offer: self.is_called, ..Past::default() });
+        number(&mut lines, &mut 0);
         lines
     }
 
@@ -167,10 +182,9 @@ impl Author<'_> {
         lines.insert(start, line(block));
     }
 
-    /// Numbers the lines, styles them, and takes out what could only fail.
+    /// Styles the lines, and takes out what could only fail.
     fn finish(&mut self, lines: &mut [Line], past: &mut Past) {
         for line in lines {
-            (line.id, past.lines) = (past.lines, past.lines + 1);
             if self.rng.f32() < self.disguise {
                 line.style = self.pick(&[Style::Alias, Style::Computed, Style::Helper, Style::StateHelper]);
             }

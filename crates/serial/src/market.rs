@@ -1,7 +1,7 @@
 //! A market's objects, and the requests that make and visit them.
 
-use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, QUEUE};
-use lanternfall_model::protocol::{Create, Op};
+use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, PEARLS, QUEUE};
+use lanternfall_model::protocol::{Create, Op, Transfer};
 use lanternfall_model::{Error, Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
 
@@ -15,6 +15,8 @@ pub struct Market {
     pub(crate) handlers: Vec<Vec<Line>>,
     /// Clients ask for this many of the first handlers. The rest are only called.
     pub(crate) entries: usize,
+    /// Transfers may land between turns, so only a market whose counts of pearls take one turn has them.
+    pub(crate) has_transfers: bool,
     pub shops: Vec<Shop>,
 }
 
@@ -35,6 +37,8 @@ pub enum Route {
     Event,
     Send,
     Timer,
+    /// No handler runs. The buyer takes one pearl by a plain transfer, which the shop only votes on.
+    Transfer,
 }
 
 /// A client's request for one handler.
@@ -122,7 +126,11 @@ impl Market {
     /// The object that a client asks.
     pub fn entrance(&self, visit: &Visit) -> &Name {
         let shop = &self.shops[visit.shop];
-        if visit.route == Route::Send { &shop.book } else { &shop.id }
+        match visit.route {
+            Route::Event | Route::Timer => &shop.id,
+            Route::Send => &shop.book,
+            Route::Transfer => &shop.buyers[visit.buyer],
+        }
     }
 
     /// `tag` must differ from that of every other visit.
@@ -140,6 +148,11 @@ impl Market {
             Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),
             Route::Send => event("forward", args, None),
             Route::Timer => event("put_off", args, None),
+            Route::Transfer => Op::Transfer(Box::new(Transfer {
+                to: here.id.clone(),
+                give: Items::NONE,
+                take: Items::of([(PEARLS, 1)]),
+            })),
         }
     }
 

@@ -28,10 +28,15 @@ pub fn one_at_a_time(history: &History, findings: &mut Findings) {
 }
 
 fn sent(round: &Round, request: &Request) -> Option<Sent> {
-    let tag: usize = request.args()["run"].as_str()?.parse().ok()?;
+    let tag: usize = match request.op {
+        // Transfers to one object are all alike.
+        Op::Transfer(_) => round.visits.iter().position(|it| round.market.entrance(it) == request.object)?,
+        _ => request.args()["run"].as_str()?.parse().ok()?,
+    };
     let tried = |call: &&Call| {
         let answer = match &call.outcome {
             Some(Ok(Reply::Result { result, .. })) => Ok(result.to_json().as_str().unwrap_or_default().into()),
+            Some(Ok(_)) => Ok(String::new()),
             Some(Err(error)) => Err(error.clone()),
             _ => Err(Code::Timeout.because("no answer was recorded")),
         };

@@ -191,12 +191,9 @@ fn recount(story: &mut Story, number: u64, seen: u64) {
     for (id, op) in creations {
         let Op::Create(made) = op else { unreachable!() };
         let state = if *id == shop.book { json!({ "lines": gift }) } else { made.state.to_json() };
+        let held = |item: &'static str, moved| (item, made.items.count(item.as_bytes()).strict_add_signed(moved));
         let moved = i64::from(*id == shop.buyers[0]) - i64::from(*id == shop.id);
-        add(
-            id,
-            Op::Get { items: true },
-            view(state, &[("pearls", made.items.count(b"pearls").strict_add_signed(moved))], 2),
-        );
+        add(id, Op::Get { items: true }, view(state, &[held("coins", 0), held("apples", 0), held("pearls", moved)], 2));
     }
     market.shops.iter().for_each(|shop| add(&shop.id, Market::list_stores(), result(json!({}), 2)));
 }

@@ -8,7 +8,7 @@ use serde_json::Value as Json;
 use std::collections::{BTreeMap, VecDeque};
 
 /// What a line did or found.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Use {
     Read(Name, i64),
     /// It overwrites a value that it takes to be this, so any other is a lost update.

@@ -46,7 +46,7 @@ impl Search<'_> {
             follows.is_none_or(|it| is_placed[it]) && Some(window.0) <= by_book && Some(run(*at).began) <= by_time
         };
         let mut ready: Vec<_> = left().filter(is_ready).collect();
-        ready.sort_by_key(|at| self.stretches[*at].window.1);
+        ready.sort_by_key(|at| (self.stretches[*at].window.1, run(*at).ended));
         ready
     }
 
@@ -71,7 +71,15 @@ impl Search<'_> {
             return false;
         }
         let mut misfits = Vec::new();
-        for at in ready {
+        for (place, &at) in ready.iter().enumerate() {
+            // Of two that do the same, the more urgent may as well go first.
+            let is_last = |at: usize| !stretches.iter().any(|it| it.follows == Some(at));
+            let ended = |at: usize| self.runs[stretches[at].run].ended;
+            let is_twin =
+                |it: &usize| stretches[*it].uses == stretches[at].uses && ended(*it) <= ended(at) && is_last(at);
+            if ready[..place].iter().any(is_twin) {
+                continue;
+            }
             match state.after(&stretches[at].uses) {
                 Ok(states) if states.iter().any(|next| self.go_on([&order[..], &[at]].concat(), next.clone())) => {
                     return true;

@@ -19,6 +19,8 @@ pub struct Run<'a> {
     pub lines: Vec<&'a Line>,
     pub buyer: usize,
     pub has_offer: bool,
+    /// It is a plain transfer, and has no trail.
+    pub is_transfer: bool,
     /// The run that called it, and the event there.
     pub caller: Option<(usize, usize)>,
     /// None if it is in doubt.
@@ -76,7 +78,7 @@ fn index(text: &str) -> Book<'_> {
 impl<'a> Run<'a> {
     fn new(market: &'a Market, name: String, shop: usize, handler: usize, buyer: usize) -> Run<'a> {
         let (lines, (began, ended)) = (flatten(&market.handlers[handler]), (0, Micros::MAX));
-        let (has_offer, caller, answer, trail, events, notes, standing) = Default::default();
+        let (has_offer, is_transfer, caller, answer, trail, events, notes, standing) = Default::default();
         Run {
             name,
             shop,
@@ -85,6 +87,7 @@ impl<'a> Run<'a> {
             lines,
             buyer,
             has_offer,
+            is_transfer,
             caller,
             answer,
             began,
@@ -97,14 +100,16 @@ impl<'a> Run<'a> {
     }
 
     fn of_visit(market: &'a Market, Sent { tag, visit, tries, .. }: &Sent) -> Run<'a> {
-        let has_offer = visit.route == Route::Event;
+        let (has_offer, is_transfer) = (visit.route == Route::Event, visit.route == Route::Transfer);
         // A refusal is not kept under its key, so another try may have run the handler.
         let is_refused = tries.iter().all(|it| it.answer.as_ref().is_err_and(means_nothing_done));
         let is_own = |error: &Error| !is_in_doubt(error) && (is_refused || !means_nothing_done(error));
-        let answers = tries.iter().filter(|it| has_offer && it.answer.as_ref().err().is_none_or(is_own));
+        let answers =
+            tries.iter().filter(|it| (has_offer || is_transfer) && it.answer.as_ref().err().is_none_or(is_own));
         let answer = answers.min_by_key(|it| it.ended);
         Run {
             has_offer,
+            is_transfer,
             answer: answer.map(|it| it.answer.clone()),
             began: tries.iter().map(|it| it.began).min().unwrap_or(0),
             ended: answer.map_or(Micros::MAX, |it| it.ended),
@@ -142,7 +147,7 @@ impl<'a> Run<'a> {
         let noted = self.trail.len();
         let text = self.answer.as_ref().map(|answer| answer.as_deref().unwrap_or_else(|error| &error.message));
         let report = text.and_then(|text| trail::reports(text).next()).filter(|report| report.run == self.name);
-        require!(report.is_some() || !self.has_returned(), "its answer is not what its lines give");
+        require!(report.is_some() || self.is_transfer || !self.has_returned(), "its answer is not what its lines give");
         if let Some(report) = report {
             require!(
                 report.events.starts_with(&self.trail),

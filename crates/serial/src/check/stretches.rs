@@ -7,7 +7,7 @@ use super::errors;
 use super::model::Use;
 use super::runs::Run;
 use super::trail::What;
-use crate::lines::{Act, CARDS, LOCALS, PEARLS, SCORES, Sum, root_of};
+use crate::lines::{Act, CARDS, Deal, LOCALS, PEARLS, SCORES, Sum, root_of};
 use lanternfall_model::{Map, Name};
 
 /// The first and the last place in the book at which something may have happened.
@@ -72,6 +72,10 @@ impl<'a> Cutter<'a> {
                 add(self, [vec![Use::Exists(true)], uses].concat(), window.unwrap_or(window_of(run, start, end)));
             }
             start = end;
+        }
+        if run.is_transfer && run.failure().is_none() {
+            let trade = if run.has_returned() { Use::Trade } else { Use::MayTrade };
+            add(self, vec![trade(run.buyer, Deal::GivePearl.gains(0))], (0, EVER));
         }
         if errors::found_shop_gone(run) {
             add(self, vec![Use::Exists(false)], (0, EVER));

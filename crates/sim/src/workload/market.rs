@@ -13,7 +13,7 @@ impl Plan {
     pub(super) fn add_market(&mut self, scenario: &Scenario, rng: &mut Rng) {
         let salt = rng.u8(..);
         let name = |part: &str, number| format_name!("{part}{number}-{salt}");
-        self.market = if rng.u8(..16) == 0 { Market::of_recounts(name) } else { Market::draw(rng, name) };
+        self.market = if rng.u8(..6) == 0 { Market::of_recounts(name) } else { Market::draw(rng, name) };
         let (mut at, mut last) = (0, None);
         for _ in 0..rng.usize(20..=50) {
             // Rivals come within a round trip or two of each other.
