@@ -48,3 +48,26 @@ taken for a later handler. The failed trade now counts as work left.
 - `isolation` takes a handler with a helper, closure, `pcall` or computed name to clash with any other. The actors' handlers all do.
 
 ## Planted bugs
+
+Each was planted alone, and run on the 200 default seeds.
+
+| Bug | Seeds that `serial` fails |
+|---|---|
+| No claim on a changed field | 7 |
+| Claims are lost in a failover | 15 |
+| Nothing is ever ahead | 47 |
+| A second run keeps an old fresh count | 4. One run of the fault harness, of six faults, caught it too |
+| A restock does not outdate a failed trade | 8 |
+| Everything is always ahead | **None.** It costs only time, and `isolation` excuses too many of the shops' waits to see it |
+
+The fourth and fifth at first survived. The market that was meant for them moved items only by the shop's own trades, and
+its later reads were of the buyer, both of which bring the buyer's replica up to date. It now has plain transfers, and
+waits on a third object. The last was tried only before that change.
+
+## Still open
+
+These failed about one seed in 250, in a sweep of some 2,000 before the last changes to claims.
+
+- After a second look, a store into a nested table of the value that is already there does not start the handler again, so one of two increments is lost.
+- After a second look and an effect, a write from the first look is missed if it lies two closures deep.
+- Handlers whose calls back use fields that no one foresaw can still wait in a circle, and one gets `conflict` after its effect.
