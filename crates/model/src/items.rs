@@ -85,12 +85,22 @@ impl Items {
         }))
     }
 
-    /// Checks untrusted items. `what` names them in the message.
+    /// Checks one side of an untrusted offer, or of a script's trade. `what` names it in the message.
     pub fn check(&self, what: &str) -> Result<(), Error> {
-        self.0.check_map(what)?;
+        self.check_kinds(what, limits::ITEM_KINDS_PER_TRADE)
+    }
+
+    /// Like `check`, for as many kinds as an object can hold.
+    pub fn check_inventory(&self, what: &str) -> Result<(), Error> {
+        self.check_kinds(what, limits::ITEM_KINDS)
+    }
+
+    fn check_kinds(&self, what: &str, most: usize) -> Result<(), Error> {
+        // The limits on kinds, names and counts bound the size.
+        self.0.check_map_within(what, usize::MAX)?;
         for (index, (item, count)) in self.0.fields().enumerate() {
-            if index >= limits::ITEM_KINDS {
-                return Err(Code::Limit.because(format!("{what} has more than {} kinds of item", limits::ITEM_KINDS)));
+            if index >= most {
+                return Err(Code::Limit.because(format!("{what} has more than {most} kinds of item")));
             }
             let item = str::from_utf8(item).unwrap_or_default();
             check_name("item", item)?;

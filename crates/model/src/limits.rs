@@ -9,9 +9,12 @@ pub const VALUE_BYTES: usize = 64 << 10;
 pub const VALUE_DEPTH: usize = 32;
 /// Counts stay below this, so that a script's numbers hold them exactly.
 pub const COUNT_END: u64 = 1 << 53;
-pub const ITEM_KINDS: usize = 512;
+/// With the longest names and counts, these and a whole state fit one request.
+pub const ITEM_KINDS: usize = 6_000;
 /// Gifts stop at fewer kinds than purchases do, so that no one can fill another's inventory.
-pub const ITEM_KINDS_BY_GIFT: usize = 256;
+pub const ITEM_KINDS_BY_GIFT: usize = 5_120;
+/// On one side of an offer, or of a script's trade.
+pub const ITEM_KINDS_PER_TRADE: usize = 512;
 pub const TIMERS_PER_OBJECT: usize = 10_000;
 /// A backup carries all of an object's timers in one answer.
 pub const TIMER_ARGS_BYTES_PER_OBJECT: usize = 4 << 20;

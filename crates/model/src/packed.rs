@@ -419,16 +419,25 @@ impl Packed {
     /// Checks that untrusted bytes are a value within the limits. `what` names it in the message.
     #[inline]
     pub fn check(&self, what: &str) -> Result<(), Error> {
-        if self.bytes().len() > limits::VALUE_BYTES {
-            return Err(Code::Limit.because(format!("{what} is larger than {} bytes", limits::VALUE_BYTES)));
+        self.check_within(what, limits::VALUE_BYTES)
+    }
+
+    #[inline]
+    fn check_within(&self, what: &str, most_bytes: usize) -> Result<(), Error> {
+        if self.bytes().len() > most_bytes {
+            return Err(Code::Limit.because(format!("{what} is larger than {most_bytes} bytes")));
         }
         if self.is_nil() { Ok(()) } else { check_value(self.bytes(), 0, what) }
     }
 
     /// Like `check`, for a value that must be a map or nil.
     pub fn check_map(&self, what: &str) -> Result<(), Error> {
+        self.check_map_within(what, limits::VALUE_BYTES)
+    }
+
+    pub(crate) fn check_map_within(&self, what: &str, most_bytes: usize) -> Result<(), Error> {
         match self.value() {
-            Value::Map(_) | Value::Nil => self.check(what),
+            Value::Map(_) | Value::Nil => self.check_within(what, most_bytes),
             _ => Err(Code::Invalid.because(format!("{what} must be a table of named fields"))),
         }
     }
@@ -484,7 +493,7 @@ impl Eq for Packed {}
 
 impl fmt::Debug for Packed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.check("value") {
+        match self.check_within("value", usize::MAX) {
             Ok(()) => write!(f, "{}", self.to_json()),
             Err(_) => write!(f, "Packed({} bytes)", self.bytes().len()),
         }

@@ -153,7 +153,7 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     create.script.iter().try_for_each(|script| check_name("script", script))?;
     create.creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     create.state.check_map("state")?;
-    create.items.check("items")?;
+    create.items.check_inventory("items")?;
     Ok((id.into(), create))
 }
 

@@ -8,6 +8,7 @@ mod bulk;
 mod crashes;
 mod failed;
 mod input;
+mod inventories;
 mod keys;
 mod library;
 mod metrics;

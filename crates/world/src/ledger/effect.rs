@@ -1,5 +1,6 @@
 //! The changes that a log entry holds, and how each applies. A new owner runs these and no scripts.
 
+use super::inventory_bytes;
 use super::*;
 use bytes::Bytes;
 use lanternfall_model::Packed;
@@ -305,7 +306,7 @@ impl Ledger {
         let revision = self.revision;
         match effect {
             Effect::Create { id, kind, state, items } => {
-                self.resize(kind, 0, object_bytes(&state))?;
+                self.resize(kind, 0, object_bytes(&state) + inventory_bytes(&items))?;
                 let object = Object { version: revision, revision, life: revision as u32, kind, state, items };
                 self.objects.insert(id, object);
             }
@@ -323,7 +324,11 @@ impl Ledger {
                 let kind = self.change(&id)?.kind;
                 self.set_in_store(&id, kind, store, key, value)?;
             }
-            Effect::Items { id, items } => self.change(&id)?.items = items,
+            Effect::Items { id, items } => {
+                let (object, new) = (self.change(&id)?, inventory_bytes(&items));
+                let (kind, old) = (object.kind, std::mem::replace(&mut object.items, items));
+                self.resize(kind, inventory_bytes(&old), new)?;
+            }
             Effect::Delete { id } => {
                 let object = self.objects.remove(&id)?;
                 if !self.state_versions.is_empty() {
@@ -332,7 +337,7 @@ impl Ledger {
                 self.remove_stores(&id, object.kind)?;
                 self.remove_all_undelivered(&id, object.kind)?;
                 let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
-                self.resize(object.kind, object_bytes(&object.state) + plans, 0)?;
+                self.resize(object.kind, object_bytes(&object.state) + inventory_bytes(&object.items) + plans, 0)?;
             }
 
             Effect::Kind { position, kind } => {
@@ -420,8 +425,11 @@ impl Ledger {
 
     fn exchange(&mut self, id: &Name, with: &str, gave: &Items, got: &Items) -> Option<()> {
         let object = self.change(id)?;
+        let (kind, old) = (object.kind, inventory_bytes(&object.items));
         object.items.try_remove(gave)?;
         object.items.add(got);
+        let new = inventory_bytes(&object.items);
+        self.resize(kind, old, new)?;
         self.history.push(id, with, gave, got, self.revision, self.unix_ms);
         Some(())
     }

@@ -36,7 +36,12 @@ impl History {
         wire::put(&mut self.newest, &(id, with, gave, got, version, unix_ms));
         if self.seal_if_full() {
             // Two at a time, so that a ring which a restore overfilled goes back to its size.
-            self.full.drain(..self.full.len().saturating_sub(CHUNKS).min(2));
+            for _ in 0..2 {
+                // A transfer of thousands of kinds makes a chunk that counts as several.
+                if self.full.iter().map(|chunk| chunk.len() / CHUNK_BYTES).sum::<usize>() > CHUNKS {
+                    self.full.pop_front();
+                }
+            }
         }
     }
 

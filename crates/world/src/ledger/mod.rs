@@ -20,7 +20,7 @@ mod undelivered;
 pub use claim::{Claim, Mode, Part, Uses};
 pub use effect::{Delta, Effect, EntryHeader, TurnRecord, outcome_bytes, split_in};
 pub use records::*;
-pub use sizes::{WATCH_BYTES, object_bytes, timer_bytes};
+pub use sizes::{WATCH_BYTES, inventory_bytes, object_bytes, timer_bytes};
 pub use timer_set::TimerSet;
 pub use undelivered::{Lane, Place, Undelivered, lane_of};
 

@@ -1,13 +1,19 @@
 //! About how much memory each creator's objects, timers and watches take in a shard, for its quota.
 
 use super::{Ledger, Plans};
-use lanternfall_model::{Name, Packed};
+use lanternfall_model::{Items, Name, Packed};
 
 /// Timers and watches count for more than they take, because a new owner must set each one up before it serves.
 pub const WATCH_BYTES: usize = 512;
 
 pub fn object_bytes(state: &Packed) -> usize {
     256 + state.bytes().len()
+}
+
+/// A small inventory is part of what any object costs, so most trades change no size.
+#[inline]
+pub fn inventory_bytes(items: &Items) -> usize {
+    items.0.bytes().len().saturating_sub(256)
 }
 
 pub fn timer_bytes(args: &Packed) -> usize {
@@ -43,7 +49,10 @@ impl Ledger {
     /// For a snapshot or a split. `None` if an object has no kind.
     pub(super) fn count_sizes(&mut self) -> Option<()> {
         let mut by_kind = vec![0; self.kinds.len()];
-        let objects = self.objects.iter().map(|(_, object)| (object.kind, object_bytes(&object.state)));
+        let objects = self
+            .objects
+            .iter()
+            .map(|(_, object)| (object.kind, object_bytes(&object.state) + inventory_bytes(&object.items)));
         let plans = self.plans.iter().filter_map(|(id, plans)| Some((self.objects.get(id)?.kind, plans.bytes())));
         for (kind, bytes) in objects.chain(plans) {
             *by_kind.get_mut(kind as usize)? += bytes;

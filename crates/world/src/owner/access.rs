@@ -86,15 +86,15 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         }
         Op::Supply(supply) => {
             allow(is_operator, "only an operator can mint or burn")?;
-            supply.mint.check("mint")?;
-            supply.burn.check("burn")?;
+            supply.mint.check_inventory("mint")?;
+            supply.burn.check_inventory("burn")?;
             check_write(&supply.write)
         }
         Op::Create(create) => {
             allow(holder.role != Role::Game, "a game server cannot make objects")?;
             allow(is_operator || !is_bare(id), "only an operator can make a bare name; use `region:name`")?;
             create.state.check_map("state")?;
-            create.items.check("items")?;
+            create.items.check_inventory("items")?;
             allow(is_operator || create.items.is_empty(), "only an operator can mint items")?;
             allow(
                 create.creator.as_ref().is_none_or(|creator| holder.controls(creator)),
@@ -105,8 +105,8 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         }
         Op::Transfer(transfer) => {
             check_id(&transfer.to)?;
-            transfer.give.check("give")?;
-            transfer.take.check("take")?;
+            transfer.give.check_inventory("give")?;
+            transfer.take.check_inventory("take")?;
             allow(is_operator || transfer.take.is_empty(), "only an operator can take items without an offer")
         }
         Op::Deploy { source } | Op::RestoreScript { source } if source.len() > limits::SOURCE_BYTES => {

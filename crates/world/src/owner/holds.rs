@@ -11,11 +11,15 @@ use crate::ledger::Effect;
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::{Code, Error, Items, Name, NodeId, limits};
 
+/// A larger hold counts as several.
+const HOLD_BYTES: usize = 1 << 10;
+
 impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
     /// An error means that no verdict would help.
     pub(super) fn can_exchange(&self, id: &Name, debit: &Items, credit: &Items, wanted: bool) -> Result<bool, Error> {
-        let items = &self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.items;
+        let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
+        let items = &object.items;
         let (holds, reserved) = (self.store.holds_on(id), self.trades.reserved.get(id));
         let held_in = |item| holds.iter().map(|hold| hold.credit.count(item)).sum::<u64>();
         let mut is_ready = true;
@@ -44,11 +48,7 @@ impl Owner {
         }
         if has_new_kind {
             let incoming = holds.iter().map(|hold| &hold.credit).chain(reserved.map(|it| &it.credit));
-            let most = if wanted { limits::ITEM_KINDS } else { limits::ITEM_KINDS_BY_GIFT };
-            if incoming.fold(items.plus(credit), |all, more| all.plus(more)).iter().count() > most {
-                let how = if wanted { "" } else { " and still take gifts of new kinds" };
-                return Err(Code::Limit.because(format!("{id} may hold {most} kinds of item{how}")));
-            }
+            self.check_inventory(object, id, &incoming.fold(items.plus(credit), |all, more| all.plus(more)), wanted)?;
         }
         Ok(is_ready)
     }
@@ -60,8 +60,10 @@ impl Owner {
             let vote = PeerMessage::Vote { trade, coordinator, participant: id, vote: Vote::Yes { hold } };
             return self.store.emit_after(hold, Gated::ToNode(from, vote));
         }
-        let is_crowded =
-            holds.len() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 } || self.is_log_full();
+        let weight =
+            holds.iter().map(|hold| 1 + (hold.debit.0.bytes().len() + hold.credit.0.bytes().len()) / HOLD_BYTES);
+        let is_crowded = weight.sum::<usize>() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 }
+            || self.is_log_full();
         let to = cx.link.routes.shard_of(&coordinator);
         let creator = || self.store.objects.get(&id).map(|object| &self.store.kind_of(object).creator);
         let is_ready = match offered_by {

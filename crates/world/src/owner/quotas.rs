@@ -1,8 +1,8 @@
 //! What one creator may have in a shard. Operators, who can stop the cluster anyway, have no quota.
 
 use super::Owner;
-use crate::ledger::object_bytes;
-use lanternfall_model::{Code, Error, Name, OPERATOR, Packed, limits};
+use crate::ledger::{Object, inventory_bytes, object_bytes};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, limits};
 
 /// Handling a value this small is part of any work's usual cost.
 const SMALL_BYTES: usize = 256;
@@ -29,6 +29,24 @@ impl Owner {
             }
         }
         self.check_growth(&self.store.kinds[kind as usize].creator, new.saturating_sub(old))
+    }
+
+    /// Checks what an object would hold with new kinds of item. Gifts stop early, so that they cannot block purchases.
+    pub(super) fn check_inventory(&self, object: &Object, id: &Name, next: &Items, wanted: bool) -> Result<(), Error> {
+        let most = if wanted { limits::ITEM_KINDS } else { limits::ITEM_KINDS_BY_GIFT };
+        // A kind takes at least five bytes, so most inventories need no counting.
+        if next.0.bytes().len() > 5 * most && next.iter().count() > most {
+            let how = if wanted { "" } else { " and still take gifts of new kinds" };
+            return Err(Code::Limit.because(format!("{id} may hold {most} kinds of item{how}")));
+        }
+        let growth = inventory_bytes(next).saturating_sub(inventory_bytes(&object.items));
+        let creator = &self.store.kind_of(object).creator;
+        if !wanted && growth > 0 && self.check_growth(creator, growth + limits::CREATOR_BYTES / 2).is_err() {
+            let message =
+                format!("{id} takes no gifts of new kinds, since its creator has used half its share of a shard");
+            return Err(Code::Limit.because(message));
+        }
+        self.check_growth(creator, growth)
     }
 
     pub(super) fn charge_for_sending(&mut self, id: &Name, bytes: usize) {

@@ -58,7 +58,7 @@ impl HandlerFrame {
             require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
             wait.letter = wait.letter.map(|number| number | UNLINKED);
             if let Awaited::Trade { with, give, take, .. } = &wait.on {
-                check_id(with).and(give.check("give")).and(take.check("take"))?;
+                check_id(with).and(give.check_inventory("give")).and(take.check_inventory("take"))?;
             }
         }
         Ok(frame)
@@ -72,7 +72,7 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
             check_name("creator", &object.creator)?;
             object.script.iter().try_for_each(|script| check_name("script", script))?;
             object.state.check_map("state")?;
-            object.items.check("items")?;
+            object.items.check_inventory("items")?;
             require(object.version < limits::COUNT_END / 2, "the version is too large")
         }
         Backup::RestoreKey(key) => require(key.life_ms <= limits::COUNT_END, "a key lives too long"),
@@ -85,7 +85,10 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
         }
         Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), check_letter),
         Backup::RestoreHistory(transfers) => transfers.iter().try_for_each(|backup::Transfer { id, record }| {
-            check_id(id).and(check_id(&record.with)).and(record.gave.check("gave")).and(record.got.check("got"))?;
+            check_id(id)
+                .and(check_id(&record.with))
+                .and(record.gave.check_inventory("gave"))
+                .and(record.got.check_inventory("got"))?;
             require(record.version < limits::COUNT_END / 2, "the version is too large")
         }),
         Backup::RestoreTimer(timer) => {
