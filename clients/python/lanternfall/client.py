@@ -68,9 +68,23 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def deploy(self, name: str, source: str, *, key: str | None = None) -> str:
-        """Makes `source` the script's current code, and returns its hash."""
-        return str(self._change("PUT", _path("/v1/scripts/{}", name), source.encode(), key)["hash"])
+    def deploy(self, name: str, source: str, *, replaces: str | None = None, key: str | None = None) -> str:
+        """Makes `source` the script's current code, and returns its hash.
+
+        With `replaces`, it raises `conflict` unless that hash is the current one, or is "none" and the script is new.
+        """
+        path = _path("/v1/scripts/{}", name)
+        return str(self._change("PUT", path, source.encode(), key, replaces=replaces)["hash"])
+
+    def rollback(self, name: str, *, to: str | None = None, replaces: str | None = None, key: str | None = None) -> str:
+        """Goes back to the version with the hash `to`, or else to the one that was current before. Returns its hash."""
+        path = _path("/v1/scripts/{}/rollback", name)
+        return str(self._change("POST", path, None, key, to=to, replaces=replaces)["hash"])
+
+    def versions(self, name: str) -> tuple[str, list[str]]:
+        """The script's current hash, and those of all the versions that it keeps, last deployed first."""
+        script = self._read(_path("/v1/scripts/{}", name))
+        return script["hash"], script["versions"]
 
     def scripts(self) -> Iterator[tuple[str, str]]:
         """The creator and name of each script that the token may work on."""
@@ -207,10 +221,16 @@ class Client:
         return str(self._transport.request("GET", _path("/v1/objects/{}/key", id), {}, None, None, timeout_s)["key"])
 
     def _change(
-        self, method: str, path: str, body: Mapping[str, Any] | bytes | None, key: str | None, id: str | None = None
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | bytes | None,
+        key: str | None,
+        id: str | None = None,
+        **query: str | None,
     ) -> Any:
         if isinstance(body, Mapping):
             body = json.dumps(body, allow_nan=False, default=_plain).encode()
         if key is None:
             key = lasting_key() if id is None else self._keys.make(id)
-        return self._transport.request(method, path, {}, body, key, self._timeout_s)
+        return self._transport.request(method, path, _present(**query), body, key, self._timeout_s)

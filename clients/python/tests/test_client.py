@@ -57,6 +57,15 @@ class HealthyCluster(unittest.TestCase):
         with self.assertRaisesRegex(LanternfallError, "^not_found: "):
             self.client.get("shed:lamp")
 
+    def test_deploys_and_rollbacks_name_versions(self) -> None:
+        first = self.client.deploy("almanac", "return {} -- 1", replaces="none")
+        second = self.client.deploy("almanac", "return {} -- 2", replaces=first)
+        with self.assertRaisesRegex(LanternfallError, "^conflict: "):
+            self.client.deploy("almanac", "return {} -- 3", replaces=first)
+        for _ in range(2):
+            self.assertEqual(self.client.rollback("almanac", to=first), first)
+        self.assertEqual(self.client.versions("almanac"), (first, [second, first]))
+
     def test_scripts_are_listed_swapped_and_deleted(self) -> None:
         self.client.deploy("parrot", "return { say = function() return 'hi' end }")
         self.client.create("cage:bird")

@@ -17,6 +17,9 @@ const UNSETTLED = "lanternfall-unsettled/";
 /** A little longer than the node's own deadline, so that its error arrives. */
 const ANSWER_MS = 7000;
 const RETRY_MS = 2000;
+/** After this long, the same change is a new wish, and must not be answered with the old one's outcome. */
+const RESEND_MINUTES = 2;
+const TRIES = 3;
 const HIDDEN_MS = 250;
 
 /** Who is signed in, once the node has said so. */
@@ -41,14 +44,15 @@ export class ApiError extends Error {
   }
 }
 
-/** A change that may have applied. The same change will go under the same key, until `forget` is called. */
+/** A change that may have applied. For a while the same change will go under the same key, unless `forget` is called. */
 export class Unsettled extends ApiError {
   /**
    * @param {string} cause
    * @param {() => void} forget
    */
   constructor(cause, forget) {
-    super({ code: "timeout", message: `${cause}. It may still apply. Doing it again is safe: it applies only once.` });
+    const advice = `Doing it again within ${RESEND_MINUTES} minutes is safe: it applies only once.`;
+    super({ code: "timeout", message: `${cause}. It may still apply. ${advice}` });
     this.forget = forget;
   }
 }
@@ -95,8 +99,30 @@ export async function request(path, options) {
  */
 export const get = async (path) => (await request(path, {})).json();
 
+/** @param {object | string} [body] */
+const textOf = (body) => (typeof body === "object" ? JSON.stringify(body) : body);
+
 /**
- * Makes a change that applies once, even if its answer is lost and the user makes it again, after a reload too.
+ * @param {string} method
+ * @param {string} path
+ * @param {string | undefined} body
+ * @param {string} key
+ * @param {boolean} isResend
+ * @returns {Promise<{ answer: any } | { doubt: string }>} `doubt` says why the outcome is not known.
+ */
+async function send(method, path, body, key, isResend) {
+  try {
+    return { answer: await (await request(path, { method, body, headers: { "Idempotency-Key": key } })).json() };
+  } catch (error) {
+    if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
+    // A refusal may come before the key is looked up, and then says nothing of the earlier try.
+    if (hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded"] : []))) return { doubt: error.reason };
+    throw error;
+  }
+}
+
+/**
+ * Makes a change that applies once, even if its answer is lost and the user soon makes it again, after a reload too.
  * @param {string} method
  * @param {string} path
  * @param {object | string} [body]
@@ -104,25 +130,40 @@ export const get = async (path) => (await request(path, {})).json();
  * @returns {Promise<any>}
  */
 export async function change(method, path, body, subject) {
-  const text = typeof body === "object" ? JSON.stringify(body) : body;
-  const wanted = JSON.stringify([method, path, text]);
+  const wanted = JSON.stringify([method, path, textOf(body)]);
   const slot = `${UNSETTLED}${holder().id}/${subject ?? wanted}`;
   const earlier = JSON.parse(sessionStorage.getItem(slot) ?? "null");
-  const isResend = earlier?.wanted === wanted;
+  const isResend = earlier?.wanted === wanted && Date.now() < earlier.until;
   const key = isResend ? earlier.key : crypto.randomUUID();
   const forget = () => sessionStorage.removeItem(slot);
-  sessionStorage.setItem(slot, JSON.stringify({ wanted, key }));
-  try {
-    const answer = await (await request(path, { method, body: text, headers: { "Idempotency-Key": key } })).json();
-    forget();
-    return answer;
-  } catch (error) {
-    // A refusal may come before the key is looked up, and then says nothing of the earlier try.
-    if (!(error instanceof ApiError) || hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded"] : []))) {
-      throw new Unsettled(error instanceof ApiError ? error.reason : "The answer was lost", forget);
-    }
+  const until = Date.now() + ANSWER_MS + RESEND_MINUTES * 60_000;
+  sessionStorage.setItem(slot, JSON.stringify({ wanted, key, until }));
+  const outcome = await send(method, path, textOf(body), key, isResend).catch((error) => {
     forget();
     throw error;
+  });
+  if ("doubt" in outcome) throw new Unsettled(outcome.doubt, forget);
+  forget();
+  return outcome.answer;
+}
+
+/**
+ * Makes a change for a button whose every press is a new wish. It asks again for a lost answer by itself.
+ * @param {string} method
+ * @param {string} path
+ * @param {object | string} [body]
+ * @returns {Promise<any>}
+ */
+export async function act(method, path, body) {
+  const [key, shown] = [crypto.randomUUID(), token()];
+  for (let tries = 1; ; tries += 1) {
+    const outcome = await send(method, path, textOf(body), key, tries > 1);
+    if ("answer" in outcome) return outcome.answer;
+    if (tries < TRIES) await sleep(RETRY_MS / 4);
+    if (tries === TRIES || shown !== token()) {
+      const message = `${outcome.doubt}. It may still apply. Pressing again makes a new request.`;
+      throw new ApiError({ code: "timeout", message });
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 import { get, repeat } from "./api.js";
 import { clock, fill, h } from "./dom.js";
+import { packDrafts } from "./drafts.js";
 
 const PULSE_MS = 1000;
 const SILENCE_MS = 2500;
@@ -9,6 +10,25 @@ const LINKS = 6;
 
 /** Also fires `contact-lost` on the window. */
 export const contact = { node: 0, isLost: false };
+
+/** @param {{ id: number, http: string }} node */
+function linkTo({ id, http }) {
+  const link = h("a", {}, `node ${id}`);
+  function aim() {
+    const { fragment, left } = packDrafts();
+    link.href = `${http}/${fragment}`;
+    return left;
+  }
+  aim();
+  // The page and the drafts may change while the node is away.
+  for (const kind of ["pointerdown", "focus"]) link.addEventListener(kind, aim);
+  link.addEventListener("click", (event) => {
+    const left = aim();
+    const question = `Your edits to ${left.join(", ")} are too long to take along, and stay with this node. Go on?`;
+    if (left.length > 0 && !confirm(question)) event.preventDefault();
+  });
+  return link;
+}
 
 /**
  * @param {HTMLElement} notice
@@ -38,14 +58,7 @@ export function keepContact(notice, signal) {
     if (contact.isLost) return;
     mark(true);
     const others = nodes.filter(({ id, http }) => id !== contact.node && /^https?:\/\//.test(http));
-    const links = others
-      .filter((_, at) => at % Math.ceil(others.length / LINKS) === 0)
-      .map(({ id, http }) => {
-        const link = h("a", { href: `${http}/${location.hash}` }, `node ${id}`);
-        // The page may change while the node is away.
-        link.addEventListener("click", () => (link.href = `${http}/${location.hash}`));
-        return link;
-      });
+    const links = others.filter((_, at) => at % Math.ceil(others.length / LINKS) === 0).map(linkTo);
     const who = contact.node ? `Node ${contact.node}, which serves this page,` : "The node that serves this page";
     const text = `${who} is down or out of reach. What you see is from ${clock(heardAt)}.`;
     fill(notice, h("b", {}, text), links.length > 0 && h("span", {}, "Go on at"), ...links);

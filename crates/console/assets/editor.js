@@ -1,6 +1,6 @@
 // One script's editor. It always says how its text stands to the deployed code, and drops no edit without asking.
 
-import { change, get, hasCode, repeat, url } from "./api.js";
+import { act, get, hasCode, repeat, url } from "./api.js";
 import { card, fill, h, note, problem, whileBusy } from "./dom.js";
 import { draftOf } from "./drafts.js";
 
@@ -32,6 +32,10 @@ export function editor(signal, name, creator, onChange) {
   let draft = stored.read();
   /** @type {string | null} */
   let deployed = null;
+  /** The deployed code's hash. Each change names it, so none replaces code that this tab has not shown. */
+  let current = "none";
+  const choice = h("select", { "aria-label": "Version to roll back to" });
+  let choices = "";
   /** Counts this tab's changes, so that a read which began before one is not believed. */
   let changes = 0;
 
@@ -43,6 +47,21 @@ export function editor(signal, name, creator, onChange) {
 
   const isOutdated = () => draft !== null && draft.base !== deployed;
 
+  /** @param {string[]} versions Last deployed first. Only one older than the current one is chosen unasked. */
+  function offer(versions) {
+    const wanted = [current, ...versions].join();
+    if (choices === wanted) return;
+    choices = wanted;
+    const at = versions.indexOf(current);
+    const options = versions.map((hash, index) => {
+      const age = index < at ? "newer" : index > at ? `${index - at} back` : "current";
+      return h("option", { value: hash, disabled: index === at }, `${hash.slice(0, 12)} (${age})`);
+    });
+    fill(choice, h("option", { value: "" }, "Choose a version"), ...options);
+    choice.value = versions[at + 1] ?? "";
+    choice.hidden = versions.length < 2;
+  }
+
   function show() {
     const source = draft?.text ?? deployed ?? TEMPLATE;
     if (text.value !== source) {
@@ -51,11 +70,13 @@ export function editor(signal, name, creator, onChange) {
     }
     const [tone, tag, meaning] = isOutdated()
       ? ["bad", "outdated", "The deployed code has changed since you began these edits."]
-      : draft
-        ? ["warn", "unsaved", "You have changes that are not deployed. Ctrl+S deploys them."]
-        : deployed === null
-          ? ["", "new", "A new script. Deploy it, then spawn an object that uses it."]
-          : ["good", "live", "This is the deployed code."];
+      : draft?.isCarried
+        ? ["warn", "unsaved", "These changes came with the link that you followed, and are not deployed."]
+        : draft
+          ? ["warn", "unsaved", "You have changes that are not deployed. Ctrl+S deploys them."]
+          : deployed === null
+            ? ["", "new", "A new script. Deploy it, then spawn an object that uses it."]
+            : ["good", "live", "This is the deployed code."];
     fill(standing, note(h("span", { class: `tag ${tone}` }, tag), ` ${meaning}`));
   }
 
@@ -81,7 +102,8 @@ export function editor(signal, name, creator, onChange) {
     const source = found?.source.replace(/\r\n?/g, "\n") ?? null;
     if (!isOwnDoing && !text.disabled && source !== deployed)
       fill(outcome, note("It was changed from somewhere else."));
-    [deployed, text.disabled, buttons.hidden] = [source, false, false];
+    [deployed, current, text.disabled, buttons.hidden] = [source, found?.hash ?? "none", false, false];
+    offer(found?.versions ?? []);
     // A deploy whose answer was lost, or that another tab made, has saved the draft.
     if (draft?.text === deployed) keep(null);
     show();
@@ -106,19 +128,41 @@ export function editor(signal, name, creator, onChange) {
       onChange();
     });
 
+  /**
+   * @param {string} method
+   * @param {string} target
+   * @param {string} [body]
+   * @returns {Promise<string>} The new hash.
+   */
+  async function revise(method, target, body) {
+    const replaced = current;
+    try {
+      return (await act(method, target + url`&replaces=${replaced}`, body)).hash;
+    } catch (error) {
+      if (!hasCode(error, "conflict")) throw error;
+      await refresh(true);
+      if (current === replaced) throw error;
+      throw new Error("This script was just changed from somewhere else, so yours was not applied.", { cause: error });
+    }
+  }
+
   async function deploy() {
     if (isOutdated() && !confirm("Someone has changed this script since you began. Replace their code?")) return null;
     const source = text.value;
-    const { hash } = await change("PUT", path + query, source, stored.key);
-    deployed = source;
+    const hash = await revise("PUT", path + query, source);
+    [deployed, current] = [source, hash];
     // The user may have left the page, and gone on editing in another.
     const newest = signal.aborted ? stored.read() : draft;
     keep(newest && { text: newest.text, base: source });
+    // For the list of versions, which the next poll would also bring.
+    await refresh(true).catch(() => {});
     return `Deployed ${hash.slice(0, 12)}. Objects keep their state, and running handlers finish on the old code.`;
   }
 
   async function rollBack() {
-    const { hash } = await change("POST", `${path}/rollback${query}`, undefined, stored.key);
+    if (choice.hidden) throw new Error("This script has no earlier version.");
+    if (!choice.value) throw new Error("This is the oldest version that is kept. To go to a newer one, choose it.");
+    const hash = await revise("POST", `${path}/rollback${query}` + url`&to=${choice.value}`);
     await refresh(true);
     return `Rolled back to ${hash.slice(0, 12)}.`;
   }
@@ -126,7 +170,7 @@ export function editor(signal, name, creator, onChange) {
   async function remove() {
     if (!confirm(`Delete ${name} for good? Its objects keep their state and items, and stop answering events.`))
       return null;
-    await change("DELETE", path + query, undefined, stored.key);
+    await act("DELETE", path + query);
     await refresh(true);
     return "Deleted.";
   }
@@ -148,6 +192,7 @@ export function editor(signal, name, creator, onChange) {
     { class: "row", hidden: true },
     h("button", { class: "quiet", click: () => attempt("Deleting…", remove) }, "Delete"),
     h("button", { class: "quiet", click: discard }, "Discard changes"),
+    choice,
     h("button", { class: "quiet", click: () => attempt("Rolling back…", rollBack) }, "Roll back"),
     h("button", { click: () => attempt("Deploying…", deploy) }, "Deploy"),
   );

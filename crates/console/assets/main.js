@@ -4,6 +4,7 @@ import { ApiError, get, session, setToken, sleep, token } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { keepContact } from "./contact.js";
 import { card, fill, form, h, input, note, problem } from "./dom.js";
+import { receiveDrafts, unpackDrafts } from "./drafts.js";
 import { objectsPage } from "./objects.js";
 import { scriptsPage } from "./scripts.js";
 import { worldPage } from "./world.js";
@@ -75,6 +76,7 @@ function decoded(text) {
 }
 
 async function show(refusal = "") {
+  receiveDrafts();
   // A fragment never reaches a server or its logs. It is taken out of the address bar so that links can be shared.
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
   if (given) {
@@ -96,6 +98,7 @@ async function show(refusal = "") {
     else fill(main, signInPage(refusal));
   }
   if (signal.aborted || !session.holder) return;
+  unpackDrafts();
   fill(who, h("b", {}, session.holder.name), " ", h("span", { class: "tag" }, session.holder.role));
   fill(main, (PAGES.get(name) ?? worldPage)(signal, decoded(subject.join("/"))));
 }

@@ -92,7 +92,9 @@ function scriptForm(id) {
   async function swap() {
     const body = { script: script.value.trim(), init: init.selectedIndex === 1 };
     await change("PUT", url`/v1/objects/${id}/script`, JSON.stringify(body), `script of ${id}`);
-    return note(body.init ? "Changed. The new _init runs on its state." : "Changed. _init runs only if it had no state.");
+    return note(
+      body.init ? "Changed. The new _init runs on its state." : "Changed. _init runs only if it had no state.",
+    );
   }
   return form(swap, script, init, h("button", { class: "quiet" }, "Change script"));
 }

@@ -1,6 +1,6 @@
 // The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
 
-import { ApiError, change, get, hasCode, repeat, url } from "./api.js";
+import { ApiError, act, get, repeat, url } from "./api.js";
 import { card, clock, count, fill, h, itemChips, note, objectLink, problem, whileBusy } from "./dom.js";
 import { drawDoor, drawStage, drawStall } from "./drawings.js";
 import { watch } from "./watch.js";
@@ -47,13 +47,13 @@ export function worldPage(signal) {
 
   /**
    * @param {string} caption
-   * @param {() => Promise<string>} act Returns the answer to show.
+   * @param {() => Promise<string>} step Returns the answer to show.
    */
-  function action(caption, act) {
+  function action(caption, step) {
     async function click() {
       const started = performance.now();
       try {
-        const answer = await act();
+        const answer = await step();
         tell(answer === "locked" ? "warn" : "good", answer, `${caption}: ${count(performance.now() - started)} ms`);
       } catch (error) {
         tell(
@@ -69,23 +69,17 @@ export function worldPage(signal) {
   }
 
   /** @param {string} avatar */
-  const touch = async (avatar) => (await change("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
+  const touch = async (avatar) => (await act("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
 
   /** @param {string} avatar */
   async function buy(avatar) {
     const offer = { give: { coins: objects.get(STALL)?.state.price }, want: { apple: 1 } };
-    return (await change("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
+    return (await act("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
   }
 
-  /** @type {string[] | null} Kept while its outcome is not known, so that trying again does not hand the key back. */
-  let handover = null;
   async function handOverKey() {
-    const [from, to] = (handover ??= objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed());
-    await change("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } }).catch((error) => {
-      if (!hasCode(error, "timeout")) handover = null;
-      throw error;
-    });
-    handover = null;
+    const [from, to] = objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed();
+    await act("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } });
     return `to ${to}`;
   }
 

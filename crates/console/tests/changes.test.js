@@ -157,3 +157,90 @@ inBrowser("one creator's draft is not shown to the next", async (page, go) => {
   await signIn(page, mia);
   await see(page, "[role=status]", "not deployed");
 });
+
+/**
+ * Lets each matching request apply and drops its answer, until `unroute` is called.
+ * @param {Page} page
+ * @param {string} pattern
+ */
+const loseAnswers = (page, pattern, times = Infinity) =>
+  page.route(pattern, async (route) => (await route.fetch(), route.abort()), { times });
+
+const running = (/** @type {string} */ id) => JSON.parse(lanternfall("send", id, "edition", "--json")).result;
+
+inBrowser("in the demo world a lost answer is asked for again, and a later press is a new action", async (page) => {
+  const before = apples("bo") ?? 0;
+  await see(page, "main", /sold at/);
+  await loseAnswers(page, "**/events/buy", 1);
+  await press(page, "bo buys");
+  await see(page, ".feed li", /enjoy.*bo buys/);
+  assert.equal(apples("bo"), before + 1);
+  await loseAnswers(page, "**/events/buy");
+  await press(page, "bo buys");
+  await see(page, ".feed li", "may still apply");
+  await page.unroute("**/events/buy");
+  await Promise.all([page.waitForResponse("**/events/buy"), press(page, "bo buys")]);
+  assert.equal(apples("bo"), before + 3);
+});
+
+inBrowser("a purchase long after a lost answer is a new one", async (page, go) => {
+  lanternfall("spawn", "eli", "--item", "coins=100");
+  await preparePurchase(page, go, "eli");
+  await loseAnswers(page, "**/events/buy", 1);
+  await press(page, "Send");
+  await see(page, "output .problem", "within 2 minutes");
+  await page.clock.setFixedTime(Date.now() + 10 * 60_000);
+  await Promise.all([page.waitForResponse("**/events/buy"), press(page, "Send")]);
+  assert.equal(apples("eli"), 2);
+});
+
+inBrowser("a rollback after a lost answer and another deploy rolls back", async (page, go) => {
+  [1, 2].forEach((number) => deploy("herald", edition(number)));
+  lanternfall("spawn", "kiosk:herald", "--script", "herald");
+  await go("scripts/herald");
+  await loseAnswers(page, "**/rollback?*");
+  await press(page, "Roll back");
+  await see(page, "[role=status]", "may still apply");
+  await page.unroute("**/rollback?*");
+  // The same code again, so that the second rollback is the same request as the first.
+  deploy("herald", edition(2));
+  await page.reload();
+  await press(page, "Roll back");
+  await see(page, "[role=status]", "Rolled back");
+  assert.equal(running("kiosk:herald"), 1);
+});
+
+inBrowser("each rollback goes further back, and newer code returns only if it is chosen", async (page, go) => {
+  [1, 2, 3].forEach((number) => deploy("courier", edition(number)));
+  lanternfall("spawn", "kiosk:courier", "--script", "courier");
+  await go("scripts/courier");
+  const rollBackTo = async (/** @type {number} */ number) => {
+    await Promise.all([page.waitForResponse("**/rollback?*"), press(page, "Roll back")]);
+    await see(page, "[role=status]", "Rolled back");
+    assert.equal(await page.getByLabel("Source").inputValue(), edition(number));
+    assert.equal(running("kiosk:courier"), number);
+  };
+  await rollBackTo(2);
+  await rollBackTo(1);
+  await press(page, "Roll back");
+  await see(page, "[role=status]", "oldest version");
+  assert.equal(running("kiosk:courier"), 1);
+  await page.getByLabel("Version to roll back to").selectOption({ index: 1 });
+  await rollBackTo(3);
+});
+
+inBrowser("of two tabs that deploy at once, the second is told of the first", async (page, go) => {
+  deploy("tribune", edition(1));
+  lanternfall("spawn", "kiosk:tribune", "--script", "tribune");
+  await go("scripts/tribune");
+  const tab = await openTab(page, "scripts/tribune");
+  await tab.getByLabel("Source").fill(edition(2));
+  const release = await holdBack(tab, "PUT");
+  await Promise.all([tab.waitForRequest((request) => request.method() === "PUT"), press(tab, "Deploy")]);
+  await page.getByLabel("Source").fill(edition(3));
+  await press(page, "Deploy");
+  await see(page, "[role=status]", "Deployed");
+  release();
+  await see(tab, "[role=status] .problem", "changed from somewhere else");
+  assert.equal(running("kiosk:tribune"), 3);
+});

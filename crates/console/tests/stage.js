@@ -11,7 +11,7 @@ import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-/** @import { Browser, Page } from "playwright-core" */
+/** @import { Browser, Page, Request } from "playwright-core" */
 
 const PROGRAM = process.env.LANTERNFALL ?? fileURLToPath(new URL("../../../target/debug/lanternfall", import.meta.url));
 
@@ -58,7 +58,13 @@ export function inBrowser(name, body) {
     const faults = [];
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (request) => request.url().startsWith(origin) || faults.push(request.url()));
+    /** @type {{ http: string }[]} */
+    const nodes = JSON.parse(readFileSync(clusterFile, "utf8")).nodes;
+    /** A page may be left for another node's, but asks only its own node for anything. @param {Request} request */
+    const isOwn = (request) =>
+      nodes.some(({ http }) => request.url().startsWith(`${http}/`)) &&
+      (request.isNavigationRequest() || request.url().startsWith(`${new URL(page.url()).origin}/`));
+    page.on("request", (request) => isOwn(request) || faults.push(request.url()));
     await page.goto(link);
     try {
       await body(page, (route) => page.goto(`${origin}/#/${route}`));

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use futures_util::future::join_all;
 use lanternfall_model::backup::shard_addresses;
-use lanternfall_model::protocol::{Op, Reply, ScriptQuery};
+use lanternfall_model::protocol::{Op, Reply, Revision, ScriptQuery, Wanted};
 use lanternfall_model::source::{Bundler, own_text};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
@@ -21,6 +21,13 @@ const LISTING_WEIGHT: usize = 500;
 pub struct Whose {
     /// Lets an operator work on a creator's script.
     creator: Option<Name>,
+}
+
+#[derive(Deserialize)]
+pub struct Versions {
+    replaces: Option<Name>,
+    /// Only for a rollback.
+    to: Option<Name>,
 }
 
 /// Also makes an operator act as the creator that the request names.
@@ -40,7 +47,13 @@ fn show(name: &str, reply: Reply) -> Option<Value> {
     Some(json!({ "name": name, "hash": hash }))
 }
 
-pub async fn deploy(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>, body: Body) -> Answer {
+pub async fn deploy(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    Query(whose): Query<Whose>,
+    Query(Versions { replaces, .. }): Query<Versions>,
+    body: Body,
+) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
     let body = caller.body(body).await?;
     let source = str::from_utf8(without_bom(&body))
@@ -49,29 +62,41 @@ pub async fn deploy(mut caller: Caller, Path(name): Path<String>, Query(whose): 
     let mut bundler = Bundler::new(&name, &source)?;
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
-        bundler.add(own_source(&caller, &id).await.as_deref().map_err(Error::clone))?;
+        bundler.add(describe(&caller, &id).await.as_ref().map(|it| it.source.as_str()).map_err(Error::clone))?;
     }
-    let source = bundler.finish();
-    caller.change(&id, Op::Deploy { source }, |reply| show(&name, reply)).await
+    let revision = Revision { to: Wanted::Source(bundler.finish()), replaces };
+    caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
 }
 
-pub async fn rollback(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
+pub async fn rollback(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    Query(whose): Query<Whose>,
+    Query(Versions { replaces, to }): Query<Versions>,
+) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
-    caller.change(&id, Op::Rollback, |reply| show(&name, reply)).await
+    let revision = Revision { to: to.map_or(Wanted::Previous, Wanted::Version), replaces };
+    caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
 }
 
 pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
     let id = script_id(&mut caller, &name, whose)?;
-    Ok(Json(json!({ "name": name, "source": own_source(&caller, &id).await? })))
+    let Description { source, hash, versions } = describe(&caller, &id).await?;
+    Ok(Json(json!({ "name": name, "source": source, "hash": hash, "versions": versions })))
 }
 
-/// Without the modules that were deployed with it.
-async fn own_source(caller: &Caller, id: &Name) -> Result<String, Error> {
-    match caller.read(id, Op::Source).await? {
-        Reply::Result { result, .. } => result.to_json().as_str().map(|bundle| own_text(bundle).into()),
-        _ => None,
-    }
-    .ok_or_else(unexpected)
+#[derive(Deserialize)]
+struct Description {
+    /// Without the modules that were deployed with it.
+    source: String,
+    hash: String,
+    versions: Vec<String>,
+}
+
+async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
+    let Reply::Result { result, .. } = caller.read(id, Op::Source).await? else { return Err(unexpected()) };
+    let bundled = Description::deserialize(result.to_json()).map_err(|_| unexpected())?;
+    Ok(Description { source: own_text(&bundled.source).into(), ..bundled })
 }
 
 pub async fn delete(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {

@@ -4,6 +4,9 @@ pub const ID_BYTES: usize = 128;
 pub const NAME_BYTES: usize = 64;
 pub const KEY_BYTES: usize = 256;
 pub const SOURCE_BYTES: usize = 64 << 10;
+/// The versions that a script keeps for rollbacks, and their compiled size. Each node that runs it has a replica of all.
+pub const SCRIPT_VERSIONS: usize = 8;
+pub const SCRIPT_VERSIONS_BYTES: usize = 512 << 10;
 /// One object's encoded state, and any one value: arguments, a result or an emit's data.
 pub const VALUE_BYTES: usize = 64 << 10;
 pub const VALUE_DEPTH: usize = 32;

@@ -202,7 +202,7 @@ pub enum Op {
     },
     /// Makes the script's previous source the current one.
     Rollback,
-    /// The script's current source, as text in `Reply::Result`.
+    /// Answered with `Reply::Result`: the script's `source` and `hash`, and its `versions`' hashes, last deployed first.
     Source,
     /// The ids in the request's region, in order, from the one past `after`. Answered with `Reply::Ids`.
     List {
@@ -234,6 +234,43 @@ pub enum Op {
     },
     /// The object's list of failed sends, timers and watches.
     Failed(FailedOp),
+    /// A deploy or a rollback that names versions. Answered with `Reply::Deployed`.
+    Revise(Box<Revision>),
+}
+
+/// What a revision replaces if the script must not exist yet.
+pub const NO_SCRIPT: &str = "none";
+
+/// A version is named by its hash, or by at least eight digits from the start of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revision {
+    pub to: Wanted,
+    /// It is a `conflict` if another version is current.
+    pub replaces: Option<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Wanted {
+    Source(String),
+    Version(Name),
+    Previous,
+}
+
+impl Revision {
+    pub const ROLLBACK: Revision = Revision { to: Wanted::Previous, replaces: None };
+
+    pub fn source(&self) -> Option<&str> {
+        if let Wanted::Source(source) = &self.to { Some(source) } else { None }
+    }
+
+    /// A plain `Deploy` or `Rollback` if that says the same, so that it matches what an older release keeps under its key.
+    pub fn into_op(self) -> Op {
+        match self {
+            Revision { to: Wanted::Source(source), replaces: None } => Op::Deploy { source },
+            Revision { to: Wanted::Previous, replaces: None } => Op::Rollback,
+            _ => Op::Revise(Box::new(self)),
+        }
+    }
 }
 
 impl Op {
@@ -254,6 +291,7 @@ impl Op {
             }
             Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
             Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
+            Op::Revise(revision) => revision.source().map_or(0, str::len),
             Op::List { after, .. } => after.len(),
             Op::Admin(_) | Op::Backup(_) => crate::wire::encode(self).len(),
             _ => 0,

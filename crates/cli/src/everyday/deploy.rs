@@ -5,7 +5,8 @@ use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
 use anyhow::ensure;
 use lanternfall_client::Client;
-use lanternfall_model::Error;
+use lanternfall_model::protocol::{Revision, Wanted};
+use lanternfall_model::{Error, Name};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,7 +17,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 #[command(after_help = "Examples:
   lanternfall deploy door.luau
   lanternfall deploy *.luau --watch
-  lanternfall deploy door --rollback")]
+  lanternfall deploy door --rollback
+  lanternfall deploy door --rollback --to 3f9c2a7b")]
 pub struct Args {
     /// Luau files. Each is deployed under its file name without `.luau`; *.test.luau files are passed over
     #[arg(required = true, value_name = "FILE")]
@@ -30,6 +32,12 @@ pub struct Args {
     /// Go back to the code before the last deploy. FILE may be just the script's name
     #[arg(long, conflicts_with = "watch")]
     rollback: bool,
+    /// Go back to this version instead. `lanternfall scripts --versions NAME` lists them
+    #[arg(long, value_name = "HASH", requires = "rollback")]
+    to: Option<Name>,
+    /// Fail with `conflict` unless this version is the current one. `none` means that the script must be new
+    #[arg(long, value_name = "HASH", conflicts_with = "watch")]
+    replaces: Option<Name>,
 }
 
 impl Args {
@@ -42,6 +50,7 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     args.files.retain(|file| !is_test_file(file));
     ensure!(!args.files.is_empty(), "there are only tests here, which `lanternfall test` runs");
     ensure!(args.name.is_none() || args.files.len() == 1, "--name goes with one file");
+    ensure!((args.to.is_none() && args.replaces.is_none()) || args.files.len() == 1, "a hash goes with one file");
     let mut names: Vec<_> = args.files.iter().map(|file| args.name_of(file)).collect();
     names.sort();
     if let Some(pair) = names.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -53,7 +62,9 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     }
     if args.rollback {
         for name in args.files.iter().map(|file| args.name_of(file)) {
-            announce("rolled back", &name, &client.rollback(&name).await?, common);
+            let to = args.to.clone().map_or(Wanted::Previous, Wanted::Version);
+            let revision = Revision { to, replaces: args.replaces.clone() };
+            announce("rolled back", &name, &client.revise(&name, revision).await?, common);
         }
         return Ok(());
     }
@@ -63,7 +74,7 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
         program.checked().inspect_err(|error| show_place(program, error, common))?;
     }
     for program in &programs {
-        deploy(program, &client, common).await?;
+        deploy(program, args.replaces.clone(), &client, common).await?;
     }
     Ok(())
 }
@@ -78,8 +89,11 @@ fn show_place(program: &Program, error: &Error, common: &Common) {
     }
 }
 
-async fn deploy(program: &Program, client: &Client, common: &Common) -> anyhow::Result<()> {
-    let deployed = async { client.deploy(&program.name, program.checked()?).await };
+async fn deploy(program: &Program, replaces: Option<Name>, client: &Client, common: &Common) -> anyhow::Result<()> {
+    let deployed = async {
+        let to = Wanted::Source(program.checked()?.into());
+        client.revise(&program.name, Revision { to, replaces }).await
+    };
     let hash = deployed.await.inspect_err(|error| show_place(program, error, common))?;
     announce("deployed", &program.name, &hash, common);
     Ok(())
@@ -95,7 +109,7 @@ async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<
         for (seen, tried) in seen.iter_mut().zip(&mut tried) {
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
             if now == *seen && tried.as_ref() != Some(&now) {
-                if let Err(failure) = deploy(&now, client, common).await {
+                if let Err(failure) = deploy(&now, None, client, common).await {
                     common.report(&failure);
                 }
                 *tried = Some(now.clone());

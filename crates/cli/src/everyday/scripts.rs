@@ -4,7 +4,7 @@ use super::Common;
 use crate::terminal::{say_json, say_table};
 use lanternfall_model::{Code, check_name};
 use serde::{Deserialize, Serialize};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  lanternfall scripts\n  lanternfall scripts --delete door")]
@@ -12,6 +12,9 @@ pub struct Args {
     /// Delete this script for good. Its objects keep their state and items, and answer events with `not_found`
     #[arg(long, value_name = "NAME")]
     delete: Option<String>,
+    /// Print the versions that this script can be rolled back to, last deployed first
+    #[arg(long, value_name = "NAME", conflicts_with = "delete")]
+    versions: Option<String>,
     /// Work on this creator's scripts (operators only)
     #[arg(long)]
     creator: Option<String>,
@@ -30,9 +33,20 @@ struct Page {
     complete: bool,
 }
 
-pub async fn run(Args { delete, creator }: Args, common: &Common) -> anyhow::Result<()> {
+pub async fn run(Args { delete, versions, creator }: Args, common: &Common) -> anyhow::Result<()> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     let http = common.http()?;
+    if let Some(name) = versions {
+        check_name("script", &name)?;
+        let whose = Vec::from_iter(creator.map(|creator| ("creator", creator)));
+        let script: Json = http.get(&format!("/v1/scripts/{name}"), &whose)?;
+        for hash in Vec::<String>::deserialize(&script["versions"])? {
+            let is_current = script["hash"] == hash;
+            let mark = if is_current { " (current)" } else { "" };
+            common.answer(json!({ "hash": hash, "current": is_current }), format_args!("{hash}{mark}"));
+        }
+        return Ok(());
+    }
     if let Some(name) = delete {
         check_name("script", &name)?;
         let whose = creator.map(|creator| format!("?creator={creator}")).unwrap_or_default();

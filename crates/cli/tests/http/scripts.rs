@@ -123,3 +123,43 @@ fn an_object_keeps_its_goods_and_handlers_under_a_new_script_and_loses_its_plans
         cluster.kill_all_and_restart();
     }
 }
+
+#[test]
+fn a_deploy_names_the_version_that_it_replaces_and_a_rollback_the_one_that_it_wants() {
+    let cluster = Cluster::start(4);
+    let operator = Visitor::operator(&cluster, 1);
+    let edition = |number: usize| format!("return {{ edition = function() return {number} end }}");
+    let deploy =
+        |number, replaces: &str| operator.send(&format!("PUT /v1/scripts/paper?replaces={replaces}"), edition(number));
+    let mut hashes = vec!["none".to_owned()];
+    for number in 1..=10 {
+        hashes.push(deploy(number, &hashes[number - 1]).ok()["hash"].as_str().unwrap().into());
+    }
+    for (replaces, failure) in [("none", (409, "conflict")), (&hashes[9], (409, "conflict")), ("", (400, "invalid"))] {
+        assert_eq!(deploy(11, replaces).failure(), failure);
+    }
+    assert_eq!(deploy(10, &hashes[9]).ok()["hash"], hashes[10]);
+    let roll_back = |query: String| operator.send(&format!("POST /v1/scripts/paper/rollback?{query}"), "");
+    assert_eq!(roll_back(format!("to={}", hashes[2])).failure(), (404, "not_found"));
+    assert_eq!(roll_back(format!("to={}&replaces={}", hashes[7], hashes[9])).failure(), (409, "conflict"));
+    roll_back(format!("to={}&replaces={}", hashes[7], hashes[10])).ok();
+
+    let run = |arguments: &[&str]| {
+        let output = lanternfall().args(arguments).arg("--cluster").arg(cluster.path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    run(&["deploy", "paper", "--rollback", "--to", &hashes[4][..12], "--replaces", &hashes[7][..12]]);
+    assert!(run(&["scripts", "--versions", "paper"]).contains(&format!("{} (current)", hashes[4])));
+    let versions = Vec::from_iter(hashes[3..].iter().rev());
+    let expected = json!({ "name": "paper", "source": edition(4), "hash": hashes[4], "versions": versions });
+    assert_eq!(operator.get("/v1/scripts/paper"), expected);
+    operator.send("PUT /v1/objects/kiosk", json!({ "script": "paper" })).ok();
+    assert_eq!(operator.send("POST /v1/objects/kiosk/events/edition", "").ok()["result"], 4);
+
+    let (file, restored) = (cluster.dir().join("world.jsonl"), Cluster::start(4));
+    crate::backup::succeed(crate::backup::command("backup", &cluster, &file));
+    crate::backup::succeed(crate::backup::command("restore", &restored, &file));
+    assert_eq!(restored.ok(1, "GET", "/v1/scripts/paper", ""), expected);
+    assert_eq!(restored.ok(1, "POST", "/v1/scripts/paper/rollback", "")["hash"], hashes[7]);
+}

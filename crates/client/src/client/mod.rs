@@ -243,6 +243,11 @@ impl Client {
         self.call(&self.script_id(script), Op::Rollback, pick!(Reply::Deployed { hash } => hash))
     }
 
+    /// A deploy or a rollback that names the version to replace, or to go back to.
+    pub fn revise(&self, script: &str, revision: Revision) -> Answer<Name> {
+        self.call(&self.script_id(script), revision.into_op(), pick!(Reply::Deployed { hash } => hash))
+    }
+
     /// The region's ids in order, from the one past `after`, which is empty for the first page.
     pub fn list(&self, region: &str, after: &str, limit: u32) -> Answer<Vec<Name>> {
         self.call(region, Op::List { after: after.into(), limit }, pick!(Reply::Ids(ids) => ids))

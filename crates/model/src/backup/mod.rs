@@ -105,6 +105,9 @@ pub struct Script {
     pub source: String,
     /// What a rollback would bring back.
     pub previous: Option<String>,
+    /// Every version that it keeps, in the order of their deploys.
+    #[serde(default)]
+    pub versions: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Who may ask for what, and whether the request is well formed. Scripts' arguments were checked by the engine.
 
 use super::queue::Caller;
-use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::protocol::{NO_SCRIPT, Op, Wanted, Write};
 use lanternfall_model::{
     Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, is_private, limits,
 };
@@ -18,6 +18,20 @@ fn is_bare(id: &str) -> bool {
 /// The script's name, if `id` is the object of one of `creator`'s scripts.
 pub fn script_name<'a>(id: &'a str, creator: &str) -> Option<&'a str> {
     id.strip_prefix(script_object_id(creator, "").as_str())
+}
+
+fn check_source(source: &str) -> Result<(), Error> {
+    if source.len() > limits::SOURCE_BYTES {
+        return Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)));
+    }
+    Ok(())
+}
+
+fn check_hash(hash: &str) -> Result<(), Error> {
+    if !(8..=32).contains(&hash.len()) || !hash.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f')) {
+        return Err(Code::Invalid.because("name a version by the first 8 to 32 digits of its hash, in lower case"));
+    }
+    Ok(())
 }
 
 fn check_write(write: &Write) -> Result<(), Error> {
@@ -48,7 +62,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     if let Op::Admin(_) = op {
         return allow(is_operator && id == MAP_OBJECT, "only an operator can change the cluster");
     }
-    if matches!(op, Op::Deploy { .. } | Op::RestoreScript { .. } | Op::Rollback | Op::Source)
+    if matches!(op, Op::Deploy { .. } | Op::RestoreScript { .. } | Op::Rollback | Op::Revise(_) | Op::Source)
         || (matches!(op, Op::Delete) && id.starts_with(SCRIPT_PREFIX))
     {
         let name = holder.creator().and_then(|creator| script_name(id, creator));
@@ -109,12 +123,16 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             transfer.take.check_inventory("take")?;
             allow(is_operator || transfer.take.is_empty(), "only an operator can take items without an offer")
         }
-        Op::Deploy { source } | Op::RestoreScript { source } if source.len() > limits::SOURCE_BYTES => {
-            Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)))
+        Op::Deploy { source } | Op::RestoreScript { source } => check_source(source),
+        Op::Revise(revision) => {
+            revision.replaces.as_deref().filter(|hash| *hash != NO_SCRIPT).map_or(Ok(()), check_hash)?;
+            match &revision.to {
+                Wanted::Source(source) => check_source(source),
+                Wanted::Version(hash) => check_hash(hash),
+                Wanted::Previous => Ok(()),
+            }
         }
-        Op::Deploy { .. }
-        | Op::RestoreScript { .. }
-        | Op::Admin(_)
+        Op::Admin(_)
         | Op::Rollback
         | Op::Source
         | Op::Delete

@@ -2,7 +2,7 @@
 
 use super::requests::no_such_object;
 use super::restore::{DORMANT_UNTIL_MS, HandlerFrame};
-use super::scripts::{CURRENT, PREVIOUS, stored};
+use super::versions::versions_in;
 use crate::Letter;
 use crate::directory::MAP_ID;
 use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, SavedSession};
@@ -89,14 +89,13 @@ impl Export<'_> {
         let kind = ledger.kind_of(object);
         page.bytes += id.len() + object.state.bytes().len() + object.items.0.bytes().len();
         if id.starts_with('$') {
-            let script = |field| stored(&object.state, field);
-            let current = (*id != MAP_ID).then(|| script(CURRENT)).flatten();
-            return page.scripts.extend(current.map(|current| backup::Script {
-                creator: kind.creator.clone(),
-                source: text(&current.source),
-                name: current.name,
-                previous: script(PREVIOUS).map(|previous| text(&previous.source)),
-            }));
+            let mut versions = if *id == MAP_ID { Vec::new() } else { versions_in(&object.state) };
+            let Some(current) = versions.first().map(|current| &current.script) else { return };
+            let (creator, name, source) = (kind.creator.clone(), current.name.clone(), text(&current.source));
+            let previous = versions.get(1).map(|previous| text(&previous.script.source));
+            versions.sort_by_key(|version| version.number);
+            let versions = versions.iter().map(|version| text(&version.script.source)).collect();
+            return page.scripts.push(backup::Script { creator, name, source, previous, versions });
         }
         let timer = |Timer { name, due_ms, every_ms, args, .. }| {
             page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();

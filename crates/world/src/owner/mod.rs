@@ -59,6 +59,7 @@ mod trades;
 mod turn;
 mod upgrades;
 mod uses;
+mod versions;
 mod waits;
 mod watches;
 

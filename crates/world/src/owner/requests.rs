@@ -7,7 +7,7 @@ use super::scripts::no_such_script;
 use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Origin, Start};
-use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Supply, Write};
+use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Revision, Supply, Write};
 use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
 use lanternfall_script::{Invocation, Script};
 use std::sync::Arc;
@@ -157,6 +157,7 @@ impl Owner {
                 | Op::Deploy { .. }
                 | Op::RestoreScript { .. }
                 | Op::Rollback
+                | Op::Revise(_)
                 | Op::Source
                 | Op::List { .. },
                 _,
@@ -244,7 +245,9 @@ impl Owner {
             Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
             Op::Backup(_) => return self.perform_backup(job, cx),
             &Op::Failed(op) => self.perform_on_failed(id, op, cx),
-            Op::Rollback => self.roll_back(id, cx),
+            Op::Rollback => self.roll_back(id, &Revision::ROLLBACK, cx),
+            Op::Revise(revision) if revision.source().is_some() => return self.begin_compile(job, cx),
+            Op::Revise(revision) => self.roll_back(id, revision, cx),
             Op::Source => self.source(id),
             Op::Stores => self.list_stores(id, &job.caller),
             Op::Store(read) => self.show_store(id, &read.0, &read.1, &job.caller),

@@ -14,9 +14,9 @@ use crate::ledger::{Binding, Delta, Effect, Kind, is_start_timer};
 use crate::replica::{Need, Part};
 use crate::{Output, Pace};
 use lanternfall_model::backup::Backup;
-use lanternfall_model::protocol::{Create, Op, Outcome, Reply};
+use lanternfall_model::protocol::{Op, Wanted};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
-use lanternfall_model::{format_name, script_object_id, wire};
+use lanternfall_model::{script_object_id, wire};
 use lanternfall_script::Script;
 use std::{collections::VecDeque, sync::Arc};
 
@@ -27,9 +27,8 @@ const LOOKUP_TIME: Micros = 2 * SECOND;
 /// Deploys that one creator may have waiting. The compiler has one of them at a time, so creators take turns there.
 const DEPLOYS: usize = 256;
 pub const CURRENT: &str = "_current";
-pub const PREVIOUS: &str = "_previous";
 /// Marks a deleted script's object, so that a listing need not decode it.
-const DELETED: &str = "_deleted";
+pub const DELETED: &str = "_deleted";
 const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
 /// What the owner keeps beside each of the ledger's kinds.
@@ -95,20 +94,12 @@ pub fn stored(state: &Packed, field: &str) -> Option<Script> {
 }
 
 #[inline]
-fn is_deleted(script: &Script) -> bool {
+pub fn is_deleted(script: &Script) -> bool {
     script.source[..] == *DELETED_SOURCE.as_bytes()
 }
 
 pub fn is_live(state: &Packed) -> bool {
     state.field(DELETED.as_bytes()).is_empty()
-}
-
-fn with_previous(current: Packed, old: &Packed) -> Packed {
-    Packed::map([(CURRENT, current), (PREVIOUS, Packed::from_bytes(old.field(CURRENT.as_bytes())))])
-}
-
-fn deployed(script: &Script) -> Reply {
-    Reply::Deployed { hash: format_name!("{:032x}", script.hash) }
 }
 
 pub fn no_such_script(name: &str) -> Error {
@@ -369,10 +360,13 @@ impl Owner {
         let Some(job) = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::front_mut) else {
             return drop(self.scripts.deploys.remove(&creator));
         };
+        let own_name = || Name::from(access::script_name(&job.object, &creator).expect("checked"));
         let (name, source) = match &mut job.op {
-            Op::Deploy { source } | Op::RestoreScript { source } => {
-                (access::script_name(&job.object, &creator).expect("checked").into(), source)
-            }
+            Op::Deploy { source } | Op::RestoreScript { source } => (own_name(), source),
+            Op::Revise(revision) => match &mut revision.to {
+                Wanted::Source(source) => (own_name(), source),
+                _ => unreachable!("a rollback brings no code"),
+            },
             Op::Backup(request) => match &mut **request {
                 Backup::RestoreHandler { code, .. } => (code.name.clone(), &mut code.text),
                 _ => unreachable!("no other request brings code"),
@@ -393,10 +387,14 @@ impl Owner {
         let job = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::pop_front).expect("it was compiling");
         let outcome = script.and_then(|script| match &job.op {
             Op::Backup(request) => self.restore_suspended(&job.object, request, Arc::new(script), cx),
-            Op::RestoreScript { .. } => self.deploy(&job.object, &creator, &script, cx),
-            _ => self
-                .check_successor(&job.object, &script)
-                .and_then(|()| self.deploy(&job.object, &creator, &script, cx)),
+            Op::RestoreScript { .. } => self.deploy(&job.object, &creator, script, true, cx),
+            op => {
+                if let Op::Revise(revision) = op {
+                    self.check_replaced(&job.object, revision.replaces.as_ref(), &script)?;
+                }
+                self.check_successor(&job.object, &script)?;
+                self.deploy(&job.object, &creator, script, false, cx)
+            }
         });
         self.answer_logged(job.origin, outcome, cx);
         self.compile_next(creator, cx);
@@ -407,28 +405,7 @@ impl Owner {
         old.map_or(Ok(()), |old| check_upgradable(old.state_version(), script))
     }
 
-    fn deploy(&mut self, id: &Name, creator: &Name, script: &Script, cx: &mut Context) -> Outcome {
-        let encoded = Packed::build(|writer| writer.text(&wire::encode(script)));
-        let old = self.store.objects.get(id).map(|object| object.state.clone());
-        let replaced = old.as_ref().map_or(0, |old| old.field(CURRENT.as_bytes()).len());
-        self.check_growth(creator, encoded.bytes().len().saturating_sub(replaced))?;
-        let mark = is_deleted(script).then(|| (DELETED, Packed::number(1.0)));
-        let without_previous = |current| Packed::map([(CURRENT, current)].into_iter().chain(mark));
-        match old {
-            Some(old) if stored(&old, CURRENT).is_some_and(|old| old.hash == script.hash) => {}
-            Some(old) if is_live(&old) && !is_deleted(script) => {
-                self.replace_script(id, with_previous(encoded, &old), cx)
-            }
-            Some(_) => self.replace_script(id, without_previous(encoded), cx),
-            None => {
-                let (kind, state) = (self.kind(creator, &None, cx), without_previous(encoded));
-                self.create(id, kind, &Create { state, ..Create::default() }, cx);
-            }
-        }
-        Ok(deployed(script))
-    }
-
-    fn replace_script(&mut self, id: &Name, state: Packed, cx: &Context) {
+    pub(super) fn replace_script(&mut self, id: &Name, state: Packed, cx: &Context) {
         self.record(Effect::State { id: id.clone(), change: Delta::Whole(state) }, cx);
         self.scripts.redeployed = Some(cx.link.now);
     }
@@ -441,19 +418,5 @@ impl Owner {
             .map(|object| object.state.clone())
             .filter(is_live)
             .ok_or_else(|| no_such_script(name))
-    }
-
-    pub(super) fn roll_back(&mut self, id: &Name, cx: &Context) -> Outcome {
-        let old = self.script_state(id)?;
-        let script =
-            stored(&old, PREVIOUS).ok_or_else(|| Code::Conflict.because("this script has no earlier version"))?;
-        self.replace_script(id, with_previous(Packed::from_bytes(old.field(PREVIOUS.as_bytes())), &old), cx);
-        Ok(deployed(&script))
-    }
-
-    pub(super) fn source(&self, id: &Name) -> Outcome {
-        let script = stored(&self.script_state(id)?, CURRENT).expect("a script object holds a script");
-        let version = self.store.objects.get(id).map_or(0, |object| object.version);
-        Ok(Reply::Result { result: Packed::build(|writer| writer.text(&script.source)), version })
     }
 }

@@ -42,6 +42,21 @@ fn deploy(script: &Script, source: &str) -> Call {
     call
 }
 
+/// A script's versions go in the order of their deploys. Its previous and current ones then come to the front.
+fn deploy_rounds(scripts: &[Script]) -> Vec<Vec<Call>> {
+    let mut rounds = Vec::new();
+    for script in scripts {
+        let last = Vec::from_iter(script.previous.iter().chain([&script.source]));
+        let mut sources = Vec::from_iter(&script.versions);
+        if !sources.ends_with(&last) {
+            sources.extend(last);
+        }
+        rounds.resize_with(rounds.len().max(sources.len()), Vec::new);
+        rounds.iter_mut().zip(sources).for_each(|(round, source)| round.push(deploy(script, source)));
+    }
+    rounds
+}
+
 /// What a first reading keeps of the file. Objects, keys and handlers may be many, so they are read again.
 #[derive(Default)]
 struct Outline {
@@ -114,12 +129,14 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let tokens::Settlement { client, calls: tokens, advice } =
         tokens::settle(tokens, args.keep_tokens, client, common).await.context(STOPPED)?;
 
-    let previous = scripts.iter().filter_map(|script| Some(deploy(script, script.previous.as_ref()?)));
-    let (first, map): (Vec<Call>, _) = (tokens.into_iter().chain(previous).collect(), client.map());
+    let (deploys, map) = (deploy_rounds(&scripts), client.map());
     let rounds: Vec<_> = history_rounds(transfers, &map).into_iter().chain(mail.rounds()).collect();
-    let others = first.len() + dormant.len() + belonging_count + rounds.iter().map(Vec::len).sum::<usize>();
-    let progress =
-        progress(others as u64 + summary.scripts + summary.objects + summary.keys + summary.suspended_handlers);
+    let others = tokens.len()
+        + deploys.iter().map(Vec::len).sum::<usize>()
+        + dormant.len()
+        + belonging_count
+        + rounds.iter().map(Vec::len).sum::<usize>();
+    let progress = progress(others as u64 + summary.objects + summary.keys + summary.suspended_handlers);
     let shards = shard_addresses(&map);
     let objects_and_keys = |line| match line {
         Line::Object { id, contents: object, .. } => {
@@ -149,8 +166,10 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         _ => Vec::new(),
     };
     let stages = async {
-        send_all(&client, first.into_iter().map(Ok), &progress).await?;
-        send_all(&client, scripts.iter().map(|script| Ok(deploy(script, &script.source))), &progress).await?;
+        send_all(&client, tokens.into_iter().map(Ok), &progress).await?;
+        for round in deploys {
+            send_all(&client, round.into_iter().map(Ok), &progress).await?;
+        }
         send_all(&client, calls_of(&args.file, objects_and_keys)?, &progress).await?;
         send_all(&client, calls_of(&args.file, belongings)?, &progress).await?;
         for round in rounds {
