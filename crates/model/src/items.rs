@@ -1,4 +1,4 @@
-use crate::packed::count_in;
+use crate::packed::{Fields, count_in};
 use crate::{Code, Error, Packed, Value, check_name, limits};
 use serde::{Deserialize, Serialize};
 
@@ -6,6 +6,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Items(pub Packed);
+
+/// Counts many items in one pass. They must be asked for in order, as `Items::iter` gives them, and each only once.
+pub struct Counter<'a>(Fields<'a>);
+
+impl Counter<'_> {
+    #[inline]
+    pub fn count(&mut self, item: &[u8]) -> u64 {
+        count_in(self.0.seek(item).1)
+    }
+}
 
 impl Items {
     pub const NONE: Items = Items(Packed::EMPTY_MAP);
@@ -16,7 +26,12 @@ impl Items {
 
     #[inline]
     pub fn count(&self, item: &[u8]) -> u64 {
-        count_in(self.0.field(item))
+        self.counter().count(item)
+    }
+
+    #[inline]
+    pub fn counter(&self) -> Counter<'_> {
+        Counter(self.0.fields())
     }
 
     /// The items whose count is above zero.
@@ -31,7 +46,8 @@ impl Items {
     }
 
     pub fn covers(&self, other: &Items) -> bool {
-        other.iter().all(|(item, count)| self.count(item) >= count)
+        let mut own = self.counter();
+        other.iter().all(|(item, count)| own.count(item) >= count)
     }
 
     pub fn plus(&self, other: &Items) -> Items {
@@ -130,6 +146,24 @@ pub struct Offer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn counting_and_combining_agree_with_a_plain_map() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let names = ["a", "aa", "ab", "abc", "b", "ba", "c", "zz"];
+        for _ in 0..2_000 {
+            let mut draw =
+                || BTreeMap::from_iter((0..random.usize(..8)).map(|_| (names[random.usize(..8)], random.u64(1..200))));
+            let (a, b) = (draw(), draw());
+            let count = |map: &BTreeMap<_, u64>, name| map.get(name).copied().unwrap_or(0);
+            let (x, y) = (Items::of(a.clone()), Items::of(b.clone()));
+            assert!(names.iter().all(|name| x.count(name.as_bytes()) == count(&a, name)));
+            assert_eq!(x.covers(&y), names.iter().all(|name| count(&a, name) >= count(&b, name)));
+            let rest = names.iter().map(|name| (*name, count(&a, name).saturating_sub(count(&b, name))));
+            assert_eq!(x.minus(&y), Items::of(rest.filter(|(_, count)| *count > 0)));
+        }
+    }
 
     #[test]
     fn changing_counts_in_place_gives_the_same_bytes_as_rebuilding() {

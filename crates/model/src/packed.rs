@@ -154,6 +154,24 @@ fn is_same(a: &[u8], b: &[u8]) -> bool {
     a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a == b)
 }
 
+impl<'a> Fields<'a> {
+    /// Moves past `key`. Returns the encoded fields that came before it, and its value, which is empty if it is absent.
+    #[inline]
+    pub(crate) fn seek(&mut self, key: &[u8]) -> (&'a [u8], &'a [u8]) {
+        let (start, mut ahead) = (self.0, *self);
+        let passed = |rest: &Fields| &start[..start.len() - rest.0.len()];
+        while let Some((name, value)) = ahead.next() {
+            // Most keys differ in their first byte, which saves a call.
+            match name.first().cmp(&key.first()).then_with(|| name.cmp(key)) {
+                Ordering::Less => *self = ahead,
+                Ordering::Equal => return (passed(&std::mem::replace(self, ahead)), value),
+                Ordering::Greater => break,
+            }
+        }
+        (passed(self), &[])
+    }
+}
+
 /// A whole number's value, without a trip through floating point. Any other value counts as 0.
 #[inline]
 pub(crate) fn count_in(bytes: &[u8]) -> u64 {
@@ -353,20 +371,18 @@ impl Packed {
         self.fields().find(|(name, _)| is_same(name, key)).map_or(&[], |(_, value)| value)
     }
 
-    /// Changes a field's count where it is, if this value is not shared and the new count is as long as the old.
+    /// Changes a field's count where it is, if the new count is as long as the old. A shared value is copied first.
     #[inline]
     pub(crate) fn recount(&mut self, key: &[u8], change: impl FnOnce(u64) -> u64) -> bool {
-        let old @ [INTEGER, ..] = self.field(key) else { return false };
+        let old @ [INTEGER, ..] = self.fields().seek(key).1 else { return false };
         let (at, length) = (old.as_ptr().addr() - self.bytes().as_ptr().addr() + 1, old.len() - 1);
         let mut zigzag = change(count_in(old)).min(u64::MAX >> 1) << 1;
         if zigzag == 0 || zigzag.ilog2() as usize / 7 + 1 != length {
             return false;
         }
-        let Some(bytes) = (match &mut self.0 {
-            Storage::Inline(_, bytes) => Some(&mut bytes[..]),
-            Storage::Shared(bytes) => Arc::get_mut(bytes),
-        }) else {
-            return false;
+        let bytes = match &mut self.0 {
+            Storage::Inline(_, bytes) => &mut bytes[..],
+            Storage::Shared(bytes) => Arc::make_mut(bytes),
         };
         for byte in &mut bytes[at..at + length] {
             *byte = zigzag as u8 & 0x7f | u8::from(zigzag >= 0x80) << 7;
@@ -380,20 +396,10 @@ impl Packed {
     pub fn merge(&self, other: &Packed, mut combine: impl FnMut(&[u8], &[u8], &[u8], &mut Writer)) -> Packed {
         Packed::build(|writer| {
             writer.map();
-            let mut kept = self.fields().peekable();
+            let mut kept = self.fields();
             for (key, value) in other.fields() {
-                let mut old: &[u8] = &[];
-                while let Some(&(kept_key, kept_value)) = kept.peek() {
-                    match kept_key.cmp(key) {
-                        Ordering::Less => {
-                            writer.chunk(kept_key);
-                            writer.chunk(kept_value);
-                        }
-                        Ordering::Equal => old = kept_value,
-                        Ordering::Greater => break,
-                    }
-                    kept.next();
-                }
+                let (passed, old) = kept.seek(key);
+                writer.0.extend_from_slice(passed);
                 let start = writer.0.len();
                 writer.chunk(key);
                 let opened = writer.open();
@@ -404,10 +410,7 @@ impl Packed {
                     writer.close(opened);
                 }
             }
-            for (key, value) in kept {
-                writer.chunk(key);
-                writer.chunk(value);
-            }
+            writer.0.extend_from_slice(kept.0);
         })
     }
 

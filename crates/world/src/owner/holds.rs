@@ -14,6 +14,12 @@ use lanternfall_model::{Code, Error, Items, Name, NodeId, limits};
 /// A larger hold counts as several.
 const HOLD_BYTES: usize = 1 << 10;
 
+/// Gives each item's total over these sides. Items must be asked for in order.
+fn totals<'a>(held: impl Iterator<Item = &'a Items>, reserved: Option<&'a Items>) -> impl FnMut(&[u8]) -> u64 {
+    let (mut held, mut reserved) = (Vec::from_iter(held.map(Items::counter)), reserved.map(Items::counter));
+    move |item| held.iter_mut().chain(&mut reserved).map(|counter| counter.count(item)).sum()
+}
+
 impl Owner {
     /// Says whether the object can give `debit` and take `credit` now, or only after other trades have their verdicts.
     /// An error means that no verdict would help.
@@ -21,14 +27,15 @@ impl Owner {
         let object = self.store.objects.get(id).ok_or_else(|| no_such_object(id))?;
         let items = &object.items;
         let (holds, reserved) = (self.store.holds_on(id), self.trades.reserved.get(id));
-        let held_in = |item| holds.iter().map(|hold| hold.credit.count(item)).sum::<u64>();
+        let held_in = || holds.iter().map(|hold| &hold.credit);
         let mut is_ready = true;
+        let (mut own, mut arriving) = (items.counter(), totals(held_in(), None));
+        let mut out = totals(holds.iter().map(|hold| &hold.debit), reserved.map(|it| &it.debit));
         for (item, count) in debit.iter() {
-            let have = items.count(item);
-            let out = holds.iter().map(|hold| &hold.debit).chain(reserved.map(|it| &it.debit)).map(|it| it.count(item));
-            if have < count + out.sum::<u64>() {
+            let have = own.count(item);
+            if have < count + out(item) {
                 // Items on their way in may already have been acknowledged by their sender.
-                if have + held_in(item) < count {
+                if have + arriving(item) < count {
                     return Err(
                         Code::Insufficient.because(format!("{id} has too few {}", String::from_utf8_lossy(item)))
                     );
@@ -36,19 +43,25 @@ impl Owner {
                 is_ready = false;
             }
         }
-        let mut has_new_kind = false;
+        let promised = reserved.map(|it| &it.credit);
+        let (mut own, mut arriving, mut has_new_kind) = (items.counter(), totals(held_in(), promised), false);
         for (item, count) in credit.iter() {
-            let have = items.count(item);
+            let have = own.count(item);
             has_new_kind |= have == 0;
-            if have + count + held_in(item) + reserved.map_or(0, |it| it.credit.count(item)) >= limits::COUNT_END {
+            if have + count + arriving(item) >= limits::COUNT_END {
                 return Err(
                     Code::Limit.because(format!("{id}'s count of {} would reach 2^53", String::from_utf8_lossy(item)))
                 );
             }
         }
         if has_new_kind {
-            let incoming = holds.iter().map(|hold| &hold.credit).chain(reserved.map(|it| &it.credit));
-            self.check_inventory(object, id, &incoming.fold(items.plus(credit), |all, more| all.plus(more)), wanted)?;
+            let incoming = held_in().chain(promised);
+            self.check_inventory(
+                object,
+                id,
+                &items.plus(&incoming.fold(credit.clone(), |all, more| all.plus(more))),
+                wanted,
+            )?;
         }
         Ok(is_ready)
     }

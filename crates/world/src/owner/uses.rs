@@ -28,7 +28,8 @@ pub fn reads(looks: Looks, actions: &Actions, items: &Items) -> Uses {
 
 /// The items of `give` that there are too few of.
 pub fn shortfall<'a>(items: &'a Items, give: &'a Items) -> impl Iterator<Item = Part> {
-    give.iter().filter(|(item, count)| items.count(item) < *count).map(|(item, _)| Part::Item(name(item)))
+    let mut own = items.counter();
+    give.iter().filter(move |(item, count)| own.count(item) < *count).map(|(item, _)| Part::Item(name(item)))
 }
 
 pub fn add_changes(uses: &mut Uses, patch: &Packed, actions: &Actions) {
