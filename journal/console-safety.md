@@ -11,3 +11,14 @@ creator's draft was shown to the next. Six open tabs froze the console, since ea
 | How do many tabs stay live? | Closing a hidden tab's stream, which fails for windows side by side. Polling, which has no emits. HTTP/2, which browsers offer only with TLS. A shared worker, which the page's Trusted Types policy forbids. | The tabs elect a leader with a Web Lock, and it passes one stream on over a broadcast channel. |
 
 Tabs with different tokens cannot share a stream, so six of those still use up the connections.
+
+## Versions, and keys that outlived their wish
+
+Five more faults were seen in Chromium. These were decided by reasoning, and `crates/console/tests` holds each.
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| A key kept after a lost answer gave a later action the old result | Putting the script's hash in the remembered request: the same bad code can be deployed again, and the request is then the same | A button's press owns its key, and the page asks again itself. A form's key is kept for two minutes, and the page says so. |
+| A second Roll back brought the bad code back | Making a plain rollback go further back, which changes a released call and is unsafe to repeat | A script keeps eight versions in the order of their deploys, and a rollback names one. They are fields of the script's object, so replicas carry them, and 512 KiB bounds them. |
+| One tab overwrote another's deploy | Reading just before the deploy, which only narrows the gap. Naming the object's version, which makes a repeat fail against its own first try | The deploy names the hash that it replaces, and the owner checks it after compiling. |
+| Edits stayed at a dead node's origin | Only asking, which still loses the work. Keeping drafts on the server, which is what has just failed | The link's fragment carries them. Anyone can write such a link, so the editor says where they came from, and they replace no other edits unasked. |

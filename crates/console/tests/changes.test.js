@@ -169,18 +169,18 @@ const loseAnswers = (page, pattern, times = Infinity) =>
 const running = (/** @type {string} */ id) => JSON.parse(lanternfall("send", id, "edition", "--json")).result;
 
 inBrowser("in the demo world a lost answer is asked for again, and a later press is a new action", async (page) => {
-  const before = apples("bo") ?? 0;
+  const before = apples("ada") ?? 0;
   await see(page, "main", /sold at/);
   await loseAnswers(page, "**/events/buy", 1);
-  await press(page, "bo buys");
-  await see(page, ".feed li", /enjoy.*bo buys/);
-  assert.equal(apples("bo"), before + 1);
+  await press(page, "ada buys");
+  await see(page, ".feed li", /enjoy.*ada buys/);
+  assert.equal(apples("ada"), before + 1);
   await loseAnswers(page, "**/events/buy");
-  await press(page, "bo buys");
+  await press(page, "ada buys");
   await see(page, ".feed li", "may still apply");
   await page.unroute("**/events/buy");
-  await Promise.all([page.waitForResponse("**/events/buy"), press(page, "bo buys")]);
-  assert.equal(apples("bo"), before + 3);
+  await Promise.all([page.waitForResponse("**/events/buy"), press(page, "ada buys")]);
+  assert.equal(apples("ada"), before + 3);
 });
 
 inBrowser("a purchase long after a lost answer is a new one", async (page, go) => {

@@ -25,6 +25,11 @@ fn kinds(range: Range<usize>, count: u64) -> Value {
     Value::from_iter(range.map(|kind| (name(kind), count)))
 }
 
+/// What an operator sends does not count as a gift.
+fn giver(cluster: &Cluster) -> Visitor {
+    Visitor::holding(cluster, 1, &world::token(cluster, "creator", "gil"))
+}
+
 fn gift(to: &str, range: Range<usize>) -> Value {
     json!({ "from": "depot", "to": to, "give": kinds(range, 2) })
 }
@@ -32,20 +37,20 @@ fn gift(to: &str, range: Range<usize>) -> Value {
 #[test]
 fn an_avatar_is_given_thousands_of_kinds_and_can_still_buy() {
     let cluster = world::start();
-    let operator = Visitor::operator(&cluster, 1);
-    let depot = json!({ "items": kinds(0..ITEM_KINDS, COUNT_END - 1), "state": { "text": "x".repeat(65_000) } });
+    let (operator, giver) = (Visitor::operator(&cluster, 1), giver(&cluster));
+    let depot = json!({ "creator": "gil", "items": kinds(0..ITEM_KINDS, COUNT_END - 1), "state": { "text": "x".repeat(65_000) } });
     operator.send("PUT /v1/objects/depot", depot).ok();
     assert_eq!(operator.send("PATCH /v1/objects/depot", json!({ "mint": { "gem": 1 } })).failure(), (422, "limit"));
 
     let mut watch = operator.watch("/v1/objects/ann/watch");
-    operator.send("POST /v1/transfers", gift("ann", 0..5_000)).ok();
+    giver.send("POST /v1/transfers", gift("ann", 0..5_000)).ok();
     while watch.next("view")["items"][name(4_999)] != 2 {}
     // Ann began with coins and a key.
     let full = ITEM_KINDS_BY_GIFT - 2;
-    operator.send("POST /v1/transfers", gift("ann", 5_000..full)).ok();
-    assert!(operator.send("POST /v1/transfers", gift("ann", full..full + 1)).message().contains("gifts"));
+    giver.send("POST /v1/transfers", gift("ann", 5_000..full)).ok();
+    assert!(giver.send("POST /v1/transfers", gift("ann", full..full + 1)).message().contains("gifts"));
     operator.send("POST /v1/objects/market:stall/events/buy", PURCHASE).ok();
-    operator.send("POST /v1/transfers", gift("ann", 7..8)).ok();
+    giver.send("POST /v1/transfers", gift("ann", 7..8)).ok();
     let mut expected = kinds(0..full, 2);
     for (item, count) in [(name(7).as_str(), 4), ("coins", 990), ("key", 1), ("apple", 1)] {
         expected[item] = count.into();
@@ -73,12 +78,12 @@ fn an_avatar_is_given_thousands_of_kinds_and_can_still_buy() {
 #[test]
 fn gifts_fill_at_most_half_of_a_creators_share() {
     let cluster = Cluster::start(4);
-    let operator = Visitor::operator(&cluster, 1);
-    operator.send("PUT /v1/objects/depot", json!({ "items": kinds(0..5_000, 1_000) })).ok();
+    let (operator, giver) = (Visitor::operator(&cluster, 1), giver(&cluster));
+    operator.send("PUT /v1/objects/depot", json!({ "creator": "gil", "items": kinds(0..5_000, 1_000) })).ok();
     let give = |chest: usize| {
         let id = format!("vault:chest{chest}");
         operator.send(&format!("PUT /v1/objects/{id}"), json!({ "creator": "mia" })).ok();
-        operator.send("POST /v1/transfers", gift(&id, 0..5_000))
+        giver.send("POST /v1/transfers", gift(&id, 0..5_000))
     };
     // A name, a count, and the length of each.
     let fitting = CREATOR_BYTES / 2 / (5_000 * 68);
