@@ -36,7 +36,7 @@ paths:
     put:
       operationId: deployScript
       summary: Deploy a script. Objects keep their state, and suspended handlers finish on the old code.
-      parameters: [$ref: "#/components/parameters/key"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/replaces"]
       requestBody: { required: true, content: { text/plain: { schema: { type: string } } } }
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
@@ -49,7 +49,14 @@ paths:
           description: The source.
           content:
             application/json:
-              schema: { type: object, required: [name, source], properties: { name: { type: string }, source: { type: string } } }
+              schema:
+                type: object
+                required: [name, source, hash, versions]
+                properties:
+                  name: { type: string }
+                  source: { type: string }
+                  hash: { type: string }
+                  versions: { type: array, items: { type: string }, description: "The hashes of those that are kept, last deployed first." }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteScript
@@ -62,8 +69,11 @@ paths:
     parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/creator", $ref: "#/components/parameters/timeout"]
     post:
       operationId: rollBackScript
-      summary: Make a script's previous source the current one.
-      parameters: [$ref: "#/components/parameters/key"]
+      summary: Make one of a script's kept versions the current one.
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/replaces"
+        - { name: to, in: query, description: A version's hash. The default is the one that was current before., schema: { type: string, pattern: "^[0-9a-f]{8,32}$" } }
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
         default: { $ref: "#/components/responses/Error" }
@@ -673,6 +683,7 @@ components:
     store: { name: store, in: path, required: true, description: A name that begins with `_` is private to the object's creator., schema: { type: string } }
     id: { name: id, in: path, required: true, description: "`region:name` or `name`.", schema: { type: string, maxLength: 128 } }
     name: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
+    replaces: { name: replaces, in: query, description: "The hash that must be current, or `none` for a new script. Otherwise the answer is `conflict`.", schema: { type: string, pattern: "^([0-9a-f]{8,32}|none)$" } }
     number: { name: number, in: path, required: true, schema: { type: integer } }
     region: { name: region, in: path, required: true, schema: { type: string } }
     token: { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|unlisted)$" } }
