@@ -16,7 +16,7 @@ impl Machine for Nothing {
     fn encode(&self) -> Vec<u8> {
         Vec::new()
     }
-    fn decode(_: &[u8]) -> io::Result<Nothing> {
+    fn read(_: lanternfall_model::Reader) -> io::Result<Nothing> {
         Ok(Nothing)
     }
     fn apply(&mut self, _: &[u8]) -> io::Result<Option<Nothing>> {

@@ -1,7 +1,7 @@
 //! What passes between the log and its user.
 
 use bytes::Bytes;
-use lanternfall_model::{Micros, NodeId, ShardId};
+use lanternfall_model::{Micros, NodeId, Reader, ShardId};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -9,7 +9,11 @@ use std::io;
 /// beside the core.
 pub trait Machine: Clone + Send + Sized + 'static {
     fn encode(&self) -> Vec<u8>;
-    fn decode(bytes: &[u8]) -> io::Result<Self>;
+    /// Reads what `encode` gave.
+    fn read(reader: Reader) -> io::Result<Self>;
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        Self::read(Reader::of(bytes))
+    }
     /// Returns the state of the new shard, if the entry forks one.
     fn apply(&mut self, entry: &[u8]) -> io::Result<Option<Self>>;
     /// The shard that the entry forks, which starts with the same members. Every member asks this of every entry.

@@ -16,6 +16,7 @@ mod name;
 pub mod packed;
 mod privacy;
 pub mod protocol;
+mod reader;
 mod routes;
 pub mod source;
 pub mod stores;
@@ -34,6 +35,7 @@ pub use map::{MAP_OBJECT, NodeInfo, Plan, ShardInfo, ShardMap, VOTERS};
 pub use name::Name;
 pub use packed::{Packed, Value};
 pub use privacy::is_private;
+pub use reader::Reader;
 pub use routes::{Route, Routes};
 
 /// A reading of one machine's monotonic clock, or a span of it, in microseconds.

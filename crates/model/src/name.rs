@@ -187,11 +187,11 @@ impl<'de> Deserialize<'de> for Name {
         if deserializer.is_human_readable() {
             return String::deserialize(deserializer).map(Name::new);
         }
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        if bytes.len() <= INLINE_BYTES && bytes.is_ascii() {
-            return Ok(Name::inline(bytes));
-        }
-        str::from_utf8(bytes).map(Name::new).map_err(de::Error::custom)
+        let name = |bytes: &[u8]| match bytes.len() <= INLINE_BYTES && bytes.is_ascii() {
+            true => Ok(Name::inline(bytes)),
+            false => str::from_utf8(bytes).map(Name::new),
+        };
+        crate::reader::from_bytes(deserializer, name)?.map_err(de::Error::custom)
     }
 }
 

@@ -521,7 +521,7 @@ impl<'de> Deserialize<'de> for Packed {
         if deserializer.is_human_readable() {
             serde_json::Value::deserialize(deserializer).map(|json| Packed::from_json(&json))
         } else {
-            <&[u8]>::deserialize(deserializer).map(Packed::from_bytes)
+            crate::reader::from_bytes(deserializer, Packed::from_bytes)
         }
     }
 }

@@ -109,6 +109,11 @@ fn file_header(name: &str, bytes: &[u8], magic: &[u8; 4]) -> io::Result<Option<[
     }
 }
 
+/// The length and checksum of what follows.
+pub fn snapshot_header(name: &str, bytes: &[u8]) -> io::Result<Option<[u64; 2]>> {
+    file_header(name, bytes, SNAPSHOT_MAGIC)
+}
+
 /// Names one segment of one disk. Its frames carry a mark made from it, so that nothing left in a recycled file, and
 /// nothing inside an entry, passes for a frame.
 #[derive(Clone, Copy, Debug)]
@@ -184,16 +189,5 @@ impl SnapshotMeta {
         let fields = [body.len() as u64, xxh3_64(body)];
         put_file_header(&mut bytes, SNAPSHOT_MAGIC, fields);
         Ok(bytes)
-    }
-
-    /// Gives the machine's bytes too. `None` is damage.
-    pub fn read<'a>(name: &str, bytes: &'a [u8]) -> io::Result<Option<(SnapshotMeta, &'a [u8])>> {
-        let Some(fields) = file_header(name, bytes, SNAPSHOT_MAGIC)? else { return Ok(None) };
-        let mut body = &bytes[HEADER_BYTES..];
-        if fields != [body.len() as u64, xxh3_64(body)] {
-            return Ok(None);
-        }
-        let meta = wire::take::<SnapshotMeta>(&mut body).ok();
-        Ok(meta.filter(|meta| meta.membership.is_valid() && meta.position.is_valid()).map(|meta| (meta, body)))
     }
 }

@@ -2,6 +2,7 @@
 
 use super::format::{DRAFT_NAME, SPARE_NAME, SegmentId, SnapshotMeta, segment_name, snapshot_name};
 use super::recipe::Recipe;
+use super::snapshot_file::SnapshotFile;
 use crate::{
     Disk, Lane, Machine,
     membership::{Member, Seat},
@@ -138,7 +139,7 @@ impl<M: Machine> DiskJob<M> {
                 Err(error) => Done::NotWritten(write, error),
             },
             Job::PrepareSpare { bytes } => {
-                Done::SparePrepared(write_afresh(disk, SPARE_NAME, &vec![0; bytes], ZEROED_BYTES))
+                Done::SparePrepared(write_afresh(disk, SPARE_NAME, vec![0; bytes].chunks(ZEROED_BYTES)))
             }
             Job::Remove(files) => {
                 // What cannot be removed now is found and removed at the next start.
@@ -207,33 +208,46 @@ fn save_received(
     index: u64,
     pieces: Vec<Bytes>,
 ) -> io::Result<(SnapshotMeta, u64)> {
-    let file = pieces.concat();
-    drop(pieces);
-    let (meta, _) = SnapshotMeta::read("the snapshot received", &file)?
-        .filter(|(meta, _)| (meta.shard, meta.position.index) == (shard, index))
-        .filter(|(meta, _)| meta.membership.seats(member.replica, member.disk))
-        .ok_or_else(|| io::Error::other("the snapshot received is damaged, or was meant for another disk"))?;
-    save_snapshot(disk, shard, member.replica.seat, &file)?;
-    Ok((meta, file.len() as u64))
+    write_afresh(disk, DRAFT_NAME, pieces)?;
+    let file = SnapshotFile::check(disk, DRAFT_NAME).and_then(|file| {
+        file.filter(|file| (file.meta.shard, file.meta.position.index) == (shard, index))
+            .filter(|file| file.meta.membership.seats(member.replica, member.disk))
+            .ok_or_else(|| io::Error::other("the snapshot received is damaged, or was meant for another disk"))
+    });
+    let file = file.inspect_err(|_| drop(disk.remove(DRAFT_NAME)))?;
+    keep_draft(disk, shard, member.replica.seat)?;
+    let bytes = file.bytes();
+    Ok((file.meta, bytes))
 }
 
 fn save_snapshot(disk: &mut dyn Disk, shard: ShardId, seat: Seat, file: &[u8]) -> io::Result<()> {
-    write_afresh(disk, DRAFT_NAME, file, PIECE_BYTES)?;
+    write_afresh(disk, DRAFT_NAME, file.chunks(PIECE_BYTES))?;
+    keep_draft(disk, shard, seat)
+}
+
+fn keep_draft(disk: &mut dyn Disk, shard: ShardId, seat: Seat) -> io::Result<()> {
     disk.rename(DRAFT_NAME, &snapshot_name(shard, seat))?;
     disk.sync_folder()
 }
 
-/// Leaves nothing behind if it fails, so that a full disk keeps its last space for the log.
-fn write_afresh(disk: &mut dyn Disk, name: &str, bytes: &[u8], write_bytes: usize) -> io::Result<()> {
+/// Drops each part once it is written. It leaves nothing behind if it fails, so that a full disk keeps its last space
+/// for the log.
+fn write_afresh(disk: &mut dyn Disk, name: &str, parts: impl IntoIterator<Item: AsRef<[u8]>>) -> io::Result<()> {
     match disk.remove(name) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
         _ => {}
     }
-    let write_piece = |(piece, start): (&[u8], usize)| {
-        let mut writes = piece.chunks(write_bytes).zip((start as u64..).step_by(write_bytes));
-        writes.try_for_each(|(bytes, offset)| disk.write_at(name, offset, bytes))?;
-        disk.sync(name)
+    let (mut parts, mut written, mut synced) = (parts.into_iter().peekable(), 0, 0);
+    let mut write = || {
+        while let Some(part) = parts.next() {
+            disk.write_at(name, written as u64, part.as_ref())?;
+            written += part.as_ref().len();
+            if written >= synced + PIECE_BYTES || parts.peek().is_none() {
+                disk.sync(name)?;
+                synced = written;
+            }
+        }
+        Ok(())
     };
-    let written = bytes.chunks(PIECE_BYTES).zip((0..).step_by(PIECE_BYTES)).try_for_each(write_piece);
-    written.inspect_err(|_| drop(disk.remove(name)))
+    write().inspect_err(|_| drop(disk.remove(name)))
 }

@@ -6,6 +6,7 @@ mod places;
 mod recipe;
 mod recovery;
 mod rest;
+mod snapshot_file;
 mod wal;
 
 pub use format::{GroupRecord, HardState, Record, SnapshotMeta, snapshot_name};

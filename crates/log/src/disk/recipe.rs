@@ -1,7 +1,8 @@
 //! Building a shard's state from what a member stores: a snapshot, and the entries after it.
 
-use super::format::{SnapshotMeta, snapshot_name};
+use super::format::snapshot_name;
 use super::places::{Place, read_entries};
+use super::snapshot_file::SnapshotFile;
 use crate::{
     Disk, Machine,
     membership::Seat,
@@ -55,9 +56,7 @@ impl Recipe {
 }
 
 fn read_snapshot<M: Machine>(disk: &mut dyn Disk, name: &str) -> io::Result<(M, u64)> {
-    let file = disk.read(name)?;
-    let (meta, body) =
-        SnapshotMeta::read(name, &file)?.ok_or_else(|| io::Error::other(format!("{name} is damaged")))?;
-    let machine = M::decode(body).map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
-    Ok((machine, meta.position.index))
+    let file = SnapshotFile::check(disk, name)?.ok_or_else(|| io::Error::other(format!("{name} is damaged")))?;
+    let machine = file.machine(disk).and_then(M::read);
+    Ok((machine.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?, file.meta.position.index))
 }

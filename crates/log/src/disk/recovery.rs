@@ -7,6 +7,7 @@
 use super::{
     format::{self, DAMAGED_PREFIX, GroupRecord, HEADER_BYTES, HardState, Record, SegmentId, SnapshotMeta},
     places::{Place, Places},
+    snapshot_file::SnapshotFile,
     wal::Wal,
 };
 use crate::{
@@ -124,11 +125,10 @@ pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<
     let mut notes = Vec::new();
     for name in &names {
         let Some(key) = format::parse_snapshot_name(name) else { continue };
-        let file = disk.read(name)?;
-        match SnapshotMeta::read(name, &file)?.filter(|(meta, _)| meta.shard == key.0) {
-            Some((meta, _)) => {
-                replay.bases.insert(key, meta.position);
-                snapshots.insert(key, Snapshot { meta, bytes: file.len() as u64 });
+        match SnapshotFile::check(disk, name)?.filter(|file| file.meta.shard == key.0) {
+            Some(file) => {
+                replay.bases.insert(key, file.meta.position);
+                snapshots.insert(key, Snapshot { bytes: file.bytes(), meta: file.meta });
             }
             None => damaged.push(name.clone()),
         }

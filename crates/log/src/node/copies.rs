@@ -71,6 +71,8 @@ impl<M: Machine> Log<M> {
         }
         let is_installing = self.installing.contains(&shard);
         let is_needless = match group {
+            // Beside a loaded state it would double the memory, and this node may be about to make its own.
+            Some(_) if chunk.is_routine && self.standbys.contains_key(&shard) => true,
             Some(group) if chunk.is_routine => !group.has_use_for_snapshot(chunk.index),
             Some(group) => group.committed() >= chunk.index,
             None => chunk.is_routine,

@@ -54,6 +54,7 @@ impl<M: Machine> Log<M> {
             && !self.standbys.contains_key(&shard)
             && let Some(recipe) = self.recipe(shard, self.groups.all[&shard].applied())
         {
+            self.receiving.retain(|other, receiving| *other != shard || !receiving.is_routine);
             self.add_standby(shard, None, recipe.through());
             let is_urgent = self.standbys[&shard].is_urgent.clone();
             self.jobs.push_back(Job::Load { shard, recipe: recipe.into(), is_urgent });

@@ -28,7 +28,7 @@ use crate::table::Table;
 use crate::{Contents, Letter, TradeId, View};
 use history::History;
 use lanternfall_model::protocol::TransferRecord;
-use lanternfall_model::{Items, Map, Name, ShardId, Slot, wire};
+use lanternfall_model::{Items, Map, Name, Reader, ShardId, Slot, wire};
 use lanternfall_script::Script;
 use serde::{Deserialize, Serialize};
 use splices::Splices;
@@ -169,14 +169,14 @@ impl lanternfall_log::Machine for Box<Ledger> {
         bytes
     }
 
-    fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let decoded = match bytes {
-            [WITH_UNDELIVERED, ledger @ ..] => wire::decode(ledger),
-            // An empty table is one zero.
-            [WITH_STATE_VERSIONS, ledger @ ..] => wire::decode(&[ledger, &[0]].concat()),
-            _ => wire::decode(&[check_format(bytes, FORMAT..=WITH_UNDELIVERED)?, &[0, 0, 0]].concat()),
+    fn read(mut reader: Reader) -> io::Result<Self> {
+        // Older formats lack the last tables, and an empty table is one zero.
+        let lacking: &[u8] = match reader.take()? {
+            WITH_UNDELIVERED => &[],
+            WITH_STATE_VERSIONS => &[0],
+            format => check_format(&[format], FORMAT..=WITH_UNDELIVERED).map(|_| &[0, 0, 0])?,
         };
-        let mut ledger: Self = decoded.map_err(io::Error::other)?;
+        let mut ledger: Self = reader.followed_by(lacking).take()?;
         ledger.count_sizes().map(|()| ledger).ok_or_else(|| io::Error::other("an object has no kind"))
     }
 

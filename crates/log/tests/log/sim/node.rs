@@ -3,7 +3,7 @@
 use super::{MemoryDisk, Setup};
 use bytes::Bytes;
 use lanternfall_log::{DiskJob, Event, Log, Machine, Message};
-use lanternfall_model::{Micros, NodeId, ShardId, wire};
+use lanternfall_model::{Micros, NodeId, Reader, ShardId, wire};
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
@@ -37,8 +37,8 @@ impl Machine for Chain {
         bytes
     }
 
-    fn decode(bytes: &[u8]) -> io::Result<Chain> {
-        let (count, hash, padding) = wire::decode(bytes).map_err(|_| io::ErrorKind::InvalidData)?;
+    fn read(mut reader: Reader) -> io::Result<Chain> {
+        let (count, hash, padding) = reader.take()?;
         Ok(Chain { count, hash, padding, is_undecodable: false, trail: vec![(count, hash)] })
     }
 
