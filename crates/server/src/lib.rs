@@ -40,6 +40,13 @@ pub fn raise_open_files() -> io::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files })?)
 }
 
+/// The allocator asks for huge pages. Finding and clearing those can stop a growing process for long enough to lose its shards.
+fn refuse_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot turn huge pages off");
+    }
+}
+
 fn announce_ready() {
     tracing::info!("ready");
     // Whoever started the process may have stopped listening.

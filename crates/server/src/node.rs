@@ -44,6 +44,7 @@ pub fn run(config: Config) -> Result<()> {
     let tls = switch.secure()?;
     let tokens = Arc::new(switch.credentials.tokens());
     crate::raise_open_files()?;
+    crate::refuse_huge_pages();
 
     let mut folder = Folder::open(&config.dir)?;
     let bind = || {

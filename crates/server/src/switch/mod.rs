@@ -84,6 +84,7 @@ impl Config {
 pub fn run(config: Config) -> Result<()> {
     config.check_exposure(config.listen)?;
     crate::raise_open_files()?;
+    crate::refuse_huge_pages();
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
     let poll = mio::Poll::new()?;
