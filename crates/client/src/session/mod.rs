@@ -157,12 +157,8 @@ impl Session {
             return self
                 .refuse(tag, Code::Overloaded.because("this client has too many requests waiting for one shard"));
         }
-        // Only the owner knows whether an earlier try under the same key has had an effect.
-        let is_new = call.extra.as_ref().is_none_or(|extra| extra.key.is_none() || extra.is_first_try);
-        let load = call.op.load();
-        let is_spared = !is_new || load == 0 || self.reserve.take(load, now);
-        if !self.lanes[shard as usize].restraint.admits(load, now) && !is_spared {
-            return self.refuse(tag, Code::Overloaded.because(const { Name::new_static("the shard is busy") }));
+        if let Err(error) = self.check_restraint(now, shard, &call, weight) {
+            return self.refuse(tag, error);
         }
         if wanted.is_some() {
             self.overlaps.begin(&call.object);
@@ -174,6 +170,22 @@ impl Session {
         let lane = self.touch(shard);
         lane.wake(now);
         lane.push(Pending { tag, request, weight, deadline, first_sent: None, wanted });
+    }
+
+    #[inline]
+    fn check_restraint(&mut self, now: Micros, shard: ShardId, call: &Call, weight: usize) -> Result<(), Error> {
+        let (Lane { restraint, queue, .. }, load) = (&mut self.lanes[shard as usize], call.op.load());
+        // Only the owner knows whether an earlier try under the same key has had an effect.
+        let is_new = call.extra.as_ref().is_none_or(|extra| extra.key.is_none() || extra.is_first_try);
+        let is_spared = !is_new || load == 0 || self.reserve.take(load, now);
+        let cause = if !is_spared && restraint.is_backed_up(weight, u64::from(call.timeout_ms) * MS, queue, now) {
+            Name::new("this client is sending the shard more bytes than it can answer in time")
+        } else if !restraint.admits(load, now) && !is_spared {
+            const { Name::new_static("the shard is busy") }
+        } else {
+            return Ok(());
+        };
+        Err(Code::Overloaded.because(cause))
     }
 
     pub fn peek(&mut self, now: Micros, tag: u64, mut peek: Peek) {

@@ -119,6 +119,7 @@ impl Session {
         for (seq, outcome) in answers {
             let lane = &mut self.lanes[shard as usize];
             if let Some(pending) = lane.queue.remove(seq) {
+                lane.restraint.note_answered(pending.weight, now);
                 lane.set_clock(clock_ms, pending.first_sent.unwrap_or(0));
                 self.reports.want(now, shard, &mut lane.report);
                 self.finish(now, pending, outcome);
