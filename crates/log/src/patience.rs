@@ -4,7 +4,7 @@
 //! backlog to the work. So a node whose input has lately been late waits longer before it takes silence for failure, and
 //! asks its peers to wait as long for it. Leases and promises are not touched, so this can cost only time.
 
-use crate::timing::{PATIENCE_MAX, TICK, USUAL_LATENESS};
+use crate::timing::{PATIENCE_MAX, QUORUM_MISSED, TICK, USUAL_LATENESS};
 use lanternfall_model::Micros;
 
 /// Under rising load the next silence can be many times the last delay.
@@ -15,7 +15,7 @@ const FADING: u64 = 20;
 #[derive(Default)]
 pub struct Patience {
     for_load: Micros,
-    /// How long this node last failed to run, and when it went on.
+    /// How long this node has lately failed to run, and when it went on.
     absence: (Micros, Micros),
 }
 
@@ -28,7 +28,7 @@ impl Patience {
     #[inline]
     pub fn note_gap(&mut self, gap: Micros, now: Micros) {
         if gap >= 2 * TICK {
-            self.absence = (gap, now);
+            self.absence = (self.recent_absence(now - gap) + gap, now);
         }
     }
 
@@ -41,9 +41,13 @@ impl Patience {
         self.for_load
     }
 
-    /// What it grants them unasked. After a stall, what they said meanwhile may still be on its way.
+    /// What it grants them unasked. The time for which it could not listen is no silence of theirs.
     pub fn own(&self, now: Micros) -> Micros {
-        let (gap, ended_at) = self.absence;
-        self.for_load.max(if now < ended_at + TICK { gap } else { 0 })
+        self.for_load.max(self.recent_absence(now))
+    }
+
+    fn recent_absence(&self, now: Micros) -> Micros {
+        let (span, ended_at) = self.absence;
+        if now < ended_at + QUORUM_MISSED { span } else { 0 }
     }
 }

@@ -81,7 +81,10 @@ impl Intake {
 
     #[inline]
     pub fn lateness(&self) -> Micros {
-        self.medians[0].saturating_sub(self.tolerated)
+        // While most peers go unheard, the others show whether that is for congestion.
+        let is_overdue = self.now >= self.window_began + 2 * WINDOW;
+        let least = if is_overdue { self.votes.iter().min() } else { None };
+        self.medians[0].max(least.copied().unwrap_or(0)).saturating_sub(self.tolerated)
     }
 
     #[inline]

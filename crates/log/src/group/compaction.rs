@@ -15,6 +15,9 @@ use crate::{
 };
 use lanternfall_model::{Micros, ShardId};
 
+/// A follower allows its owner this long to make and send a snapshot, as making its own takes twice the shard's memory.
+const SENT_BYTES_PER_MICRO_MIN: u64 = 20;
+
 #[derive(Default)]
 pub struct Compaction {
     /// The index of the snapshot on disk, or of the fork.
@@ -139,7 +142,8 @@ impl Group {
         if self.is_reigning() {
             return (is_requested || is_distrusted || self.has_outgrown(cx, 2)) && (may_send || is_overdue);
         }
-        let patience = if self.has_owner(cx) { SNAPSHOT_MISSED } else { OWNERLESS_COMPACTION };
+        let sending_time = (self.snapshot_bytes() + self.places.bytes()) / SENT_BYTES_PER_MICRO_MIN;
+        let patience = if self.has_owner(cx) { SNAPSHOT_MISSED + sending_time } else { OWNERLESS_COMPACTION };
         asking_since.is_some_and(|since| cx.since(since) >= patience) && self.has_outgrown(cx, 3)
     }
 

@@ -19,6 +19,11 @@ use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, SECOND};
 const SOFTNESS: Micros = 220 * MS;
 /// How fast the level drifts, as a share in a second, at first and with a delay of 0 or of twice `LATE`.
 const DRIFT: f64 = 0.25;
+/// The same while there is hardly any delay, which means that capacity is going unused.
+const SLACK_DRIFT: f64 = 3.0;
+const SLACK: Micros = LATE / 3;
+/// Queues protect themselves, so they must refuse for this many windows in a row, which the wake of a stall does not.
+const SWAMPED_WINDOWS: u32 = 4;
 /// Requests a second. So few cannot be the cause.
 const RATE_MIN: f64 = 100.0;
 /// Clients hear of a cut late, so the shard itself takes this much more.
@@ -61,7 +66,10 @@ struct Limit {
 pub struct Throttle {
     window_began: Micros,
     last_delay: Micros,
-    was_refusing: bool,
+    refusing_windows: u32,
+    /// The load taken in this window, and in a second while there was lately no delay.
+    taken: u64,
+    easy_per_second: f64,
     /// Kept only while there is a limit, or soon may be.
     flows: Map<ClientId, Flow>,
     limit: Option<Limit>,
@@ -70,8 +78,16 @@ pub struct Throttle {
 
 impl Default for Throttle {
     fn default() -> Throttle {
-        let (flows, reserve) = (Map::default(), Allowance::RESERVE);
-        Throttle { window_began: 0, last_delay: 0, was_refusing: false, flows, limit: None, reserve }
+        Throttle {
+            window_began: 0,
+            last_delay: 0,
+            refusing_windows: 0,
+            taken: 0,
+            easy_per_second: 0.0,
+            flows: Map::default(),
+            limit: None,
+            reserve: Allowance::RESERVE,
+        }
     }
 }
 
@@ -103,6 +119,7 @@ impl Throttle {
 
     #[inline]
     pub fn count_taken(&mut self, load: u32, now: Micros) {
+        self.taken += u64::from(load);
         self.reserve.take(load, now);
         self.limit.iter_mut().for_each(|limit| _ = limit.allowance.take(load, now));
     }
@@ -118,7 +135,12 @@ impl Throttle {
         let delay = intake.lateness().max(backlog.as_delay());
         let last_delay = std::mem::replace(&mut self.last_delay, delay);
         let is_refusing = backlog.is_refusing && backlog.as_delay() > LATE;
-        let is_swamped = std::mem::replace(&mut self.was_refusing, is_refusing) && is_refusing;
+        self.refusing_windows = if is_refusing { self.refusing_windows + 1 } else { 0 };
+        let is_swamped = self.refusing_windows >= SWAMPED_WINDOWS;
+        let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
+        if delay <= SLACK {
+            self.easy_per_second += (taken - self.easy_per_second) / 16.0;
+        }
         for flow in self.flows.values_mut() {
             let latest = flow.sent as f64 / seconds(span);
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
@@ -127,6 +149,8 @@ impl Throttle {
         if self.limit.is_none() && offered > RATE_MIN && (is_swamped || intake.is_congested()) {
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
+            // Little arrives during a stall, and that says nothing of capacity.
+            let level = level.max(self.easy_per_second);
             let allowance = Allowance::new(level, BURST, now);
             self.limit = Some(Limit { level, per_client: f64::INFINITY, allowance, crossed_at: now, needed_at: now });
         }
@@ -136,7 +160,7 @@ impl Throttle {
         if (delay > LATE) != (last_delay > LATE) {
             limit.crossed_at = now;
         }
-        let per_second = limit.follow(delay, offered, span, now);
+        let per_second = limit.follow([delay, last_delay], offered, span, now);
         if limit.level > RATE_MIN {
             intake.blame_load();
         }
@@ -152,11 +176,12 @@ impl Throttle {
 }
 
 impl Limit {
-    /// Gives the limit for this delay.
-    fn follow(&mut self, delay: Micros, offered: f64, span: Micros, now: Micros) -> f64 {
+    /// Gives the limit for the delays of this window and the last.
+    fn follow(&mut self, [delay, last_delay]: [Micros; 2], offered: f64, span: Micros, now: Micros) -> f64 {
         let excess = delay as f64 - LATE as f64;
         let haste = 1.0 + seconds(now - self.crossed_at).powi(2);
-        let drift = -DRIFT * haste * (excess / LATE as f64).min(3.0) * seconds(span);
+        let drift = -DRIFT * haste * (excess / LATE as f64).min(3.0);
+        let drift = seconds(span) * if delay.max(last_delay) <= SLACK { drift.max(SLACK_DRIFT) } else { drift };
         let cut = (-excess / SOFTNESS as f64).exp().max(0.1);
         // A level far above the load would take long to bite.
         let most = if drift > 0.0 { self.level.max(3.0 * offered) } else { 1.5 * offered / cut };
@@ -314,6 +339,18 @@ mod tests {
         bench.offer(3 * SECOND, &demands);
         let seen = bench.offer(10 * SECOND, &demands);
         assert!(seen.taken.iter().zip([2_000.0, 9_000.0, 9_000.0]).all(|(got, due)| is_near(*got, due)), "{seen:?}");
+    }
+
+    #[test]
+    fn a_passing_delay_costs_little_and_nothing_once_it_is_over() {
+        let (bench, demand) = (&mut Bench::default(), 0.7 * CAPACITY);
+        bench.offer(5 * SECOND, &[demand]);
+        bench.network_delay = 130 * MS;
+        bench.offer(200 * MS, &[demand / 4.0]);
+        assert!(bench.throttle.is_limiting());
+        bench.network_delay = 0;
+        assert!(bench.offer(300 * MS, &[demand]).taken[0] > 0.8 * demand);
+        assert!(is_near(bench.offer(300 * MS, &[demand]).taken[0], demand));
     }
 
     #[test]
