@@ -1,11 +1,12 @@
 //! More is asked of a shard than it can do. The excess is refused at once, and the rest is answered in time.
 
 use crate::strangers::{Plaza, code, event};
-use crate::world::World;
+use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, Packed, SECOND, format_name};
 use lanternfall_sim::cluster::{Crash, RequestId};
+use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
 
 const TICK: Micros = 10 * MS;
@@ -167,4 +168,103 @@ fn a_token_can_be_revoked_while_the_directorys_shard_is_overloaded() {
     let (second, ping) = (revoke(&mut plaza, 8), plaza.cluster.begin_event(&id, "ping", json!(null)));
     plaza.cluster.wait(second).unwrap();
     assert_eq!(code(plaza.cluster.wait(ping)), Some(Code::Overloaded));
+}
+
+/// Five machines whose processors run out before any queue is long, and an object on each.
+struct SlowMachines {
+    cluster: Cluster,
+    ids: [Name; 5],
+    /// They differ, since a write that changes nothing is not logged.
+    writes: [Op; 7],
+}
+
+/// How many of the requests were answered, and how long each refusal took. There must be no other outcome.
+type Tally = (u64, Vec<Micros>);
+
+impl SlowMachines {
+    fn new(slowness: u64, write_bytes: usize) -> SlowMachines {
+        let mut cluster = world_of(Setup { snapshot_after_bytes: 1 << 30, ..Setup::new(5, 1) });
+        let ids = [1, 2, 3, 4, 5].map(|node| cluster.object_on(node, "desk", &[]));
+        cluster.run_for(SECOND);
+        (1..=5).for_each(|machine| cluster.machine_mut(machine).processor.slowness = slowness);
+        let writes = std::array::from_fn(|digit| {
+            let set = Packed::from_json(&json!({ "text": digit.to_string().repeat(write_bytes) }));
+            Op::Write(Write { set, ..Write::default() })
+        });
+        SlowMachines { cluster, ids, writes }
+    }
+
+    fn send(&mut self, count: u64) -> Vec<RequestId> {
+        let send = |_| {
+            let number = self.cluster.requests.len();
+            self.cluster.submit(0, Call::new(&*self.ids[number % 5], self.writes[number % 7].clone()))
+        };
+        (0..count).map(send).collect()
+    }
+
+    /// How many a second are answered when `count` come at once.
+    fn peak(&mut self, count: u64) -> u64 {
+        let began = self.cluster.now();
+        self.send(count).into_iter().for_each(|request| _ = self.cluster.wait(request).unwrap());
+        count * SECOND / (self.cluster.now() - began)
+    }
+
+    fn offer(&mut self, per_second: u64, span: Micros) -> Vec<RequestId> {
+        let due = |tick| per_second * tick * TICK / SECOND;
+        let ticks = (0..span / TICK).flat_map(|tick| {
+            let sent = self.send(due(tick + 1) - due(tick));
+            self.cluster.run_for(TICK);
+            sent
+        });
+        ticks.collect()
+    }
+
+    fn tally(&mut self, requests: &[RequestId]) -> Tally {
+        let refusals = Vec::from_iter(requests.iter().filter_map(|request| {
+            let got = code(self.cluster.wait(*request));
+            assert!(matches!(got, None | Some(Code::Overloaded)), "{got:?}");
+            got.map(|_| self.cluster.requests[*request].answered_at - self.cluster.requests[*request].sent_at)
+        }));
+        ((requests.len() - refusals.len()) as u64, refusals)
+    }
+}
+
+fn three_times_the_machines_peak(slowness: u64, write_bytes: usize, burst: u64) {
+    let mut slow = SlowMachines::new(slowness, write_bytes);
+    let peak = slow.peak(burst);
+    slow.offer(peak * 7 / 10, 3 * SECOND);
+    let onset = slow.offer(3 * peak, 2 * SECOND);
+    let overload = slow.offer(3 * peak, 3 * SECOND);
+    slow.offer(peak * 7 / 10, 2 * SECOND);
+    let after = slow.offer(peak * 7 / 10, SECOND);
+
+    slow.tally(&onset);
+    let (answers, refusals) = slow.tally(&overload);
+    assert!(answers >= 3 * peak * 85 / 100, "{answers} answers at a peak of {peak}");
+    let late = refusals.iter().filter(|time| **time > 50 * MS).count();
+    assert!(refusals.len() as u64 > answers && late <= refusals.len() / 100, "{late} of {}", refusals.len());
+    assert_eq!(slow.tally(&after), (after.len() as u64, Vec::new()));
+    assert_eq!(slow.cluster.total(|counters| counters.depositions), 0);
+    assert!(slow.cluster.story.iter().any(|(_, line)| line.contains("holds its clients back, because most nodes'")));
+}
+
+#[test]
+fn overload_of_the_machines_is_refused_by_the_client_and_deposes_no_one() {
+    three_times_the_machines_peak(2, 3_000, 1_000);
+}
+
+#[test]
+fn large_writes_past_capacity_are_refused_and_none_times_out() {
+    three_times_the_machines_peak(1, 60_000, 100);
+}
+
+#[test]
+fn a_burst_on_a_quiet_cluster_is_served_whole_while_its_frames_are_late() {
+    let mut slow = SlowMachines::new(0, 0);
+    slow.cluster.setup.step_gap = 120 * MS;
+    let reads = Vec::from_iter((0..5_000).map(|n| {
+        slow.cluster.run_for(MS / 10);
+        slow.cluster.begin(&slow.ids[n % 5], Op::Get { items: false })
+    }));
+    assert_eq!(slow.tally(&reads), (5_000, Vec::new()));
 }
