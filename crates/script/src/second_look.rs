@@ -4,7 +4,7 @@
 //! lost updates, unless the write is made from the first look and not from the second. Numbers carry no history, so
 //! that is judged on the code: each read leaves its place in the code, and `carry` follows the value from there.
 
-use crate::bytecode::carry::can_carry;
+use crate::bytecode::carry::{Doubt, can_carry};
 use crate::context::Context;
 use crate::luau::{Sites, Stack};
 use crate::meter::Stop;
@@ -39,7 +39,7 @@ pub type Change = (SmallVec<[Read; 4]>, u32);
 
 /// What `can_carry` has said of a read and a write.
 #[derive(Default)]
-pub struct Carries(Map<(Sites, Sites), bool>);
+pub struct Carries(Map<(Sites, Sites, Doubt), bool>);
 
 impl Read {
     /// By the instruction that is running.
@@ -80,23 +80,25 @@ impl History {
 }
 
 impl Carries {
-    /// Whether the running write is made from a read before the change, and from none since.
+    /// Whether the running write may be made from a read before the change, and is not plainly made from one since.
     pub fn is_write_back(&mut self, stack: Stack, (reads, changed_turn): Change) -> bool {
         let write = stack.sites();
-        let mut reaches = |read: &Read| {
+        let mut reaches = |read: &Read, doubt| {
             stack.meter().charge(STEP_COST);
             // Each search is paid for, and a script that is out of budget is about to be stopped.
             stack.meter().work(0).is_ok()
-                && *self.0.entry((read.sites, write)).or_insert_with(|| {
-                    let [read, write] = [&read.sites, &write].map(|sites| sites.each_ref().map(|site| site.code()));
-                    let (carries, steps) = can_carry(&read, &write);
+                && *self.0.entry((read.sites, write, doubt)).or_insert_with(|| {
+                    let [read, write] = [&read.sites, &write].map(|sites| {
+                        (sites.each_ref().map(|site| site.code()), sites.last().is_some_and(|site| site.is_frame()))
+                    });
+                    let (carries, steps) = can_carry((&read.0, read.1), (&write.0, write.1), doubt);
                     stack.meter().charge(steps * STEP_COST);
                     stack.meter().allocated_outside(2 * size_of::<Sites>());
                     carries
                 })
         };
-        reads.iter().filter(|read| read.turn < changed_turn).any(&mut reaches)
-            && !reads.iter().filter(|read| read.turn >= changed_turn).any(reaches)
+        reads.iter().filter(|read| read.turn < changed_turn).any(|read| reaches(read, Doubt::Carries))
+            && !reads.iter().filter(|read| read.turn >= changed_turn).any(|read| reaches(read, Doubt::Drops))
     }
 }
 

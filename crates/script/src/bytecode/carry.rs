@@ -3,12 +3,22 @@
 //! It follows registers through the functions that were running at the read and at the write: up through returns, and
 //! down through arguments and upvalues. A call's results, and a table, carry whatever went into them. A branch
 //! carries nothing, so code may test an old value freely.
+//!
+//! Upvalues, and a table's entries, are not told apart. So a caller chooses which way the answer may err.
 
 use super::op::{self, Instruction};
 use std::ops::Range;
 
 /// A function's code and a position inside one of its instructions. None for a native function.
 pub type Place<'a> = Option<(&'a [u32], usize)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Doubt {
+    /// Whatever may have become mixed up with the value carries it.
+    Carries,
+    /// Only registers, arguments and results do.
+    Drops,
+}
 
 const REGISTERS: usize = 256;
 
@@ -40,12 +50,14 @@ impl Carriers {
 /// The search of one function.
 struct Search<'a> {
     code: &'a [u32],
+    mixes: bool,
     /// Before each instruction that has been reached.
     before: Vec<Option<Carriers>>,
     /// By position: where the values end that the last call or `...` left for an instruction that takes any number.
     open_ends: Vec<u8>,
     /// The registers that closures share.
     shared: Carriers,
+    in_shared: bool,
     in_upvalues: bool,
     in_varargs: bool,
     is_returned: bool,
@@ -60,7 +72,7 @@ fn instructions(code: &[u32]) -> impl Iterator<Item = (usize, Instruction)> {
 }
 
 impl<'a> Search<'a> {
-    fn new(code: &'a [u32]) -> Search<'a> {
+    fn new(code: &'a [u32], doubt: Doubt) -> Search<'a> {
         let (mut open_ends, mut open_end, mut shared) = (vec![0; code.len()], 0, Carriers::default());
         for (position, instruction) in instructions(code) {
             open_ends[position] = open_end;
@@ -73,9 +85,11 @@ impl<'a> Search<'a> {
         }
         Search {
             code,
+            mixes: doubt == Doubt::Carries,
             before: vec![None; code.len()],
             open_ends,
             shared,
+            in_shared: false,
             in_upvalues: false,
             in_varargs: false,
             is_returned: false,
@@ -113,10 +127,11 @@ impl<'a> Search<'a> {
                 let mut captures = captures.take_while(|capture| capture.op() == op::CAPTURE);
                 let is_captured = captures.any(|it| it.a() != op::CAPTURE_UPVALUE && held.has(it.b().into()));
                 self.is_captured |= is_captured;
-                (one(a), is_captured)
+                (one(a), is_captured && self.mixes)
             }
             op::GETUPVAL => (one(a), self.in_upvalues),
             op::GETVARARGS => (a..a + b.max(2) - 1, self.in_varargs),
+            op::SETTABLE | op::SETTABLEKS | op::SETTABLEN | op::SETLIST | op::FASTCALL2 if !self.mixes => (0..0, false),
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => (one(b), held.has(a) || held.has(b)),
             op::SETLIST => (one(a), held.has(a) || held.any(self.values(position, b, c))),
             // `table.insert`, whose later call gets only a copy of the table's register.
@@ -125,7 +140,7 @@ impl<'a> Search<'a> {
             }
             op::NAMECALL => (a..a + 2, held.has(b)),
             op::CALL => {
-                let carries = held.has(a) || held.any(self.values(position, a + 1, b));
+                let carries = held.has(a) || held.any(self.values(position, a + 1, b)) || self.in_upvalues;
                 held.set(a..REGISTERS, false);
                 (a..a + if c == 0 { 1 } else { c - 1 }, carries)
             }
@@ -146,7 +161,7 @@ impl<'a> Search<'a> {
         };
         self.is_captured |= (carries || is_source) && self.shared.any(results.clone());
         held.set(results, carries || is_source);
-        held
+        if self.in_shared { held.with(self.shared) } else { held }
     }
 
     fn successors(&self, position: usize) -> impl Iterator<Item = usize> + use<> {
@@ -177,40 +192,55 @@ fn one(register: usize) -> Range<usize> {
 }
 
 /// The functions that the value can get to by being returned, each searched from where it gets there.
-fn follow_up<'a>(read: &[Place<'a>]) -> Vec<Search<'a>> {
-    let mut searches: Vec<Search> = Vec::new();
+fn follow_up<'a>(read: &[Place<'a>], doubt: Doubt) -> Vec<Search<'a>> {
+    let (mut searches, mut is_returned, mut is_shared) = (Vec::new(), true, false);
     for (code, word) in read.iter().flatten() {
-        let (is_returned, is_shared) =
-            searches.last().map_or((true, false), |it| (it.is_returned, it.is_put_in_upvalue));
         if !is_returned && !is_shared {
             break;
         }
-        let mut search = Search::new(code);
+        let mut search = Search::new(code, doubt);
         let position = search.start_of(*word);
         let held = search.step(position, Carriers::default(), is_returned);
+        search.in_upvalues = is_shared;
         search.spread(search.successors(position), if is_shared { held.with(search.shared) } else { held });
+        (is_returned, is_shared) = (search.is_returned, is_shared || (search.mixes && search.is_put_in_upvalue));
         searches.push(search);
     }
     searches
 }
 
-/// Both lists have the innermost function first. The write is an assignment, or a call whose last argument is the
-/// value. Returns the number of steps too.
-pub fn can_carry(read: &[Place], write: &[Place]) -> (bool, usize) {
-    let mut from_read = follow_up(read);
+/// Both lists have the innermost function first, and say whether they may be cut short. The write is an assignment, or a call whose last
+/// argument is the value. Returns the number of steps too.
+pub fn can_carry(
+    (read, is_read_cut): (&[Place], bool),
+    (write, is_write_cut): (&[Place], bool),
+    doubt: Doubt,
+) -> (bool, usize) {
+    let (mut from_read, mixes) = (follow_up(read, doubt), doubt == Doubt::Carries);
     let mut steps = from_read.iter().map(|search| search.steps).sum();
-    let is_in_upvalue = from_read.iter().any(|search| search.is_captured || search.is_put_in_upvalue);
+    let has_left = mixes && is_read_cut && from_read.last().is_some_and(|search| search.is_returned);
+    let is_put = has_left || (mixes && from_read.iter().any(|search| search.is_put_in_upvalue));
+    let is_in_upvalue = is_put || (mixes && from_read.iter().any(|search| search.is_captured));
     let (mut arguments, mut is_written) = (Carriers::default(), false);
-    for place in write.iter().rev() {
+    arguments.set(0..REGISTERS, has_left || (mixes && is_write_cut));
+    for place in write.iter().rev().skip_while(|place| place.is_none()) {
         let has_argument = arguments != Carriers::default();
         let Some((code, word)) = *place else {
             // `pcall` and its like pass their arguments on in other places.
-            arguments.set(0..REGISTERS, has_argument);
+            arguments.set(0..REGISTERS, has_argument && mixes);
             continue;
         };
         let known = from_read.iter().position(|search| std::ptr::eq(search.code, code));
-        let mut search = known.map_or_else(|| Search::new(code), |at| from_read.swap_remove(at));
-        search.in_upvalues = if known.is_some() { search.is_put_in_upvalue } else { is_in_upvalue };
+        let mut search = known.map_or_else(|| Search::new(code, doubt), |at| from_read.swap_remove(at));
+        search.in_upvalues = if known.is_some() { is_put } else { is_in_upvalue };
+        search.in_shared = is_put;
+        if is_put {
+            // What was searched before did not know that.
+            let earlier = std::mem::replace(&mut search.before, vec![None; code.len()]);
+            for (position, held) in earlier.into_iter().enumerate() {
+                held.into_iter().for_each(|held| search.spread([position].into_iter(), held));
+            }
+        }
         search.in_varargs = has_argument;
         search.spread([0].into_iter(), arguments);
         steps += search.steps;

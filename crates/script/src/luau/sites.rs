@@ -18,7 +18,14 @@ pub struct Site {
 /// Innermost first. They are good only while the handler lives, since that keeps its script loaded.
 pub type Sites = [Site; DEPTH];
 
+/// Tells a native function's frame from no frame.
+const NATIVE: usize = 1;
+
 impl Site {
+    pub fn is_frame(&self) -> bool {
+        self.next_word != 0
+    }
+
     /// The function's code, and the position of one of the words of the instruction that is running.
     pub fn code(&self) -> Option<(&[u32], usize)> {
         let prototype = unsafe { ptr::with_exposed_provenance::<RawPrototype>(self.prototype).as_ref() }?;
@@ -42,9 +49,8 @@ impl Stack<'_> {
                 break;
             }
             let RawFrame { prototype, next_word, .. } = unsafe { &*frame };
-            if !prototype.is_null() {
-                *site = Site { prototype: prototype.expose_provenance(), next_word: next_word.addr() };
-            }
+            let next_word = if prototype.is_null() { NATIVE } else { next_word.addr() };
+            *site = Site { prototype: prototype.expose_provenance(), next_word };
             frame = frame.wrapping_sub(1);
         }
         sites

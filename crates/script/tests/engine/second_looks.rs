@@ -57,6 +57,9 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
         "local n = READ; wait(); world.all({ function() end }); (function() assert(READ); WRITE<n + 1> end)()",
         "local n = READ; world.all({ function() wait(); assert(READ); WRITE<n + 1> end })",
         "local n; pcall(function() n = READ end); wait(); assert(READ); WRITE<n + 1>",
+        "local old, new; pcall(function() old = READ end); wait(); (function() new = READ; WRITE<old + 1> end)()",
+        "local n; pcall(function() pcall(function() n = READ end) end); wait(); assert(READ); WRITE<n + 1>",
+        "local both = { old = READ }; wait(); both.new = READ; WRITE<both.old + 1>",
     ] {
         for place in PLACES {
             assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
