@@ -1,12 +1,13 @@
 //! `state_version` and `_upgrade`, through failovers, splits, rollbacks and backups.
 
 use crate::restore::{back_up, restore};
-use crate::world::{World, world};
+use crate::world::{World, world, world_of};
 use fastrand::Rng;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Admin, Op, Write};
 use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, Packed, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, event_op, node_info};
+use lanternfall_sim::cluster::{Crash, Setup, event_op, node_info};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -312,6 +313,33 @@ fn older_code_is_refused_and_sends_and_timers_wait_for_newer() {
         cluster.run_for(SECOND);
         assert_eq!(cluster.field(ID, "trail"), "1>2 2 2 ");
     }
+}
+
+#[test]
+fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
+    let capacities = Capacities { letter_window: 2, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let source = |version| {
+        format!(
+            "return {{
+                state_version = {version}, _upgrade = function() end,
+                note = function(self, event) self.state.trail ..= event.args end,
+                tell = function(_, event) for n = 1, 5 do world.send(event.args, 'note', n) end end,
+            }}"
+        )
+    };
+    cluster.deploy("aged", &source(2)).unwrap();
+    create(&mut cluster, ID);
+    cluster.deploy("aged", &source(1)).unwrap();
+    cluster.run_for(100 * MS);
+    ["hall:open", "far:sender"].iter().for_each(|id| create(&mut cluster, id));
+    [ID, "hall:open"].iter().for_each(|id| _ = cluster.event("far:sender", "tell", json!(id)).unwrap());
+    cluster.run_for(SECOND);
+    assert_eq!([cluster.field(ID, "trail"), cluster.field("hall:open", "trail")], ["", "12345"]);
+    fail_over(&mut cluster, ID);
+    cluster.deploy("aged", &source(2)).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field(ID, "trail"), "12345");
 }
 
 #[test]

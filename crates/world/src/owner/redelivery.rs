@@ -4,13 +4,14 @@
 //! handler. So at any point in the log exactly one of the two stands for it. Later sends of the same pair are logged
 //! behind it and answered, so that they hold up nothing else in their channel. All else goes to the `failed` list.
 
-use super::Owner;
 use super::handlers::Handler;
-use super::queue::Work;
+use super::queue::{Caller, Job, Work};
 use super::watches::watch_of;
+use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Effect, Lane, Place, Start, lane_of};
 use lanternfall_model::deliveries::{Delivery, Kind, Stage};
+use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error, Map, Name, OPERATOR, Packed, Set, handler_of, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
@@ -149,6 +150,34 @@ impl Owner {
             self.run_lane_soon(id, lane, cx);
         }
         Ok(true)
+    }
+
+    /// Logs and answers the sends that wait for a closed object, which may stay so for days. Left unanswered, they would
+    /// hold up their creators' letters to the whole shard. Gives back those that there is no room for.
+    pub(super) fn queue_sends_to_closed(&mut self, id: &Name, jobs: Vec<Job>, cx: &mut Context) -> Vec<Work> {
+        let mut left = Vec::new();
+        for job in jobs {
+            let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
+                unreachable!("they are sends")
+            };
+            if let Err(error) = access::check_object(&job.caller, id, &job.op, &self.creator_of(id)) {
+                self.refuse(job, error, self.store.revision, cx);
+                continue;
+            }
+            let lane = (Kind::Send, sender.object.clone());
+            let delivery = untried(lane.clone(), sender.creator.clone(), name, args.clone(), cx.link.unix_ms);
+            if !left.is_empty() || !self.has_room_to_wait(id, &delivery) {
+                left.push(Work::Request(job));
+                continue;
+            }
+            let is_first = self.first_undelivered(id, &lane).is_none();
+            self.keep_undelivered(id, delivery, cx);
+            self.answer_logged(job.origin, Ok(Reply::Version(0)), cx);
+            if is_first {
+                self.run_lane_soon(id, lane, cx);
+            }
+        }
+        left
     }
 
     pub(super) fn run_lane_soon(&mut self, id: &Name, lane: Lane, cx: &Context) {
