@@ -104,6 +104,8 @@ pub struct Status {
     /// Whether every group that this node belongs to has an owner, and this node's copies have caught up.
     pub ready: bool,
     pub map: Arc<ShardMap>,
+    /// How many revoked tokens it knows of.
+    pub revocations: usize,
     pub groups: Vec<GroupStatus>,
     pub owned: Vec<OwnedShard>,
     pub counters: Counters,
@@ -127,7 +129,7 @@ pub struct Strain {
     pub delay: Micros,
     /// In the engine's units, which do not depend on the machine's speed.
     pub work_per_s: u64,
-    /// It has refused over a twentieth of its requests.
+    /// It has lately refused over a fiftieth of its requests.
     pub is_full: bool,
 }
 

@@ -102,7 +102,9 @@ impl Group {
 
     pub(super) fn promise(&mut self, cx: &Context, owner: Replica) {
         self.election.last_owner = Some((owner, cx.now));
-        (self.election.eager_until, self.election.vacancy) = (0, None);
+        self.election.eager_until = 0;
+        // An owner that has handed over still sends its last entries.
+        self.election.vacancy.take_if(|_| self.election.succession.is_none());
         self.election.reports.clear();
         self.election.later_membership = None;
         self.await_owner(cx);

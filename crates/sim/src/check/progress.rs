@@ -37,7 +37,8 @@ pub fn await_operator(cluster: &mut Cluster, faults: &mut Faults) -> Verdict {
     Ok(())
 }
 
-/// Shards stop moving. Every node has the last map, and each shard is as that says, with its preferred owner.
+/// Shards stop moving. Every node has the last map and all revocations,
+/// and each shard is as that says, with its preferred owner.
 pub fn await_preferred_owners(cluster: &mut Cluster) -> Verdict {
     let mut changed = (cluster.map().version, cluster.now());
     let settled = cluster.poll_until(DRAINING, |cluster| {
@@ -57,7 +58,12 @@ fn astray(cluster: &Cluster) -> String {
     if !map.plan.down.is_empty() || map.shards.len() < map.nodes.len() * map.plan.shards_per_node as usize {
         lines += &format!("\n  {} shards, and {:?}", map.shards.len(), map.plan);
     }
-    for status in cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()) {
+    let statuses = Vec::from_iter(cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()));
+    let revocations = statuses.iter().map(|status| status.revocations).max();
+    for status in statuses {
+        if Some(status.revocations) != revocations {
+            lines += &format!("\n  node {} has missed a revocation", status.node);
+        }
         if cluster.host(status.node).map().version != map.version {
             lines += &format!("\n  node {} has an old map", status.node);
         }
@@ -117,8 +123,8 @@ pub fn nudge_sessions(cluster: &mut Cluster) {
 
 /// With no reads, watches or follows left, replicas and subscriptions lapse as well.
 pub fn await_idle(cluster: &mut Cluster, scripts: usize) -> Verdict {
-    // Every node keeps a replica of the map and of each script.
-    let (nodes, pinned) = (cluster.nodes().len() as u64, 1 + scripts as u64);
+    // Every node keeps a replica of each script.
+    let (nodes, pinned) = (cluster.nodes().len() as u64, scripts as u64);
     let holds = |gauges: &Gauges| {
         gauges.watches > 0 || gauges.replicas > pinned || gauges.subscriptions_served > pinned * nodes
     };

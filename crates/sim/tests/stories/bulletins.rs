@@ -78,7 +78,8 @@ fn what_a_director_saved_and_told_no_one_is_told_by_the_next() {
     order(&mut cluster, Admin::Join(node_info(9)));
     cluster.crash(director, Crash::PowerLoss);
     let bulletins = record_bulletins(&mut cluster);
-    cluster.run_for(500 * MS);
+    assert!(cluster.poll_until(SECOND, |cluster| cluster.owner_of(MAP_OBJECT).is_some()));
+    cluster.run_for(50 * MS);
     for node in (1..=8).filter(|node| *node != director) {
         assert!(cluster.host(node).map().node(9).is_some());
         assert_eq!(revoked_at(&mut cluster, node), [77]);

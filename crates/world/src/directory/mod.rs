@@ -52,9 +52,7 @@ pub struct Director {
     pub directory: Option<Directory>,
     shards: Map<ShardId, Observed>,
     heard: Map<NodeId, Heard>,
-    /// The shards that their homes have lent, with those homes, and the machines that have been slow.
-    lent: Map<ShardId, NodeId>,
-    reliefs: Map<String, relief::Relief>,
+    reliefs: relief::Reliefs,
     next_plan: Option<Micros>,
     next_load_move: Option<Micros>,
 }

@@ -23,7 +23,7 @@ impl Director {
         if old.plan.ring.is_empty() {
             return None;
         } else if is_first {
-            self.recall_loans(old, &voters_by_home(old), now);
+            self.reliefs.recall(old, &voters_by_home(old), now);
         }
         self.note_involved(old);
         let mut map = old.clone();
@@ -32,7 +32,7 @@ impl Director {
         if active.len() >= VOTERS {
             let has_split = self.split(&mut map, active.len());
             rehome(&mut map, &active);
-            self.lent.retain(|shard, home| map.plan.homes[*shard as usize] == *home);
+            self.reliefs.lent.retain(|shard, home| map.plan.homes[*shard as usize] == *home);
             if !has_split {
                 self.move_members(&mut map);
                 self.relieve(old, &mut map, now, incidents);
@@ -177,7 +177,7 @@ impl Director {
                 members.remove(leaving.expect("one is missing, so one is extra"));
                 members.push(new);
             }
-            let stays_lent = self.lent.contains_key(&shard.id) && wanted.contains(&shard.members[0]);
+            let stays_lent = self.reliefs.lent.contains_key(&shard.id) && wanted.contains(&shard.members[0]);
             if let Some(rank) = members.iter().position(|node| *node == home).filter(|_| !stays_lent) {
                 members[..=rank].rotate_right(1);
             }

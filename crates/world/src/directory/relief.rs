@@ -2,30 +2,47 @@
 //!
 //! Machines are compared by how long work waits on them, each against the middle one, so a cluster that is evenly busy
 //! moves nothing. Lending only changes which member is first in a shard's list. It copies no data, so it takes about a
-//! second, and the slow machine stays a follower, which no commit waits for.
+//! second, and the slow machine stays a follower, which no commit waits for. Its three partners would each have a third more
+//! to do, so they pass some of their own shards on to theirs.
 //!
 //! A machine that has lent its shards is calm whether or not it is still slow, and only its work can tell. So it gets them
 //! back a few at a time, and waits twice as long after each relapse.
 
 use super::{Director, report_interval};
 use crate::Strain;
-use lanternfall_model::{Incidents, MS, Map, Micros, NodeId, SECOND, ShardMap};
+use lanternfall_model::{Incidents, MS, Map, Micros, NodeId, SECOND, Set, ShardId, ShardMap};
 use std::collections::BTreeMap;
 
+/// It takes this many machines to tell which is the odd one.
+const MACHINES_MIN: usize = 3;
+/// A delay below this harms no one, however it compares.
+const DELAY_MIN: Micros = 5 * MS;
+/// When load overtakes the whole cluster, the others' reports of it come within this time.
+const SUSPICION: Micros = 500 * MS;
 /// Long enough for the last step's handovers, and for their effect to be reported.
-const STEP_INTERVAL: Micros = 2_500 * MS;
+const STEP_INTERVAL: Micros = 2 * SECOND;
+/// Machines recover from an overload at different speeds.
+const SWAMPED_WAKE: Micros = 5 * SECOND;
 const RETURN_INTERVAL: Micros = 5 * SECOND;
 const FIRST_HOLD: Micros = 60 * SECOND;
 const HOLD_MAX: Micros = 32 * FIRST_HOLD;
-/// A machine gets this part of its shards back at a time.
-const RETURNED_PART: usize = 8;
+/// A machine gets this part of its shards back at a time, and borrows no more than this part for long.
+const PART: usize = 8;
 /// With fewer requests a second than this, moving a machine's shards would help no one.
 const LOAD_MIN: f64 = 100.0;
 
-/// What the director remembers of a machine that has been slow.
-pub struct Relief {
-    /// Its own work was too much for it. Otherwise it only passed on the load of what it had borrowed.
-    is_weak: bool,
+#[derive(Default)]
+pub struct Reliefs {
+    /// The shards that are lent, with their homes.
+    pub lent: Map<ShardId, NodeId>,
+    lenders: Map<String, Lender>,
+    /// Since when each of these machines has looked slow.
+    suspects: Map<String, Micros>,
+    /// Until then, too many machines have been refusing work for any to borrow.
+    swamped_until: Micros,
+}
+
+struct Lender {
     stepped_at: Micros,
     slow_at: Micros,
     /// How long it must be calm.
@@ -33,9 +50,9 @@ pub struct Relief {
     is_returning: bool,
 }
 
-impl Relief {
-    pub fn new(now: Micros) -> Relief {
-        Relief { is_weak: true, stepped_at: now, slow_at: now, hold: FIRST_HOLD, is_returning: false }
+impl Lender {
+    fn new(now: Micros) -> Lender {
+        Lender { stepped_at: now, slow_at: now, hold: FIRST_HOLD, is_returning: false }
     }
 }
 
@@ -43,15 +60,56 @@ impl Relief {
 struct Machine {
     /// That of its middle node, in each respect.
     strain: Strain,
-    /// Positions in the map of the shards that it is first in line for, and of those that it is home to.
+    /// At least a quarter of its nodes are refusing work.
+    is_pressed: bool,
+    /// Positions in the map of the shards that it should own now, and of those that it is home to.
     owned: Vec<usize>,
     homed: Vec<usize>,
 }
 
 impl Machine {
-    /// Of its usual share, in thousandths.
-    fn share(&self) -> usize {
-        1_000 * self.owned.len() / self.homed.len().max(1)
+    /// Of its usual share, in thousandths, if it had `more` shards.
+    fn share(&self, more: usize) -> u64 {
+        (1_000 * (self.owned.len() + more) / self.homed.len().max(1)) as u64
+    }
+
+    fn is_short(&self) -> bool {
+        self.owned.len() < self.homed.len()
+    }
+}
+
+/// The machines, by their switches' addresses, and what the middle one is like.
+struct Survey<'a> {
+    map: &'a ShardMap,
+    machines: BTreeMap<&'a str, Machine>,
+    usual: Strain,
+}
+
+impl Survey<'_> {
+    fn calm_delay(&self) -> Micros {
+        DELAY_MIN.max(5 * self.usual.delay / 4 + 2 * MS)
+    }
+
+    fn slow_delay(&self) -> Micros {
+        self.calm_delay() * 5 / 4
+    }
+
+    /// One that has lent, or that refuses work, needs less to count as slow.
+    fn is_slow(&self, machine: &Machine) -> bool {
+        machine.strain.delay
+            > if machine.is_short() || machine.is_pressed { self.calm_delay() } else { self.slow_delay() }
+    }
+
+    /// How many shards a slow machine should lend.
+    fn excess(&self, Machine { strain, is_pressed, owned, homed }: &Machine) -> usize {
+        match owned.len().saturating_sub(homed.len()) {
+            // A hot shard would be as hot elsewhere. Swaps spread those.
+            0 if 2 * strain.work_per_s > 3 * self.usual.work_per_s => 0,
+            0 if strain.is_full || strain.delay > 2 * self.slow_delay() => (3 * owned.len()).div_ceil(4),
+            0 => owned.len().div_ceil(3),
+            borrowed if *is_pressed => borrowed.max(homed.len() / PART),
+            borrowed => borrowed,
+        }
     }
 }
 
@@ -63,7 +121,6 @@ fn middle(strains: &[Strain]) -> Strain {
     Strain { delay: of(|it| it.delay), work_per_s: of(|it| it.work_per_s), is_full: of(|it| it.is_full.into()) == 1 }
 }
 
-/// Machines are known by their switches' addresses.
 fn machine_of(map: &ShardMap, node: NodeId) -> &str {
     map.node(node).map_or("", |node| &node.address)
 }
@@ -71,131 +128,150 @@ fn machine_of(map: &ShardMap, node: NodeId) -> &str {
 impl Director {
     /// `old` is the map that `map` was made from.
     pub(super) fn relieve(&mut self, old: &ShardMap, map: &mut ShardMap, now: Micros, incidents: &mut Incidents) {
-        let mut machines = self.survey(old, now);
-        if machines.len() < 3 {
-            return;
+        let Some(mut survey) = self.survey(old, now) else {
+            let addresses = Set::from_iter(old.nodes.iter().map(|node| &node.address));
+            return self.reliefs.lent.retain(|_, _| addresses.len() >= MACHINES_MIN);
+        };
+        // Then the load is the trouble, and each move would only cost some of what can still be served.
+        let full = survey.machines.values().filter(|machine| machine.strain.is_full).count();
+        if full > 1 && 3 * full > survey.machines.len() {
+            self.reliefs.swamped_until = now + SWAMPED_WAKE;
         }
-        let usual = middle(&Vec::from_iter(machines.values().map(|machine| machine.strain)));
-        let (slow, calm) = (2 * usual.delay + 4 * MS, 3 * usual.delay / 2 + 2 * MS);
-        for name in Vec::from_iter(machines.keys().copied()) {
-            let Machine { strain, owned, homed } = &machines[name];
-            let (delay, relief) = (strain.delay, self.reliefs.get_mut(name));
-            let is_slow = delay > if relief.is_some() { calm } else { slow };
-            if let Some(relief) = relief {
-                if is_slow || usual.is_full {
-                    relief.slow_at = now;
+        self.reliefs.suspects.retain(|name, _| survey.machines.get(&**name).is_some_and(|it| survey.is_slow(it)));
+        if now < self.reliefs.swamped_until {
+            return self.reliefs.lenders.values_mut().for_each(|lender| lender.slow_at = now);
+        }
+        let is_any_short = survey.machines.values().any(Machine::is_short);
+        for name in Vec::from_iter(survey.machines.keys().copied()) {
+            let machine = &survey.machines[name];
+            if survey.is_slow(machine) {
+                self.shed(name, &mut survey, map, now, incidents);
+            } else if machine.owned.len() > machine.homed.len() + machine.homed.len() / PART {
+                let count = machine.owned.len() - machine.homed.len() - machine.homed.len() / PART;
+                if self.lend(name, count, &mut survey, map) > 0 {
+                    self.reliefs.lenders.entry(name.into()).or_insert(Lender::new(now));
                 }
-                if now >= relief.slow_at + relief.hold && now >= relief.stepped_at + RETURN_INTERVAL {
-                    self.give_back(name, homed, old, now, incidents);
-                    continue;
-                } else if now < relief.stepped_at + STEP_INTERVAL {
-                    continue;
-                }
-            }
-            let observed = owned.iter().filter_map(|at| self.shards.get(&old.shards[*at].id));
-            if !is_slow || usual.is_full || observed.map(|it| it.load).sum::<f64>() < LOAD_MIN {
-                continue;
-            }
-            let borrowed = owned.len().saturating_sub(homed.len());
-            let count = match borrowed {
-                1.. => borrowed.div_ceil(2),
-                // A hot shard would be as hot elsewhere. Swaps spread those.
-                0 if 2 * strain.work_per_s > 3 * usual.work_per_s => continue,
-                0 if delay > 2 * slow || strain.is_full => (2 * owned.len()).div_ceil(3),
-                0 => owned.len().div_ceil(3),
-            };
-            let lent = (0..count).take_while(|_| self.lend_one(name, &mut machines, calm, old, map)).count();
-            if lent > 0 {
-                let relief = self.reliefs.entry(name.into()).or_insert(Relief { is_weak: false, ..Relief::new(now) });
-                let hold = (relief.hold << u8::from(relief.is_returning)).min(HOLD_MAX);
-                *relief = Relief { is_weak: relief.is_weak || borrowed == 0, hold, ..Relief::new(now) };
-                let [delay, usual] = [delay, usual.delay].map(|span| span as f64 / MS as f64);
-                incidents.note(now, "slow machine", || {
-                    format!(
-                        "{name} lends {lent} shards, because work waits {delay:.1} ms there and {usual:.1} ms on most"
-                    )
-                });
+            } else if machine.is_short() || !is_any_short {
+                self.reliefs.give_back(name, machine, old, now, incidents);
             }
         }
     }
 
-    fn survey<'a>(&self, map: &'a ShardMap, now: Micros) -> BTreeMap<&'a str, Machine> {
+    fn shed(&mut self, name: &str, survey: &mut Survey, map: &mut ShardMap, now: Micros, incidents: &mut Incidents) {
+        let (machine, Reliefs { lenders, suspects, .. }) = (&survey.machines[name], &mut self.reliefs);
+        let is_resting = lenders.get_mut(name).is_some_and(|lender| {
+            lender.slow_at = now;
+            now < lender.stepped_at + STEP_INTERVAL
+        });
+        let observed = machine.owned.iter().filter_map(|at| self.shards.get(&map.shards[*at].id));
+        let is_idle = observed.map(|it| f64::from(it.report.requests_per_s)).sum::<f64>() < LOAD_MIN;
+        if now < *suspects.entry(name.into()).or_insert(now) + SUSPICION || is_resting || is_idle {
+            return;
+        }
+        let [delay, usual] = [machine.strain.delay, survey.usual.delay].map(|span| span as f64 / MS as f64);
+        let lent = self.lend(name, survey.excess(machine), survey, map);
+        if lent > 0 {
+            let lender = self.reliefs.lenders.entry(name.into()).or_insert(Lender::new(now));
+            *lender = Lender { hold: (lender.hold << u8::from(lender.is_returning)).min(HOLD_MAX), ..Lender::new(now) };
+            incidents.note(now, "slow machine", || {
+                format!("{name} lends {lent} shards, because work waits {delay:.1} ms there and {usual:.1} ms on most")
+            });
+        }
+    }
+
+    fn survey<'a>(&self, map: &'a ShardMap, now: Micros) -> Option<Survey<'a>> {
         let mut strains = Map::<&str, Vec<Strain>>::default();
         for node in &map.nodes {
             if let Some(heard) = self.heard.get(&node.id).filter(|heard| now < heard.at + 2 * report_interval(map)) {
                 strains.entry(&node.address).or_default().push(heard.strain);
             }
         }
-        let machine = |strains: &[Strain]| Machine { strain: middle(strains), owned: Vec::new(), homed: Vec::new() };
+        let machine = |strains: &[Strain]| Machine {
+            strain: middle(strains),
+            is_pressed: 4 * strains.iter().filter(|strain| strain.is_full).count() >= strains.len(),
+            owned: Vec::new(),
+            homed: Vec::new(),
+        };
         let mut machines: BTreeMap<_, _> = strains.iter().map(|(name, strains)| (*name, machine(strains))).collect();
         for (at, shard) in map.shards.iter().enumerate() {
             let home = map.plan.homes[shard.id as usize];
-            machines.get_mut(machine_of(map, shard.members[0])).into_iter().for_each(|it| it.owned.push(at));
+            let owner = if self.reliefs.lent.contains_key(&shard.id) { shard.members[0] } else { home };
+            machines.get_mut(machine_of(map, owner)).into_iter().for_each(|it| it.owned.push(at));
             machines.get_mut(machine_of(map, home)).into_iter().for_each(|it| it.homed.push(at));
         }
-        machines
+        let strains = Vec::from_iter(machines.values().map(|machine| machine.strain));
+        (machines.len() >= MACHINES_MIN).then(|| Survey { map, machines, usual: middle(&strains) })
     }
 
-    /// Moves a shard to the calm member whose machine, and then whose node, has the least. Says whether there was one.
-    fn lend_one(
-        &mut self,
-        name: &str,
-        machines: &mut BTreeMap<&str, Machine>,
-        calm: Micros,
-        old: &ShardMap,
-        map: &mut ShardMap,
-    ) -> bool {
-        let lender = &machines[name];
-        let has_room = |node: NodeId| {
-            let name = machine_of(old, node);
-            let is_weak = self.reliefs.get(name).is_some_and(|relief| relief.is_weak);
+    /// Says how many of `count` shards found a borrower.
+    fn lend(&mut self, name: &str, count: usize, survey: &mut Survey, map: &mut ShardMap) -> usize {
+        for lent in 0..count {
+            let Some((at, heir)) = self.best_loan(name, survey, map) else { return lent };
+            let shard = &mut map.shards[at];
+            shard.members.rotate_left(1);
+            shard.members.sort_by_key(|member| *member != heir);
+            let home = map.plan.homes[shard.id as usize];
+            _ = if heir == home {
+                self.reliefs.lent.remove(&shard.id)
+            } else {
+                self.reliefs.lent.insert(shard.id, home)
+            };
+            survey.machines.get_mut(name).expect("it lends").owned.retain(|owned| *owned != at);
+            survey.machines.get_mut(machine_of(survey.map, heir)).expect("it has room").owned.push(at);
+        }
+        count
+    }
+
+    /// A shard's position, and the member to own it: the one whose machine, and then whose node, has the most room.
+    fn best_loan(&self, name: &str, survey: &Survey, map: &ShardMap) -> Option<(usize, NodeId)> {
+        let (old, lender) = (survey.map, &survey.machines[name]);
+        let with_room = |node: NodeId| {
             let is_leaving = old.plan.draining.contains(&node) || old.plan.down.contains(&node);
-            let machine = machines.get(name).filter(|_| !is_weak && !is_leaving)?;
-            // A borrower passes load on only to one that has less.
-            let has_less = lender.share() <= 1_000 || machine.share() < lender.share();
-            (machine.strain.delay <= calm && !machine.strain.is_full && has_less).then_some(machine)
+            let machine = survey.machines.get(machine_of(old, node)).filter(|it| !it.is_short() && !is_leaving)?;
+            let is_better = survey.is_slow(lender) || machine.share(1) < lender.share(0);
+            (machine.strain.delay <= survey.calm_delay() && !machine.is_pressed && is_better).then_some(machine)
         };
         let owned_by =
             |node: NodeId, of: &Machine| of.owned.iter().filter(|at| map.shards[**at].members[0] == node).count();
-        let movable =
-            lender.owned.iter().filter(|at| map.shards[**at] == old.shards[**at] && self.is_settled(old, **at));
-        let moves = movable.flat_map(|at| old.shards[*at].members[1..].iter().map(move |heir| (*at, *heir)));
-        let best = moves.filter_map(|(at, heir)| {
-            let borrower = has_room(heir)?;
+        let is_movable = |at: &&usize| {
+            let shard = &old.shards[**at];
+            map.shards[**at] == *shard && machine_of(old, shard.members[0]) == name && self.is_settled(old, **at)
+        };
+        let movable = lender.owned.iter().filter(is_movable);
+        let loans = movable.flat_map(|at| old.shards[*at].members[1..].iter().map(move |heir| (*at, *heir)));
+        let ranked = loans.filter_map(|(at, heir)| {
+            let borrower = with_room(heir)?;
+            let burden = borrower.share(1) * (borrower.strain.delay + survey.calm_delay());
             let kept = owned_by(old.shards[at].members[0], lender);
-            Some(((borrower.share(), std::cmp::Reverse(kept), owned_by(heir, borrower)), at, heir))
+            Some(((burden, std::cmp::Reverse(kept), owned_by(heir, borrower)), at, heir))
         });
-        let Some((_, at, heir)) = best.min() else { return false };
-        let shard = &mut map.shards[at];
-        shard.members.rotate_left(1);
-        shard.members.sort_by_key(|member| *member != heir);
-        self.lent.insert(shard.id, map.plan.homes[shard.id as usize]);
-        machines.get_mut(name).expect("it lends").owned.retain(|owned| *owned != at);
-        machines.get_mut(machine_of(old, heir)).expect("it has room").owned.push(at);
-        true
+        ranked.min().map(|(_, at, heir)| (at, heir))
     }
+}
 
+impl Reliefs {
     /// The planner puts the home first again, once a shard is no longer marked as lent.
-    fn give_back(&mut self, name: &str, homed: &[usize], map: &ShardMap, now: Micros, incidents: &mut Incidents) {
-        let lent = homed.iter().filter(|at| self.lent.remove(&map.shards[**at].id).is_some());
-        let count = lent.take(homed.len().div_ceil(RETURNED_PART)).count();
-        let relief = self.reliefs.get_mut(name).expect("only a lender is given shards back");
+    fn give_back(&mut self, name: &str, machine: &Machine, map: &ShardMap, now: Micros, incidents: &mut Incidents) {
+        let is_due = |it: &&mut Lender| now >= (it.slow_at + it.hold).max(it.stepped_at + RETURN_INTERVAL);
+        let Some(lender) = self.lenders.get_mut(name).filter(is_due) else { return };
+        let lent = machine.homed.iter().filter(|at| self.lent.remove(&map.shards[**at].id).is_some());
+        let count = lent.take(machine.homed.len().div_ceil(PART)).count();
         if count > 0 {
-            (relief.stepped_at, relief.is_returning) = (now, true);
+            (lender.stepped_at, lender.is_returning) = (now, true);
             incidents.note(now, "slow machine", || format!("{name} has been calm, and gets {count} shards back"));
-        } else if now >= relief.stepped_at + relief.hold {
-            self.reliefs.remove(name);
+        } else if now >= lender.stepped_at + lender.hold {
+            self.lenders.remove(name);
         }
     }
 
-    /// The map does not mark lent shards, but only those have all their members and another one first.
-    pub(super) fn recall_loans(&mut self, map: &ShardMap, voters: &Map<NodeId, Vec<NodeId>>, now: Micros) {
+    /// For a new director. The map does not mark lent shards, but only those have all their members and another first.
+    pub fn recall(&mut self, map: &ShardMap, voters: &Map<NodeId, Vec<NodeId>>, now: Micros) {
         for shard in &map.shards {
             let home = map.plan.homes[shard.id as usize];
             let has_all = voters.get(&home).is_some_and(|all| all.iter().all(|node| shard.members.contains(node)));
             if has_all && shard.members[0] != home {
                 self.lent.insert(shard.id, home);
-                self.reliefs.entry(machine_of(map, home).into()).or_insert(Relief::new(now));
+                self.lenders.entry(machine_of(map, home).into()).or_insert(Lender::new(now));
             }
         }
     }

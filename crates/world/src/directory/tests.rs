@@ -198,12 +198,14 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     fleet.run(10);
     fleet.capacities[5] = 8.0;
     assert!(fleet.run(15) <= 3 && fleet.busiest() < 0.85, "{}", fleet.busiest());
-    let moves = fleet.moves;
-    assert_eq!((fleet.run(45), fleet.moves), (0, moves));
+    let kept = fleet.owned(5);
+    assert_eq!((fleet.run(45), fleet.owned(5)), (0, kept));
 
     // A new director goes on from what the map shows.
     fleet.director = Director::default();
-    assert_eq!((fleet.run(50), fleet.moves), (0, moves));
+    assert_eq!((fleet.run(50), fleet.owned(5)), (0, kept));
+    let moves = fleet.moves;
+    assert_eq!(moves, fleet.director.reliefs.lent.len(), "no shard has moved twice");
     assert!(fleet.run(3_600) <= 10 && fleet.moves < moves + 100, "{} moves", fleet.moves);
 
     fleet.capacities[5] = 24.0;

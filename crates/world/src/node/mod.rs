@@ -324,6 +324,7 @@ impl Node {
             node,
             ready,
             map: self.map().clone(),
+            revocations: self.bulletins.revoked.numbers().len(),
             groups,
             owned,
             counters: self.cx.link.counters.clone(),

@@ -37,13 +37,13 @@ impl Placement {
 impl Node {
     pub(super) fn gauge_strain(&mut self, work: u64) {
         let has_work_left = self.shards.owners.iter().any(|owner| owner.has_work());
-        if self.strain.end_step(self.cx.link.now, work, has_work_left, &self.cx.link.counters) {
-            // What clients refuse themselves is in no counter here.
-            self.strain.strain.is_full |= self.shards.owners.iter().any(|owner| owner.is_throttled());
+        if self.strain.end_step(self.cx.link.now, work, has_work_left) {
+            let is_throttled = self.shards.owners.iter().any(|owner| owner.is_throttled());
+            self.strain.end_window(self.cx.link.now, &self.cx.link.counters, is_throttled);
             let strain = self.strain.strain;
             self.log.set_busy(strain.is_full || strain.delay > ROOM_DELAY_MAX);
             if strain.differs_from(&self.placement.reported_strain) {
-                self.placement.report_soon();
+                (self.placement.next_check, self.placement.next_report) = (0, 0);
             }
         }
     }

@@ -10,9 +10,9 @@ use lanternfall_model::{MS, Micros, NodeId, SECOND};
 
 const WINDOW: Micros = 500 * MS;
 /// Only a delay that shows in this many windows in a row counts. A pause or a takeover does not.
-const WINDOWS: usize = 4;
-/// A peer's quickest frame is remembered for one or two of these.
-const MEMORY: Micros = 20 * SECOND;
+const WINDOWS: usize = 3;
+/// A peer's quickest frame is remembered for one or two of these. On a machine that is swamped no frame is quick.
+const MEMORY: Micros = 300 * SECOND;
 /// Requests are refused before they have waited this long.
 const BACKLOG_MAX: Micros = 200 * MS;
 
@@ -52,6 +52,8 @@ pub struct StrainGauge {
     window_began: Micros,
     spell_began: Micros,
     delays: [Micros; WINDOWS],
+    /// Refusals come in bursts, so one window with many counts until then.
+    full_until: Micros,
     pub strain: Strain,
 }
 
@@ -72,19 +74,16 @@ impl StrainGauge {
         }
     }
 
-    /// `work` is in the engine's units. Says whether there is a new reading.
-    pub fn end_step(&mut self, now: Micros, work: u64, has_work_left: bool, counters: &Counters) -> bool {
+    /// `work` is in the engine's units. Says whether it is time to end the window.
+    pub fn end_step(&mut self, now: Micros, work: u64, has_work_left: bool) -> bool {
         self.work += work;
         self.behind_since = has_work_left.then(|| self.behind_since.unwrap_or(now));
         self.backlog.add(self.behind_since.map_or(0, |since| (now - since).min(BACKLOG_MAX)));
-        let is_due = now >= self.window_began + WINDOW;
-        if is_due {
-            self.end_window(now, counters);
-        }
-        is_due
+        now >= self.window_began + WINDOW
     }
 
-    fn end_window(&mut self, now: Micros, counters: &Counters) {
+    /// What throttled clients refuse themselves is in no counter.
+    pub fn end_window(&mut self, now: Micros, counters: &Counters, is_throttled: bool) {
         let span = now - std::mem::replace(&mut self.window_began, now);
         let mut lateness = Vec::from_iter(self.peers.iter_mut().filter_map(|peer| peer.lateness.take()));
         lateness.sort_unstable();
@@ -92,10 +91,13 @@ impl StrainGauge {
         self.delays.rotate_right(1);
         self.delays[0] = middle.unwrap_or(0) + self.backlog.take().unwrap_or(0);
         let (requests, refusals) = std::mem::replace(&mut self.counted, (counters.requests, counters.overloaded));
+        if is_throttled || 50 * (counters.overloaded - refusals) > counters.requests - requests {
+            self.full_until = now + WINDOW * WINDOWS as Micros;
+        }
         self.strain = Strain {
             delay: self.delays.into_iter().min().unwrap_or(0),
             work_per_s: (self.strain.work_per_s + std::mem::take(&mut self.work) * SECOND / span) / 2,
-            is_full: 20 * (counters.overloaded - refusals) > counters.requests - requests,
+            is_full: now < self.full_until,
         };
         if now >= self.spell_began + MEMORY {
             self.spell_began = now;
@@ -109,7 +111,7 @@ impl Strain {
     /// Whether the director should hear of it before the next report is due.
     pub fn differs_from(&self, reported: &Strain) -> bool {
         let (least, most) = (self.delay.min(reported.delay), self.delay.max(reported.delay));
-        most > least * 5 / 4 + MS || self.is_full != reported.is_full
+        most > least * 9 / 8 + MS || self.is_full != reported.is_full
     }
 }
 
@@ -122,7 +124,9 @@ mod tests {
         for _ in 0..span / (10 * MS) {
             *now += 10 * MS;
             (1..=6).for_each(|peer| gauge.note_log_frame(peer, *now - delay(peer), *now));
-            gauge.end_step(*now, 0, false, &Counters::default());
+            if gauge.end_step(*now, 0, false) {
+                gauge.end_window(*now, &Counters::default(), false);
+            }
         }
         gauge.strain.delay
     }
