@@ -141,3 +141,34 @@ fn a_paused_owner_has_no_lease_when_it_wakes() {
     assert_eq!(sim.owner(0), Some(1));
     assert!(sim.process(0).chains.is_empty());
 }
+
+/// Node 2 has missed a second of entries, and has just heard the owner again. Gives how many were acknowledged by then.
+fn with_a_member_that_has_just_come_back() -> (Sim, usize) {
+    let mut sim = Sim::settled(1, Setup { round_trip: 40 * MS, ..Setup::default() });
+    sim.kill(2);
+    sim.run_for(SECOND);
+    let acknowledged = sim.histories[&0].acknowledged;
+    sim.start(2);
+    sim.wait(SECOND, MS, |sim| sim.status(2)[0].leader == Some(0));
+    assert!(sim.stored_count(2, 0) < acknowledged, "it must still be behind");
+    (sim, acknowledged)
+}
+
+/// An operator takes this as leave to replace the next disk.
+#[test]
+fn a_member_is_not_caught_up_until_it_has_what_was_acknowledged_in_its_absence() {
+    let (mut sim, acknowledged) = with_a_member_that_has_just_come_back();
+    sim.wait(5 * SECOND, MS, |sim| sim.status(2)[0].caught_up);
+    assert!(sim.stored_count(2, 0) >= acknowledged);
+}
+
+#[test]
+fn a_member_that_heard_the_owner_and_never_caught_up_votes_only_after_hearing_out_two_others() {
+    let (mut sim, _) = with_a_member_that_has_just_come_back();
+    sim.kill(0);
+    sim.cut_both_ways(2, 3);
+    sim.run_for(3 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.cuts.clear();
+    sim.wait(5 * SECOND, MS, |sim| sim.owner(0).is_some());
+}

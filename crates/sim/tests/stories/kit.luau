@@ -19,6 +19,16 @@ function kit.read(_: any, event: any)
     return world.read(event.args.id, event.args.opts).state.n
 end
 
+function kit.look_twice(_: any, event: any)
+    local first = world.read(event.args.id, { fresh = true }).state.n
+    if event.args.way == "sleep" then
+        world.sleep(200)
+    else
+        world.read(event.args.far)
+    end
+    return { first, world.read(event.args.id, { fresh = true }).state.n }
+end
+
 function kit.count(_: any, event: any)
     return (world.count(event.args.id, event.args.item))
 end

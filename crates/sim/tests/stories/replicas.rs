@@ -1,11 +1,11 @@
 //! Ways in which an old replica could pass for a young one.
 
 use crate::world::{World, world, world_of};
-use lanternfall_client::Call;
+use lanternfall_client::{Call, Peek};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{MS, Principal, SECOND, ShardInfo, ShardMap};
-use lanternfall_sim::Setup;
+use lanternfall_model::{MS, Name, Principal, SECOND, ShardInfo, ShardMap};
 use lanternfall_sim::cluster::{Address, Fate, Packet, create_op, node_info};
+use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::{Feed, PeerMessage};
 use serde_json::json;
 
@@ -300,4 +300,44 @@ fn a_read_that_is_never_warm_ends_though_another_branch_has_slept() {
     let began = cluster.now();
     assert_eq!(cluster.event(&reader, "go", json!(target)), Ok(json!([false, true])));
     assert!(cluster.now() - began < SECOND);
+}
+
+#[test]
+fn a_fresh_read_takes_no_view_from_before_its_call_though_its_handler_has_had_no_effect() {
+    for way in ["sleep", "read"] {
+        let mut cluster = world();
+        let [reader, target, far] =
+            [(1, "reader"), (2, "target"), (3, "far")].map(|(at, id)| cluster.object_on(at, id, &[]));
+        cluster.hold(|message| matches!(message, PeerMessage::Fetched { view, .. } if view.id.starts_with("far")));
+        let looks = cluster.begin_event(&reader, "look_twice", json!({ "id": target, "far": far, "way": way }));
+        cluster.run_for(50 * MS);
+        cluster.set_n(&target, 1);
+        cluster.let_go();
+        assert_eq!(cluster.wait_for_result(looks), Ok(json!([0, 1])), "{way}");
+    }
+}
+
+#[test]
+fn a_peek_that_waited_with_an_update_and_a_watermark_is_not_vouched_for_without_the_update() {
+    let mut cluster = world();
+    let targets = [1, 2].map(|node| cluster.object_on(node, "target", &[]));
+    let client = cluster.add_client(Principal::operator(), false);
+    let peek = |cluster: &mut Cluster, id: &Name| {
+        let request = cluster.peek(client, Peek::new(id.clone(), 250));
+        let Ok(Reply::Object(view)) = cluster.wait(request) else { panic!("{id} gave no view") };
+        (view.state.to_json()["n"].as_u64().unwrap(), view.age_ms)
+    };
+    // One of these nodes serves the client's peeks.
+    for (n, paused) in (1..).zip(cluster.nodes()) {
+        let target = &targets[usize::from(paused == 1)];
+        for _ in 0..10 {
+            peek(&mut cluster, target);
+            cluster.run_for(100 * MS);
+        }
+        cluster.pause(paused, 190 * MS);
+        cluster.set_n(target, n);
+        cluster.run_for(180 * MS);
+        let (seen, age_ms) = peek(&mut cluster, target);
+        assert!(seen == n || age_ms >= 180, "with node {paused} paused, a view of {age_ms} ms has {seen} for {n}");
+    }
 }

@@ -12,6 +12,8 @@ mod feeds;
 mod fetch;
 mod first_views;
 mod raises;
+#[cfg(test)]
+mod tests;
 mod upstream;
 
 pub use feeds::{Feeds, Sources};
