@@ -12,6 +12,7 @@ use crate::workload::{self, Action, Actor, Bound, Plan, Sending, Tag, market};
 use crate::{errands, load};
 use fastrand::Rng;
 use lanternfall_client::Peek;
+use lanternfall_client::session::Event;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Write};
 use lanternfall_model::{Code, Error, MS, Micros, Name, Packed, Principal, SECOND, region_of, repeat_hashes_from};
@@ -285,8 +286,7 @@ impl Run<'_> {
         by("progress", progress::await_preferred_owners(self.cluster))?;
         let follower = self.cluster.add_client(Principal::operator(), false);
         self.follow_all(follower);
-        let everyone = self.lasting_objects().count();
-        self.cluster.run_until(5 * SECOND, |cluster| cluster.followed(follower).len() >= everyone);
+        self.await_first_views(follower)?;
         let poke = Op::Write(Write { set: Packed::map([("poked", Packed::number(1.0))]), ..Write::default() });
         let actors = &self.plan.actors;
         for (actor, outcome) in
@@ -315,6 +315,18 @@ impl Run<'_> {
             }
         }
         Ok(ending)
+    }
+
+    /// Until it has an object's first view, a follower may miss that object's emits.
+    fn await_first_views(&mut self, follower: usize) -> Result<(), Violation> {
+        for id in self.lasting_objects().cloned().collect::<Vec<_>>() {
+            let is_its_view = |event: &Event| matches!(event, Event::View { id: seen, .. } if *seen == id);
+            let has_view = |cluster: &Cluster| cluster.followed(follower).iter().any(|(_, event)| is_its_view(event));
+            if !self.cluster.run_until(5 * SECOND, has_view) {
+                return by("follows", Err(format!("a follower of {id} gets no first view")));
+            }
+        }
+        Ok(())
     }
 
     /// Runs until followers have heard nothing for a while.

@@ -169,6 +169,7 @@ impl Scenario {
             step_delay,
             capacities,
             has_stopwatch,
+            witnesses_calls: true,
             trace,
             ..founding
         });

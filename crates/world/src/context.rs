@@ -4,6 +4,7 @@ use crate::frames::Frames;
 use crate::intake::Intake;
 use crate::replica::Replicas;
 use crate::resends::{Fate, Resends, Sent};
+use crate::witness::Witness;
 use crate::{ClientId, Counters, Output, PeerMessage, ScriptUse};
 use lanternfall_grid::Class;
 use lanternfall_model::limits::Capacities;
@@ -49,6 +50,7 @@ pub struct Link {
     pub capacities: Capacities,
     pub counters: Counters,
     pub incidents: Incidents,
+    pub witness: Witness,
     pub outputs: VecDeque<Output>,
     /// Each with the time of its step.
     pub to_self: Vec<(Micros, PeerMessage)>,
@@ -75,6 +77,7 @@ impl Link {
             capacities,
             counters: Counters::default(),
             incidents: Incidents::default(),
+            witness: Witness::default(),
             outputs: VecDeque::new(),
             to_self: Vec::new(),
             resends: Resends::default(),

@@ -18,9 +18,11 @@ mod owner;
 mod replica;
 mod resends;
 mod table;
+mod witness;
 
 pub use api::*;
 pub use directory::deal_rows;
 pub use ledger::Ledger;
 pub use message::*;
 pub use node::Node;
+pub use witness::WitnessedCall;

@@ -6,17 +6,20 @@
 
 use super::{Verdict, timers, transfers};
 use crate::backups::Taken;
-use crate::history::{History, diary_of, view_of};
-use crate::workload::{Action, GEMS};
+use crate::history::{Entry, History, diary_of, number_in, view_of};
+use crate::workload::{Action, GEMS, Tag, market};
 use lanternfall_model::backup::Row;
 use lanternfall_model::deliveries::{Kind, Stage};
-use lanternfall_model::{MS, OPERATOR, Set};
-use std::collections::BTreeSet;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Items, MS, Name, OPERATOR, Packed, Set, wire};
+use lanternfall_script::Invocation;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub fn check(history: &History) -> Verdict {
     history.ending.backups.iter().filter(|_| !history.ending.is_restored).try_for_each(|backup| {
         check_contents(history, backup)
             .and_then(|()| check_items(history, backup))
+            .and_then(|()| check_market(history, backup))
             .and_then(|()| history.plan.traced_rows(backup).try_for_each(|row| check_plans(history, backup, row)))
             .map_err(|fault| format!("in the backup from {} to {} ms, {fault}", backup.began / MS, backup.ended / MS))
     })
@@ -84,19 +87,54 @@ fn check_plans(history: &History, backup: &Taken, row: &Row) -> Verdict {
     }
     let kept: BTreeSet<_> = plans.watches.iter().map(|watch| &watch.target).collect();
     require!(kept == watched, "{} has the watches {kept:?}, and set {watched:?}", row.id);
-    let armed: Vec<_> = timers::alarms_left(history, &diary)?.into_keys().map(|(name, _)| name).collect();
-    let one_time = plans.timers.iter().filter(|it| it.every_ms.is_none());
+    check_alarms(history, backup, row, &diary)
+}
+
+/// A timer's name without the number that tells it from its namesakes.
+fn as_set(name: &str) -> &str {
+    name.split_once('#').map_or(name, |(name, _)| name)
+}
+
+/// An alarm is known by the handler in its arguments.
+fn check_alarms(history: &History, backup: &Taken, row: &Row, diary: &[Entry]) -> Verdict {
+    let handler_in = |args: &Packed| number_in(args, "tag") as Tag;
+    let handler_set_by = |entry: &Entry| match history.plan.action(entry.tag) {
+        Action::After { name, handler, .. } => (*handler, *name),
+        other => unreachable!("{other:?} sets no alarm"),
+    };
+    let mut armed: BTreeMap<_, _> = timers::alarms_left(history, diary)?.into_values().map(handler_set_by).collect();
+    let one_time = row.plans.iter().flat_map(|plans| &plans.timers).filter(|it| it.every_ms.is_none());
     let deliveries = backup.pages.iter().flat_map(|page| &page.deliveries).filter(|(id, _)| *id == row.id);
     let retried = deliveries.map(|(_, it)| it).filter(|it| (it.kind, it.stage) == (Kind::Timer, Stage::Retrying));
-    let names = one_time.map(|it| &it.name).chain(retried.map(|it| &it.source));
-    let kept: Vec<_> = names.filter_map(|name| name.split('#').next()).collect();
-    let count = |names: &[&str], name: &str| names.iter().filter(|it| **it == name).count();
-    // A timer that has just fired is a suspended handler until its first turn ends.
-    let running = backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id).count();
-    require!(
-        kept.iter().all(|name| count(&kept, name) <= count(&armed, name)) && armed.len() - kept.len() <= running,
-        "{} has the timers {kept:?}, and set {armed:?}",
-        row.id
-    );
+    for (name, args) in one_time.map(|it| (&it.name, &it.args)).chain(retried.map(|it| (&it.source, &it.args))) {
+        let is_set = armed.remove(&handler_in(args)) == Some(as_set(name));
+        require!(is_set, "{} has the timer {name} for step {}, which is not set", row.id, handler_in(args));
+    }
+    // A timer that has just fired is a suspended handler until its first turn ends. A frame begins with its event.
+    for handler in backup.pages.iter().flat_map(|page| &page.handlers).filter(|it| it.object == row.id) {
+        let (_format, event): (u8, Invocation) = wire::take(&mut &handler.frame[..]).map_err(|it| it.to_string())?;
+        armed.retain(|tag, name| (*tag, *name) != (handler_in(&event.args), as_set(&event.name)));
+    }
+    require!(armed.is_empty(), "{} lacks the timers {armed:?}", row.id);
+    Ok(())
+}
+
+/// A shop trades only with its own buyers, and nothing mints or burns their goods.
+fn check_market(history: &History, backup: &Taken) -> Verdict {
+    let market = &history.plan.market;
+    let creations = market.creations(market::SCRIPT);
+    for shop in &market.shops {
+        let is_party = |id: &Name| *id == shop.id || shop.buyers.contains(id);
+        let given = creations.iter().filter(|(id, _)| is_party(id)).fold(Items::NONE, |sum, (_, op)| match op {
+            Op::Create(create) => sum.plus(&create.items),
+            _ => sum,
+        });
+        let found =
+            backup.rows().filter(|row| is_party(&row.id)).fold(Items::NONE, |sum, row| sum.plus(&row.object.items));
+        require!(found == given, "{} and its buyers have {}, of {}", shop.id, found.0.to_json(), given.0.to_json());
+        for id in shop.buyers.iter().chain([&shop.book]) {
+            require!(backup.rows().any(|row| row.id == *id), "{id} is missing");
+        }
+    }
     Ok(())
 }

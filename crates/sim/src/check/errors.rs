@@ -3,7 +3,7 @@
 use super::{Verdict, access, claims, offers};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
-use crate::workload::{Action, Plan, Tag};
+use crate::workload::{Action, Plan, Step, Tag};
 use lanternfall_model::{Code, Error, SECOND};
 
 /// How long after healing a client's request may still be waiting, unless it queues for a lock.
@@ -59,7 +59,11 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::NotFound, Action::Trade { with, .. }) => on_ghost || plan.ghosts.contains(with),
         (Code::NotFound, Action::Read { ids, .. }) => plan.ghosts.contains(&ids[0]),
         (Code::NotFound, _) => on_ghost,
-        (Code::ScriptError, Action::Handler(_)) if on_ghost => error.message.contains("not yet"),
+        (Code::ScriptError, Action::Handler(_)) if on_ghost => {
+            let fails_to_start =
+                |it: &Step| it.host == step.host && matches!(it.action, Action::Create { failures: 1.., .. });
+            error.message.contains("not yet") && plan.steps.iter().any(fails_to_start)
+        }
         (Code::ScriptError, _) => {
             plan.handler(handler).is_some_and(|it| !it.doomed.is_empty()) && error.message.contains("doomed")
         }

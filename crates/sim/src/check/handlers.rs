@@ -4,7 +4,7 @@
 use super::Verdict;
 use crate::history::History;
 use crate::workload::{Action, Tag};
-use lanternfall_model::Map;
+use lanternfall_model::{Code, Map};
 
 pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
@@ -25,8 +25,10 @@ pub fn check(history: &History) -> Verdict {
             plan.action(tag),
             Action::Claim | Action::Bump { .. } | Action::Lock { .. } | Action::Write { .. }
         );
+        // What a sent or timed handler's steps got, no one hears.
         let may_find_outbox_full = matches!(plan.action(tag), Action::Send { .. } | Action::Spawn { .. })
-            && history.scenario.has_small_outboxes();
+            && history.scenario.has_small_outboxes()
+            && history.attempts[tag].iter().all(|it| it.code() == Some(Code::Overloaded));
         if plan.marked_object(tag).is_some() && !can_fail && !may_find_outbox_full && !plan.is_doomed(tag) {
             let finished = plan.handler_of(tag).is_some_and(|handler| history.happened[handler]);
             require!(!finished, "{} was skipped by a handler that finished", history.name(tag));

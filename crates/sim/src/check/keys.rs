@@ -6,7 +6,7 @@ use lanternfall_model::Code;
 
 pub fn check(history: &History) -> Verdict {
     let is_outcome = |attempt: &&Attempt| {
-        !attempt.is_in_doubt() && !matches!(attempt.code(), Some(Code::Refused | Code::Overloaded | Code::Stale))
+        !attempt.is_in_doubt() && !matches!(attempt.code(), Some(Code::Refused | Code::Overloaded))
     };
     let outcome = |attempt: &Attempt| {
         (attempt.error.clone(), attempt.versions.clone(), attempt.signature, attempt.result.clone())

@@ -39,7 +39,7 @@ use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
-use lanternfall_world::LogLine;
+use lanternfall_world::{LogLine, WitnessedCall};
 use packet::Flow;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -67,6 +67,8 @@ pub struct Setup {
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
     pub checks_contract: bool,
+    /// Fills `Cluster::witnessed`.
+    pub witnesses_calls: bool,
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
 }
@@ -107,6 +109,7 @@ impl Setup {
             grid: Settings::default(),
             socket_bytes: 256 << 10,
             checks_contract: true,
+            witnesses_calls: false,
             trace: false,
         }
     }
@@ -174,6 +177,8 @@ pub struct Cluster {
     pub answered: Vec<RequestId>,
     /// The lines for creators' logs, from all nodes.
     pub logs: Vec<LogLine>,
+    /// Every call that scripts have made on each node, in runs that were undone too.
+    pub witnessed: BTreeMap<NodeId, Vec<WitnessedCall>>,
     /// Why nodes refused what `send_raw` gave them.
     pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
@@ -204,6 +209,7 @@ impl Cluster {
             requests: Vec::new(),
             answered: Vec::new(),
             logs: Vec::new(),
+            witnessed: BTreeMap::new(),
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),

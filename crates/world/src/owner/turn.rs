@@ -292,6 +292,7 @@ impl Host for TurnHost<'_> {
 
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
         self.actions.first_ticket = self.actions.first_ticket.min(ticket);
+        self.cx.link.witness.note(&self.start.event, ticket, &call, self.cx.link.unix_ms);
         match call {
             Call::Read { query, max_age_ms, timeout_ms } => self.read(ticket, query, max_age_ms, timeout_ms),
             Call::Lock { .. } | Call::Sleep { .. } if self.passes(&call) => Some(NOTHING),

@@ -168,6 +168,9 @@ impl Cluster {
         } else {
             process.node.step()
         }
+        if self.setup.witnesses_calls {
+            self.witnessed.entry(id).or_default().extend(process.node.take_witnessed_calls());
+        }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
         let next_step = clock.when(process.node.deadline());

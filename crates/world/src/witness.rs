@@ -1,0 +1,34 @@
+//! The calls that scripts make, for a simulator. Nothing else tells of a run that was undone.
+
+use lanternfall_model::{Name, Packed};
+use lanternfall_script::{Call, Query, Ticket};
+
+#[derive(Clone, Debug)]
+pub struct WitnessedCall {
+    pub object: Name,
+    /// Of the handler's event.
+    pub args: Packed,
+    /// Rises within a run. A later run of the same turn counts from the same number.
+    pub ticket: Ticket,
+    /// What `world.now()` gave the script.
+    pub unix_ms: u64,
+    pub fresh_read: Option<Query>,
+}
+
+/// Keeps nothing until it is first asked.
+#[derive(Default)]
+pub struct Witness(Option<Vec<WitnessedCall>>);
+
+impl Witness {
+    #[inline]
+    pub fn note(&mut self, event: &lanternfall_script::Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
+        let Some(calls) = &mut self.0 else { return };
+        let fresh_read = if let Call::Read { query, max_age_ms: None, .. } = call { Some(query.clone()) } else { None };
+        let (object, args) = (event.object.clone(), event.args.clone());
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, fresh_read });
+    }
+
+    pub fn take(&mut self) -> Vec<WitnessedCall> {
+        self.0.replace(Vec::new()).unwrap_or_default()
+    }
+}
