@@ -7,7 +7,7 @@ seconds, lost it its shards, and timed out. It now takes about 40 ms over HTTP.
 `cargo run -p lanternfall-sim --example inventory` times a purchase on five simulated nodes in one thread. These are medians of
 three runs, of a development build on a busy machine, so only their ratios mean much.
 
-| The buyer's kinds | A scan for each item, and a copy by fields | One ordered pass, and a copy in bulk (chosen) |
+| The buyer's kinds | A scan for each item, and a copy by fields (cb8548a) | One ordered pass, and a copy in bulk (chosen) |
 |---|---|---|
 | 1 | 65 µs | 57 µs |
 | 20 | 61 µs | 54 µs |
