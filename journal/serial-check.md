@@ -64,10 +64,10 @@ The fourth and fifth at first survived. The market that was meant for them moved
 its later reads were of the buyer, both of which bring the buyer's replica up to date. It now has plain transfers, and
 waits on a third object. The last was tried only before that change.
 
-## Still open
+## Later finds
 
-These failed about one seed in 250, in a sweep of some 2,000 before the last changes to claims.
+A sweep of some 2,000 further seeds found three more kinds, in about one seed of 250.
 
-- After a second look, a store into a nested table of the value that is already there does not start the handler again, so one of two increments is lost.
-- After a second look and an effect, a write from the first look is missed if it lies two closures deep.
-- Handlers whose calls back use fields that no one foresaw can still wait in a circle, and one gets `conflict` after its effect.
+- After a second look, a store into a nested table of the value that was already there did not start the handler again, so one of two increments was lost.
+- After a second look and an effect, a write from the first look was missed if it lay two closures deep.
+- Handlers whose calls back used fields that no one foresaw waited in a circle, and one got `conflict` after its effect. Seeds 1887, 1900 and 2552 showed that at 43ffb79.
