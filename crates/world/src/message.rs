@@ -72,6 +72,13 @@ pub enum PeerMessage {
         shard: ShardId,
         outcomes: Vec<(u64, Outcome)>,
     },
+    /// Shard `to` has taken the letters from `shard` that filled their window. Calls may run for long before their receipts.
+    LettersTaken {
+        shard: ShardId,
+        to: ShardId,
+        session: u64,
+        up_to: u64,
+    },
     /// Shard `to` has missed a letter from `shard`, or had no room for it, and took none after it.
     LetterGap {
         shard: ShardId,
@@ -132,7 +139,8 @@ impl PeerMessage {
             Locate { .. } | Owner { .. } | TookOver { .. } | Subscribe(_) | Credit { .. } | Feed(_) => Class::Streams,
             NotOwner { .. } | WantBulletins { .. } | HasMap { .. } => Class::Requests,
             Fetch(_) | Fetched { .. } => Class::Requests,
-            Letters(_) | Receipts { .. } | LetterGap { .. } | Remind { .. } | Retired { .. } => Class::Requests,
+            Letters(_) | LettersTaken { .. } | Receipts { .. } | LetterGap { .. } => Class::Requests,
+            Remind { .. } | Retired { .. } => Class::Requests,
             Prepare(_) | Vote { .. } | Commit { .. } | Abort { .. } | Settled { .. } => Class::Requests,
         }
     }
@@ -306,6 +314,8 @@ pub struct Letters {
     pub heard: u64,
     pub after: u64,
     pub letters: Vec<(u64, Arc<Letter>)>,
+    /// The sender has no room for more until it hears that these are taken.
+    pub fills_window: bool,
 }
 
 /// Only the reign that made a trade can commit it.

@@ -38,6 +38,10 @@ function door.count_slowly(self, event)
     self.state.touches = touches + 100
 end
 
+function door.ring(_, event)
+    world.call(event.args, "later", 1000)
+end
+
 function door.hold(_, event)
     world.lock("till")
     world.sleep(event.args)

@@ -148,6 +148,9 @@ impl Node {
                     });
                 }
             }
+            PeerMessage::LettersTaken { shard, to, session, up_to } => {
+                self.shards.owner(shard).into_iter().for_each(|owner| owner.handle_letters_taken(session, to, up_to));
+            }
             PeerMessage::LetterGap { shard, to, session } => {
                 self.shards
                     .owner(shard)

@@ -102,6 +102,7 @@ impl Owner {
         if batch.letters.is_empty() {
             self.free_heard(id, cx);
         }
+        let window_end = batch.letters.last().map(|(seq, _)| *seq).filter(|_| batch.fills_window);
         for (seq, letter) in batch.letters {
             let is_send = letter.waiter.is_none();
             // No one could be told that a send was refused, so it stays in its outbox until there is room.
@@ -118,6 +119,9 @@ impl Owner {
                 let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false, due_ms: None };
                 self.begin(job, letter.key.map(|key| Key::Caller(key.into())), false, cx);
             }
+        }
+        if let Some(up_to) = window_end {
+            cx.link.send(from, PeerMessage::LettersTaken { shard: batch.from, to: self.shard, session: id, up_to });
         }
     }
 

@@ -25,6 +25,9 @@ const REPORT_INTERVAL: Micros = 200 * MS;
 struct Channel {
     sent: BTreeSet<u64>,
     unsent: BTreeSet<u64>,
+    /// The sent letters after `taken_up_to`. Only they fill the window, so slow calls hold up no others.
+    on_the_way: usize,
+    taken_up_to: u64,
     /// The first sending since `sent` was empty. Its time moves on whenever the oldest letter is answered.
     oldest: Sent,
     is_refused: bool,
@@ -33,6 +36,13 @@ struct Channel {
     /// Whether a letter has ended since the last check for reports.
     is_active: bool,
     is_listed: bool,
+}
+
+impl Channel {
+    fn note_sent(&mut self, number: u64) {
+        self.sent.insert(number);
+        self.on_the_way += usize::from(number > self.taken_up_to);
+    }
 }
 
 #[derive(Default)]
@@ -82,6 +92,7 @@ impl Outbox {
                 || (channel.is_refused && link.now >= channel.rewound + REWIND_INTERVAL)
             {
                 channel.unsent.append(&mut channel.sent);
+                (channel.on_the_way, channel.taken_up_to) = (0, 0);
                 (channel.is_refused, channel.rewound) = (false, link.now);
                 if !std::mem::replace(&mut channel.is_listed, true) {
                     self.listed.push(*key);
@@ -140,7 +151,7 @@ impl Owner {
         if channel.sent.first() == Some(&number) {
             channel.oldest.at = cx.link.now;
         }
-        channel.sent.remove(&number);
+        channel.on_the_way -= usize::from(channel.sent.remove(&number) && number > channel.taken_up_to);
         (channel.owes_report, channel.is_active) = (true, true);
         if !channel.unsent.remove(&number) && !channel.unsent.is_empty() {
             self.outbox.list(key);
@@ -157,6 +168,15 @@ impl Owner {
                 let letter = self.store.outbox.get(&number).expect("a letter leaves its channel when it ends");
                 self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
             }
+        }
+    }
+
+    pub fn handle_letters_taken(&mut self, session: u64, to: ShardId, up_to: u64) {
+        let Some(channel) = self.outbox.channels.get_mut(&(session, to)) else { return };
+        // Word of a batch from before a rewind says nothing of what has yet to go again.
+        if up_to > channel.taken_up_to && channel.unsent.first().is_none_or(|next| up_to < *next) {
+            (channel.on_the_way, channel.taken_up_to) = (channel.sent.range(up_to + 1..).count(), up_to);
+            self.outbox.list((session, to));
         }
     }
 
@@ -256,25 +276,30 @@ impl Owner {
             heard: first,
             after: 0,
             letters: Vec::new(),
+            fills_window: false,
         };
         // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
         // nothing behind it, and reports nothing as heard.
         if letter_at(first).session != session {
             (batch.session, batch.heard, batch.from_slots) = (letter_at(first).session, 0, (0, Slot::MAX));
             batch.letters.push((first, letter_at(first).clone()));
-            return (channel.unsent.remove(&first) && channel.sent.insert(first)).then_some(batch);
+            return channel.unsent.remove(&first).then(|| {
+                channel.note_sent(first);
+                batch
+            });
         }
         batch.after = channel.sent.last().copied().unwrap_or(0);
         let mut bytes = 0;
-        while let Some(number) = (channel.sent.len() < self.capacities.letter_window
+        while let Some(number) = (channel.on_the_way < self.capacities.letter_window
             && bytes < self.capacities.frame_bytes)
             .then(|| channel.unsent.pop_first())
             .flatten()
         {
             bytes += size_of(letter_at(number));
-            channel.sent.insert(number);
+            channel.note_sent(number);
             batch.letters.push((number, letter_at(number).clone()));
         }
+        batch.fills_window = channel.on_the_way >= self.capacities.letter_window;
         (!batch.letters.is_empty()).then_some(batch)
     }
 
@@ -289,8 +314,17 @@ impl Owner {
         for (session, to) in reports {
             let (from_slots, last_slot, heard) =
                 (self.slots(), cx.link.routes.route(to).last_slot, self.store.revision);
-            let report =
-                Letters { session, from: self.shard, from_slots, to, last_slot, heard, after: 0, letters: Vec::new() };
+            let report = Letters {
+                session,
+                from: self.shard,
+                from_slots,
+                to,
+                last_slot,
+                heard,
+                after: 0,
+                letters: Vec::new(),
+                fills_window: false,
+            };
             self.store.emit(Gated::ToShard(to, PeerMessage::Letters(report)));
         }
     }
