@@ -3,6 +3,7 @@
 use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Supply, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, script_object_id};
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, create_op, event_op};
@@ -35,7 +36,11 @@ fn buy(handler: &str, buyer: &str, lock: Option<&str>) -> Op {
 
 impl Hall {
     fn new() -> Hall {
-        let mut cluster = world_of(Setup::new(9, 1));
+        Hall::with(Capacities::default())
+    }
+
+    fn with(capacities: Capacities) -> Hall {
+        let mut cluster = world_of(Setup { capacities, ..Setup::new(9, 1) });
         cluster.deploy("door", include_str!("lines.luau")).unwrap();
         let [door, near, far] = [(1, "door"), (2, "near"), (7, "far")].map(|(node, id)| object(&mut cluster, node, id));
         Hall { cluster, door, near, far }
@@ -106,6 +111,16 @@ fn a_scripts_write_and_call_do_not_wait_behind_its_sends() {
 }
 
 #[test]
+fn a_scripts_write_does_not_wait_behind_more_slow_calls_than_its_window_holds() {
+    let mut hall = Hall::with(Capacities { letter_window: 2, ..Capacities::default() });
+    let rings: Vec<_> = (0..7).map(|_| hall.cluster.begin_event(&hall.near, "ring", json!(hall.door))).collect();
+    let paint = hall.cluster.begin_event(&hall.near, "paint", json!(hall.door));
+    hall.assert_prompt(paint);
+    assert!(rings.into_iter().all(|ring| hall.cluster.wait(ring).is_ok()));
+    assert_eq!(hall.trail(), format!("painted{}", "woke".repeat(7)));
+}
+
+#[test]
 fn an_avatars_events_keep_their_order_when_a_burn_waits_among_them() {
     for ends_first in ["burn", "handler"] {
         let mut hall = Hall::new();
@@ -153,6 +168,19 @@ fn a_line_refuses_at_once_those_that_it_could_not_serve_in_time() {
     assert!(refused.count() >= 70);
     let served = sent.iter().filter(|it| hall.cluster.wait(**it).is_ok()).count();
     assert!(served >= 20, "{served}");
+}
+
+#[test]
+fn a_few_slow_turns_among_quick_ones_make_a_line_refuse_no_one() {
+    let mut hall = Hall::new();
+    hall.hold_reads_of_far();
+    let slow = event_op("touch", json!({ "read": hall.far, "timeout_ms": 200 }), Some("ada"), None);
+    let quick = event_op("note", json!("."), Some("ada"), None);
+    let ops = [(&slow, 1), (&quick, 20), (&slow, 3), (&quick, 20)].map(|(op, times)| vec![op.clone(); times]);
+    let sent: Vec<_> = ops.concat().into_iter().map(|op| hall.begin_within(2_000, op)).collect();
+    let codes: Vec<_> = sent.into_iter().map(|it| code(hall.cluster.wait(it))).collect();
+    assert!(!codes.contains(&Some(Code::Overloaded)), "{codes:?}");
+    assert_eq!(hall.trail(), ".".repeat(40));
 }
 
 #[test]

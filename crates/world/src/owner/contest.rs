@@ -1,12 +1,11 @@
 //! The claims on one object, and the turns that wait for them. It knows nothing of handlers but their ids.
 
+use super::pace::Pace;
 use crate::ledger::{Claim, Mode, Part, Uses};
 use lanternfall_model::backup::Callers;
-use lanternfall_model::{Items, MS, Map, Micros, Set};
+use lanternfall_model::{Items, Map, Micros, Set};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-const FIRST_TURN_TIME: Micros = 10 * MS;
 
 /// Who uses each part, in each mode.
 #[derive(Default)]
@@ -69,9 +68,10 @@ pub struct Contest {
     last_place: u64,
     /// The waiters that have kept their votes, since only a claim that lapses is in their way.
     pub yielded: Vec<u64>,
-    /// When the line last served a waiter, and how long that has lately taken.
+    /// When the line last served a waiter.
     served: Micros,
-    turn_time: Option<Micros>,
+    /// Since the line was last empty.
+    pace: Pace,
 }
 
 impl Contest {
@@ -131,13 +131,13 @@ impl Contest {
     }
 
     pub fn turn_time(&self) -> Micros {
-        self.turn_time.unwrap_or(0)
+        self.pace.turn_time()
     }
 
     /// A handler that is in the line already keeps its place.
     pub fn wait(&mut self, handler: u64, want: Want, now: Micros) {
         if self.line.is_empty() {
-            self.served = now;
+            (self.served, self.pace) = (now, Pace::default());
         }
         self.last_place += 1;
         let place = *self.places.entry(handler).or_insert(self.last_place);
@@ -154,10 +154,7 @@ impl Contest {
         let waiter = self.line.remove(&place).expect("a place has its waiter");
         self.wanted.remove(place, &waiter.want.uses);
         if let Some(now) = served {
-            // One holder that waits for a failover says little about the next.
-            let usual = self.turn_time.unwrap_or(FIRST_TURN_TIME);
-            let took = (now - std::mem::replace(&mut self.served, now)).min(4 * usual + MS);
-            self.turn_time = Some((3 * usual + took) / 4);
+            self.pace.note(now - std::mem::replace(&mut self.served, now));
         }
         true
     }

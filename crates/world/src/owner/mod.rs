@@ -36,6 +36,7 @@ mod keys;
 mod listing;
 mod order;
 mod outbox;
+mod pace;
 mod plans;
 mod pressure;
 mod queue;

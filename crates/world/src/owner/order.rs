@@ -14,10 +14,11 @@
 
 use super::Owner;
 use super::handlers::Handler;
+use super::pace::Pace;
 use super::queue::{Caller, Job, Work};
 use crate::context::Context;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Map, Micros, Name, Set, format_name};
+use lanternfall_model::{MS, Map, Micros, Name, Set, format_name};
 
 #[derive(Default)]
 pub struct Order {
@@ -27,14 +28,16 @@ pub struct Order {
     orphans: Map<Name, (usize, Micros)>,
 }
 
+#[derive(Default)]
 struct Line {
     /// Of its object.
     creator: Name,
     /// How many waiting requests head it. It has none between one's end and the next one's start.
     heads: usize,
     headed_since_ms: u64,
-    /// How long its last two heads took. One slow head says little about the next.
-    took_ms: [u64; 2],
+    /// How many have gone on since its last head ended. All but the next head took no time.
+    passed: usize,
+    pace: Pace,
 }
 
 // No id has a space, so these names are no object's and no other line's.
@@ -89,17 +92,23 @@ impl Order {
         self.if_headed(line_of_sends(sender, object))
     }
 
+    fn unless_passing(&mut self, name: Name) -> Option<Name> {
+        let line = self.lines.get_mut(&name)?;
+        line.passed += usize::from(line.heads == 0);
+        (line.heads > 0).then_some(name)
+    }
+
     /// The line that the request must join, if any.
     #[inline]
-    pub fn line_ahead_of(&self, Job { origin, object, op, caller, is_ordered, .. }: &Job) -> Option<Name> {
+    pub fn line_ahead_of(&mut self, Job { origin, object, op, caller, is_ordered, .. }: &Job) -> Option<Name> {
         match (caller, op) {
             _ if self.lines.is_empty() => None,
             (Caller::Script { sender, is_send: true }, _) => self.line_ahead_of_sends(&sender.object, object),
             _ if !is_ordered => None,
             (_, Op::Event { avatar: Some(avatar), .. }) => self
-                .if_headed(line_of_client(origin.session, object))
-                .or_else(|| self.if_headed(line_of_avatar(origin.session, object, avatar))),
-            _ => self.if_headed(line_of_client(origin.session, object)),
+                .unless_passing(line_of_client(origin.session, object))
+                .or_else(|| self.unless_passing(line_of_avatar(origin.session, object, avatar))),
+            _ => self.unless_passing(line_of_client(origin.session, object)),
         }
     }
 }
@@ -129,9 +138,9 @@ impl Owner {
     }
 
     fn head_line(&mut self, name: Name, kind: u32) {
-        let unheaded = || Line { creator: Name::default(), heads: 0, headed_since_ms: 0, took_ms: [0; 2] };
-        let line = self.order.lines.entry(name).or_insert_with(unheaded);
+        let line = self.order.lines.entry(name).or_default();
         if line.heads == 0 {
+            (1..std::mem::take(&mut line.passed)).for_each(|_| line.pace.note(0));
             (line.creator, line.headed_since_ms) = (self.store.kinds[kind as usize].creator.clone(), self.clock_ms);
         }
         line.heads += 1;
@@ -142,8 +151,8 @@ impl Owner {
         if self.follows_parked_event(&job) {
             return self.park_request(&job.object.clone(), job, cx);
         }
-        let ([last_ms, earlier_ms], ahead) = (self.order.lines[line].took_ms, self.queues.park(line).len() as u64);
-        if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + ahead * last_ms.min(earlier_ms)) {
+        let wait = self.order.lines[line].pace.turn_time() * self.queues.park(line).len() as u64;
+        if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + wait / MS) {
             return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
         }
         self.park_request(line, job, cx);
@@ -172,9 +181,10 @@ impl Owner {
         if line.heads > 0 {
             return;
         }
-        line.took_ms = [self.clock_ms - line.headed_since_ms, line.took_ms[0]];
         let creator = line.creator.clone();
-        if !self.queues.is_parked(name) {
+        if self.queues.is_parked(name) {
+            line.pace.note((self.clock_ms - line.headed_since_ms) * MS);
+        } else {
             self.order.lines.remove(name);
         }
         let queue = self.requeue(name, &creator, now);
