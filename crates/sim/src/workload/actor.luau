@@ -1,6 +1,7 @@
 --!strict
 -- The script of every simulated object. An event carries a list of steps; this runs them and answers with a note of
--- what each one got and when. It records facts and judges nothing.
+-- what each one got and when. Only a turn that counts is printed, so the log says when each step really began and
+-- ended, also if no one gets the notes. It records facts and judges nothing.
 
 local EDITION = 0
 -- Each three editions after the first share a shape of state.
@@ -49,8 +50,10 @@ local function run_steps(actions: any, run: Run, steps: { Step }?)
     for _, step in steps or {} :: { Step } do
         for _ = 1, step.attempts or 1 do
             local note: Note = { tag = step.tag, began = world.now() }
+            print("begins", step.tag)
             local ok, problem = pcall(actions[step.op], run, step, note, actions)
             note.ended = note.ended or world.now()
+            print("ends", step.tag)
             if not ok then
                 note.error = if type(problem) == "table" then problem else { code = "script_error", message = problem }
             end
@@ -219,6 +222,7 @@ local function run_handler(self: Self, event: Event): { Note }
     local is_wanted = event.offer and event.offer.want and next(event.offer.want)
     local dice = if is_wanted then began % 99999 + 1 else math.random(99999)
     local run: Run = { self = self, signature = dice * 10 + EDITION, notes = {} }
+    print("begins", handler.tag)
     run_steps(actions, run, handler.steps)
     if handler.closes then
         mark(run, handler.tag)
@@ -226,6 +230,9 @@ local function run_handler(self: Self, event: Event): { Note }
     if handler.doomed then
         world.sleep(1)
         run_steps(actions, run, handler.doomed)
+    end
+    print("ends", handler.tag)
+    if handler.doomed then
         error("doomed")
     end
     table.insert(run.notes, { tag = handler.tag, began = began, ended = world.now(), signature = run.signature })
