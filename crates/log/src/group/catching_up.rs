@@ -12,7 +12,8 @@ use raft::ProgressState;
 
 /// raft-rs counts its window in appends, and those of a backlog are large.
 const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 12;
-const RATIONED_APPEND_BYTES_MIN: u64 = 16 << 10;
+/// For a probe, which may be in vain, and for a ration at least.
+pub const SMALL_APPEND_BYTES: u64 = 16 << 10;
 const RATIONED_APPENDS_IN_FLIGHT_MAX: usize = 96;
 /// Bytes a microsecond, while entries are being proposed and while none are.
 const BUSY_TRICKLE: u64 = 1;
@@ -56,6 +57,12 @@ impl Group {
             let new = || Ration { bytes: 0, earned_at: cx.now, earned_through: last_index, proposed_at: cx.now };
             peer.ration = is_rationed.then(|| peer.ration.take().unwrap_or_else(new));
         }
+    }
+
+    pub(super) fn with_appends_of(&mut self, bytes: u64, send: impl FnOnce(&mut Group)) {
+        self.raft.max_msg_size = bytes;
+        send(self);
+        self.raft.max_msg_size = APPEND_BYTES_MAX;
     }
 
     fn set_window(&mut self, to: Replica, appends: usize) {
@@ -107,9 +114,8 @@ impl Group {
             return false;
         }
         self.set_window(to, RATIONED_APPENDS_IN_FLIGHT_MAX);
-        self.raft.max_msg_size = (ration.bytes as u64).clamp(RATIONED_APPEND_BYTES_MIN, APPEND_BYTES_MAX);
-        self.raft.send_append(to.raft_id());
-        self.raft.max_msg_size = APPEND_BYTES_MAX;
+        let bytes = (ration.bytes as u64).clamp(SMALL_APPEND_BYTES, APPEND_BYTES_MAX);
+        self.with_appends_of(bytes, |group| group.raft.send_append(to.raft_id()));
         self.set_window(to, 0);
         ration.bytes -= self.bytes_between(first - 1, next(self) - 1) as i64;
         next(self) > first

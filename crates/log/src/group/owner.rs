@@ -4,7 +4,8 @@
 //! has promised not to vote for a while, counted from a moment after the stamp was taken. The lease is a slightly
 //! shorter while from the newest stamp that a quorum has echoed, so it ends before anyone else can be elected.
 
-use super::{APPENDS_IN_FLIGHT_MAX, Group, catching_up::Ration, handover::Handover, loading::Preparation, store};
+use super::catching_up::{Ration, SMALL_APPEND_BYTES};
+use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Group, handover::Handover, loading::Preparation, store};
 use crate::{
     Vacancy,
     context::Context,
@@ -54,6 +55,8 @@ pub struct Peer {
     pub is_rebuilding: bool,
     /// Present while its backlog is paced.
     pub ration: Option<Ration>,
+    /// When it was last asked where its log ends. Beats from before then say nothing of that question.
+    probed_at: Micros,
 }
 
 impl Peer {
@@ -113,6 +116,7 @@ impl Group {
                     holds: self.raft.store().base_index(),
                     is_rebuilding: false,
                     ration: None,
+                    probed_at: 0,
                 });
             }
         }
@@ -204,13 +208,14 @@ impl Group {
             log_term: hint.term,
             ..Default::default()
         };
-        self.step_raft(cx, from, MessageType::MsgAppendResponse, message);
+        let bytes = if refusal.is_some() { SMALL_APPEND_BYTES } else { APPEND_BYTES_MAX };
+        self.with_appends_of(bytes, |group| group.step_raft(cx, from, MessageType::MsgAppendResponse, message));
     }
 
     /// Resends only when the follower has answered all that it got, so that a slow disk is not taken for a loss.
     pub(super) fn on_echo(&mut self, cx: &mut Context, from: Replica, echo: Echo) {
         let last_index = self.last_index();
-        if self.heard_peer(cx, from, echo.term, echo.stamp).is_some()
+        if self.heard_peer(cx, from, echo.term, echo.stamp).is_some_and(|peer| echo.stamp > peer.probed_at)
             && let Some(sent) = echo.sent
             && let Some(progress) = self.raft.mut_prs().get_mut(from.raft_id())
         {
@@ -219,7 +224,8 @@ impl Group {
                 ProgressState::Probe if progress.matched < last_index => progress.resume(),
                 _ => return,
             }
-            self.raft.send_append(from.raft_id());
+            self.owner.iter_mut().flat_map(|owner| owner.peer_mut(from)).for_each(|peer| peer.probed_at = cx.now);
+            self.with_appends_of(SMALL_APPEND_BYTES, |group| group.raft.send_append(from.raft_id()));
         }
     }
 
