@@ -1,0 +1,45 @@
+# Why a returning machine hurt everyone
+
+**Problem.** A machine that failed cost only its own objects a failover. But when it came back, requests that needed nothing of it were
+refused for seconds. On 144 machines, a pause of 4 s ended in 115,000 refusals, and bystanders' p99 went from 69 to 671 ms.
+
+All runs here are of the standard mix on two million objects, with TLS, on eight-core virtual machines with eight nodes each. One machine is
+paused for 4 s, cut off for 5 s, and loses power for 5 s. Each row is one run on its own fleet, unless it says otherwise, and machines differ twofold.
+
+## Three causes, one behind the other
+
+| Build | Machines, and events a second | Refused after the pause; the cut; the power loss | Bystanders' worst p99 on each return, ms (usually 40) | Longest wait, ms |
+|---|---|---|---|---|
+| `76422ca` | 16, 1,300,000 | 175,000; 19,000; not run | 1,007; 897 (one driver's) | 1,393 |
+| The grid's backlog goes once (`f2d8bb8`), same fleet | 16, 1,300,000 | 1,892; 16; 0 | 360; 200; 163 | 545 |
+| The log's backlog is rationed (`0058c2a`) | 16, 900,000 | 0; 10,053; 0 | 130; 270; 67 | 414 |
+@ROWS@
+
+**The grid.** Each channel kept up to 5 s of frames, and sent them all at once on two or three paths, through machines that had nothing to do with it.
+
+| Option | Outcome |
+|---|---|
+| Use only the direct link while much is kept | In a first trial on four machines, refusals fell from up to 94% to between 0 and 4%. But it sends into the very link that may be broken, and does nothing for machines that have no direct link. |
+| **Probe every path with 32 KB, and send the rest on one that the peer has heard** | Chosen. Three bits in each acknowledgement say which copies came. The window then doubles with each round trip. |
+| Duplicate whatever is at the front of the window | Built first. On a quick link everything is at the front in its turn. |
+| **Give up a machine's backlog after 1 s, not 5** | Chosen. By then its shards have other owners, and its replicas are too old to use. The reset also ends its subscriptions, so nothing more gathers. Clients keep 5 s, since a reset costs them emits. |
+
+A detour was drawn afresh for each round. When a machine's links to several others stalled together, some draws met another stalled
+link, and each cost 100 ms. A channel now keeps its detour until an acknowledgement is late again.
+
+**The log's backlog.** A follower is behind in all its shards at once, and each owner sent twelve appends of 128 KB for each. One of them was then
+silent for 319 ms, and lost three shards. A follower that the quorum can spare now gets 1 MB/s and three times the shard's live rate.
+A fixed rate would never catch a hot shard. A smaller window would still run as fast as acknowledgements come. Sending it as `Bulk` would let
+heartbeats pass it, and the log takes that for a loss.
+
+**The log's probes.** After that, the owners' switches still ran flat out for 100 to 150 ms on each return, and sent 10 MB more than the rations allow. The
+follower answers a second of old heartbeats at once, and each answer made the owner probe again with a full append. An answer now counts only if its
+heartbeat left after the last probe, and a probe holds 16 KB.
+
+## Wrong guesses and spoilt runs
+
+- **Stale frames making the returning node refuse** was expected to matter. It owns nothing for its first two seconds, and every refusal that was traced came from an owner that it follows.
+- **1,300,000 a second was taken for 70% of the peak,** since 1,900,000 were all answered. But on the next fleet, at that rate and with no fault, two slow machines
+  lost touch with a quarter of their peers for 100 to 500 ms at a time. Such stalls then caused 18,000 refusals for one driver, six seconds after a return. The peak within the limits is about 1,300,000.
+- To rule out the hosts' first touch of memory, one run touched 12 GB on each machine beforehand, and also had rows of four. Two machines' networks all but stopped, before any fault,
+  and 3.4 million requests were refused in 16 s. The cause was not found.
