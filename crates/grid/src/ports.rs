@@ -189,7 +189,10 @@ impl Ports {
             Record::Credentials(credentials) if credentials.len() <= CREDENTIALS_BYTES => {
                 self.clients.entry(client).or_default().credentials = Some(credentials.into());
             }
-            Record::Reset(node) => self.close_and_tell(client, node),
+            Record::Reset(node) if self.clients.contains_key(&client) => {
+                self.close(client, node);
+                self.notices.push(Notice::ToClient(client, Record::Closed(node)));
+            }
             Record::Goodbye => self.notices.push(Notice::ClientLeft(client)),
             _ => {}
         }

@@ -38,5 +38,7 @@ pub enum Record<'a> {
         node: NodeId,
         bytes: usize,
     },
+    /// The answer to a client's `Reset`: the node has been told, and its frames to the client may have been lost.
+    Closed(NodeId),
     Goodbye,
 }

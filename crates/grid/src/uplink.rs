@@ -40,6 +40,8 @@ struct Talks {
     /// The machines that have this client's credentials.
     greeted: Set<StationId>,
     credited: Vec<NodeId>,
+    /// Nodes whose waiting frames have been dropped. Earlier ones may yet reach them, so they must hear of the gap.
+    untold: Vec<(StationId, NodeId)>,
     arrivals: VecDeque<Arrival>,
 }
 
@@ -184,6 +186,7 @@ impl Uplink {
     /// A frame for a node that no map has named is dropped.
     pub fn send(&mut self, now: Micros, node: NodeId, frame: &[u8]) {
         let Some(&machine) = self.homes.get(&node) else { return };
+        self.tell_of_gaps(now);
         let talk = self.talks.by_node.entry(node).or_default();
         talk.machine = machine;
         if talk.waiting.is_empty() && talk.used_credit < CREDIT_BYTES {
@@ -194,6 +197,11 @@ impl Uplink {
             talk.waiting.push_back(frame.to_vec());
         } else {
             self.talks.reset(node);
+        }
+    }
+
+    fn tell_of_gaps(&mut self, now: Micros) {
+        while let Some((machine, node)) = self.talks.untold.pop() {
             self.put(now, machine, &Record::Reset(node));
         }
     }
@@ -240,6 +248,7 @@ impl Uplink {
     }
 
     pub fn step(&mut self, now: Micros, wires: &mut impl Wires) {
+        self.tell_of_gaps(now);
         while let Some(node) = self.talks.credited.pop() {
             self.send_waiting(now, node);
         }
@@ -258,13 +267,15 @@ impl Uplink {
 
     /// When `step` is next needed if nothing arrives or is sent.
     pub fn deadline(&self) -> Micros {
-        if self.talks.credited.is_empty() { self.station.deadline().min(self.next_heartbeat) } else { 0 }
+        let is_settled = self.talks.credited.is_empty() && self.talks.untold.is_empty();
+        if is_settled { self.station.deadline().min(self.next_heartbeat) } else { 0 }
     }
 }
 
 impl Talks {
     fn reset(&mut self, node: NodeId) {
-        if self.by_node.remove(&node).is_some() {
+        if let Some(talk) = self.by_node.remove(&node) {
+            self.untold.extend((!talk.waiting.is_empty()).then_some((talk.machine, node)));
             self.arrivals.push_back(Arrival::Reset(node));
         }
     }
@@ -285,6 +296,8 @@ impl Inbox for Talks {
                     }
                 }
                 Ok(Record::Reset(node)) => self.reset(node),
+                // What waits now is kept. Dropping it would call for another reset, and so on without end.
+                Ok(Record::Closed(node)) => self.arrivals.push_back(Arrival::Reset(node)),
                 Ok(_) | Err(_) => self.handle_reset(machine, class),
             }
         }

@@ -169,6 +169,24 @@ fn a_paused_node_holds_back_only_its_own_frames_and_loses_none() {
 }
 
 #[test]
+fn a_node_is_told_of_frames_that_a_client_drops_at_a_reset() {
+    let mut net = Net::new(9, 4, 4, 1, Settings::default());
+    net.delay = 5 * MS;
+    net.send(Client(4), &[Node(1)], Class::Requests, 100);
+    net.run(100 * MS, |_| {});
+    // Some of these reach the node after it has attached again, and the rest wait for credit when the client hears of that.
+    (0..30).for_each(|_| net.send(Client(4), &[Node(1)], Class::Requests, 100_000));
+    let (now, switch) = net.switch(0);
+    switch.attach(now, 1);
+    net.run(100 * MS, |_| {});
+    net.ends.delays.clear();
+    (0..30).for_each(|_| net.send(Client(4), &[Node(1)], Class::Requests, 100_000));
+    net.run(SECOND, |_| {});
+    assert_eq!(net.ends.delays.len(), 30);
+    net.ends.assert_settled();
+}
+
+#[test]
 fn a_node_that_falls_far_behind_is_reset_and_its_neighbour_is_not() {
     let mut net = Net::new(7, 4, 4, 0, Settings::default());
     net.paused_nodes.insert(1);
