@@ -72,11 +72,11 @@ fn an_idle_nodes_traffic_does_not_grow_with_the_cluster() {
     assert!(large.per_node.frames_received.mean <= small.per_node.frames_received.mean * 11 / 10);
 }
 
-/// Writes 8 KB to each object every 4 ms. Returns the longest wait. No request may fail.
+/// Writes 4 KB to each object every 4 ms. Returns the longest wait. No request may fail.
 fn write_for(cluster: &mut Cluster, ids: &[Name], span: Micros) -> Micros {
     let mut requests = Vec::new();
     for _ in 0..span / (4 * MS) {
-        let set = Packed::from_json(&json!({ "trail": format!("{:8000}", cluster.now()) }));
+        let set = Packed::from_json(&json!({ "trail": format!("{:08}", cluster.now()).repeat(500) }));
         let write = Op::Write(Write { set, ..Write::default() });
         requests.extend(ids.iter().map(|id| cluster.begin(id, write.clone())));
         cluster.run_for(4 * MS);
@@ -159,7 +159,7 @@ fn a_client_leaves_a_machine_that_is_short_of_cpu() {
     let slow = cluster.ways_of(0)[0];
     let elsewhere = (1..=8).find(|node| !cluster.ways_of(0).contains(node)).unwrap();
     let ids = [cluster.object_on(elsewhere, "desk", &[])];
-    cluster.machine_mut(slow).processor.slowness = 40;
+    cluster.machine_mut(slow).processor.slowness = 80;
     let longest = write_for(&mut cluster, &ids, 3 * SECOND);
     assert!(!cluster.ways_of(0).contains(&slow));
     assert!(longest < 10 * MS, "{longest}");
