@@ -45,7 +45,10 @@ impl Group {
         } else {
             progress.next_idx
         };
-        let is_backlog = (last_index + 1).saturating_sub(had) * self.raft.store().mean_entry_bytes() > APPEND_BYTES_MAX;
+        // What is left when a ration ends goes at once.
+        let has_ration = owner.peer(to).is_some_and(|peer| peer.ration.is_some());
+        let least = if has_ration { SMALL_APPEND_BYTES } else { APPEND_BYTES_MAX };
+        let is_backlog = (last_index + 1).saturating_sub(had) * self.raft.store().mean_entry_bytes() > least;
         let is_rationed = is_backlog && self.can_spare(cx, owner, to);
         let window = match is_backlog || progress.state == ProgressState::Probe {
             _ if is_rationed => 0,
@@ -101,7 +104,7 @@ impl Group {
         ration.proposed_at = if proposed > 0 { now } else { ration.proposed_at };
         let trickle = if now < ration.proposed_at + TICK { BUSY_TRICKLE } else { QUIET_TRICKLE };
         let earned = 3 * proposed + trickle * (now - ration.earned_at).min(TICK);
-        ration.bytes = ration.bytes.min(APPEND_BYTES_MAX as i64) + earned as i64;
+        ration.bytes = ration.bytes.min(SMALL_APPEND_BYTES as i64) + earned as i64;
         (ration.earned_at, ration.earned_through) = (now, self.last_index());
     }
 
