@@ -1,6 +1,7 @@
-//! Requests that leave no trace, sent only for their weight: floods that fill a queue, and heat that moves a shard.
+//! Requests that leave no trace, sent only for their weight: floods that fill a queue, surges that use up the machines'
+//! processors, and heat that moves a shard.
 //!
-//! Virtual time has no CPU in it, so a flood also slows every core. It is made of listings, which a node counts as
+//! A script takes no virtual time, so a flood also slows every core. It is made of listings, which a node counts as
 //! milliseconds of work each and which cost the simulator almost nothing.
 
 use crate::cluster::{ClientIndex, Cluster};
@@ -8,13 +9,17 @@ use crate::faults::Faults;
 use crate::workload::{Flood, Plan};
 use fastrand::Rng;
 use lanternfall_client::Call;
-use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{MS, Micros, Name, Packed, SECOND};
+use std::ops::Range;
 
 /// More than makes a queue long, so that refusals begin after a tenth of a second.
 const FIRST_WAVE: usize = 350;
 /// A step has time for two listings.
-const LATER_WAVES: std::ops::Range<usize> = 2..8;
+const LATER_WAVES: Range<usize> = 2..8;
+/// A surge's writes soon use up what a quiet client and a quiet shard may send unthrottled.
+const SURGE_BYTES: usize = 60_000;
+const SURGE_GAP: Micros = 3 * MS;
 /// A new director moves nothing for load during its first minute.
 const DIRECTORS_CAUTION: Micros = 63 * SECOND;
 /// For each of a node's two shards, enough to look hot in one report.
@@ -24,14 +29,21 @@ const HOT_REPORTS: usize = 4;
 
 pub fn plan_flood(faults: &mut Faults, plan: &Plan, flood: &Flood, start: Micros, rng: &mut Rng) {
     let (during, gap) = (start + flood.during.start..start + flood.during.end, rng.u64(2 * MS..8 * MS));
+    let end = during.end;
     faults.at(during.start, move |faults, cluster| {
         cluster.tell(format!("a flood begins, and cores step only every {gap} µs"));
         let usual = std::mem::replace(&mut cluster.setup.step_gap, gap);
-        faults.at(during.end, move |_, cluster| {
+        faults.at(end, move |_, cluster| {
             cluster.tell("the flood ends".into());
             cluster.setup.step_gap = usual;
         });
     });
+    if rng.bool() {
+        let (object, client) =
+            (flood.targets[0].clone(), plan.clients_of_creator(plan.creator_of(&flood.targets[0]))[0]);
+        plan_surge(faults, client, object, during, rng.u64(2..=8));
+        return;
+    }
     for target in &flood.targets {
         // A listing joins the queue of whoever asks, so it must come from the object's creator.
         let clients = plan.clients_of_creator(plan.creator_of(target));
@@ -42,6 +54,25 @@ pub fn plan_flood(faults: &mut Faults, plan: &Plan, flood: &Flood, start: Micros
             faults.at(at, move |_, cluster| list(cluster, client, &target, count));
         }
     }
+}
+
+/// Large writes to an object that does not exist, in the shard of `neighbour`, while all processors are slower.
+fn plan_surge(faults: &mut Faults, client: ClientIndex, neighbour: Name, during: Range<Micros>, slowing: u64) {
+    faults.at(during.start, move |faults, cluster| {
+        cluster.tell(format!("the flood is a surge, and processors are {slowing} times as slow"));
+        let id = cluster.id_in(cluster.map().shard_of(&neighbour).id, "surge");
+        let set = Packed::from_json(&serde_json::json!({ "text": "x".repeat(SURGE_BYTES) }));
+        let call = Call::new(id, Op::Write(Write { set, ..Write::default() }));
+        for at in during.clone().step_by(SURGE_GAP as usize) {
+            let call = call.clone();
+            faults.at(at, move |_, cluster| _ = cluster.submit(client, call));
+        }
+        for machine in cluster.machines() {
+            let usual = cluster.machine(machine).processor.slowness;
+            cluster.machine_mut(machine).processor.slowness *= slowing;
+            faults.at(during.end, move |_, cluster| cluster.machine_mut(machine).processor.slowness = usual);
+        }
+    });
 }
 
 fn list(cluster: &mut Cluster, client: ClientIndex, object: &Name, count: usize) {
