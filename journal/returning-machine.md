@@ -13,7 +13,11 @@ paused for 4 s, cut off for 5 s, and loses power for 5 s. Each row is one run on
 | `76422ca` | 16, 1,300,000 | 175,000; 19,000; not run | 1,007; 897 (one driver's) | 1,393 |
 | The grid's backlog goes once (`f2d8bb8`), same fleet | 16, 1,300,000 | 1,892; 16; 0 | 360; 200; 163 | 545 |
 | The log's backlog is rationed (`0058c2a`) | 16, 900,000 | 0; 10,053; 0 | 130; 270; 67 | 414 |
-@ROWS@
+| A follower is probed once | 64, 3,500,000 | 0; 0; 0. But 28,440 while it was paused | 121; 67; 67 (usually 63) | 532 |
+
+The last fleet refused 0.3% at 5,000,000. Its 28,440 came from one machine whose frames were 90 ms late just after the failover, and whose shards then held their clients
+back for 3 s. The 10,053 before had that shape too. On the last fleet the director's machine also lost power a second after a drain, and three machines restarted in turn,
+with no error and no wait over 444 ms. Two later changes were tried only in the simulator: a stall now throttles less, and a ration no longer ends in a burst.
 
 **The grid.** Each channel kept up to 5 s of frames, and sent them all at once on two or three paths, through machines that had nothing to do with it.
 
@@ -36,8 +40,12 @@ heartbeats pass it, and the log takes that for a loss.
 follower answers a second of old heartbeats at once, and each answer made the owner probe again with a full append. An answer now counts only if its
 heartbeat left after the last probe, and a probe holds 16 KB.
 
+**A ration does not know how much CPU is spare.** In the simulator, with one slow core for each machine and 2 MB/s of entries in each shard, the longest write took 9 ms
+as a rule, 220 ms on a return with no ration, and 42 to 57 with it. Twice the live rate, with smaller bursts, gave 24 to 35 ms and a longer catch-up. The story that is kept has half that load.
+
 ## Wrong guesses and spoilt runs
 
+- **Sending nothing to a follower that is away,** so that the grid would hold no backlog of entries, changed nothing in that story, and was not kept.
 - **Stale frames making the returning node refuse** was expected to matter. It owns nothing for its first two seconds, and every refusal that was traced came from an owner that it follows.
 - **1,300,000 a second was taken for 70% of the peak,** since 1,900,000 were all answered. But on the next fleet, at that rate and with no fault, two slow machines
   lost touch with a quarter of their peers for 100 to 500 ms at a time. Such stalls then caused 18,000 refusals for one driver, six seconds after a return. The peak within the limits is about 1,300,000.
