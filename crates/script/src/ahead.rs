@@ -6,6 +6,7 @@ use crate::luau::Frame;
 use crate::module::Part;
 use bytes::Bytes;
 use lanternfall_model::{Map, Name};
+use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
 
 /// The search runs once for each load of a script, and cannot be preempted.
@@ -16,8 +17,8 @@ const BYTES_FOR_EACH_OF_CODE: usize = 8;
 /// A handler with more frames gets the sum of all its script's waits, since it is asked about after every turn.
 const FRAMES_MAX: usize = 64;
 
-/// It errs towards more. A host keeps a handler's claims for as long as this is not empty.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// It errs towards more, and is saved with claims. A host keeps a handler's claims for as long as this is not empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ahead {
     /// Top-level fields that the code names, in order.
     pub read: Vec<Name>,

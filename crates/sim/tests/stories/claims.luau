@@ -157,6 +157,20 @@ function shop.appraise(self: any, event: any)
     return price + self.state[event.args]
 end
 
+function shop.reprice(self: any, event: any)
+    local far = self.state.far
+    local price = world.call(far, "ask_quote", self.id)
+    self.state[event.args] = price + 1
+end
+
+function shop.ask_quote(_: any, event: any)
+    return world.call(event.args, "quote")
+end
+
+function shop.quote(self: any)
+    return self.state.price
+end
+
 function shop.gift(self: any, event: any)
     local gold = self.state.gold
     world.call(event.args, "receive")

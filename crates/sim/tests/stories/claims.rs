@@ -231,6 +231,14 @@ fn two_calls_back_do_not_wait_for_each_other_over_what_their_caller_will_do() {
 }
 
 #[test]
+fn a_computed_field_may_be_one_that_a_call_back_has_read() {
+    let mut shop = Shop::new(&[]);
+    let sent = shop.crowd("reprice", vec![json!("price"); 2]);
+    shop.results(sent);
+    assert_eq!(shop.cluster.field(&shop.id, "price"), json!(3));
+}
+
+#[test]
 fn of_two_mutual_calls_one_gives_up_and_never_applies() {
     let mut shop = Shop::new(&[]);
     let (id, far) = (shop.id.clone(), shop.far.clone());

@@ -4,6 +4,7 @@
 //! that holds it, as a use of *some* of that. So two uses clash exactly if they name one part in modes that clash.
 
 use lanternfall_model::{Items, Name};
+use lanternfall_script::Ahead;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -75,8 +76,8 @@ pub struct Claim {
     /// Names it in the handler's calls. Unlike the handler's id, it outlasts a restore.
     pub token: u64,
     pub uses: Uses,
-    /// What the code ahead may use. It is not claimed, but must be free whenever the claim grows.
-    pub foreseen: Uses,
+    /// What this may use is not claimed, but must be free whenever the claim grows.
+    pub ahead: Ahead,
     /// What the handler's trades have brought in and not given out again. Others may not count on it yet.
     pub gained: Items,
 }

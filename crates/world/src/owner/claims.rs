@@ -200,19 +200,19 @@ impl Owner {
             let mut all = held.as_ref().map_or_else(Uses::default, |claim| claim.uses.clone());
             let is_more = !used.0.is_subset(&all.0);
             all.join(&used);
-            let foreseen = uses::foreseen(&ahead, &all);
             if is_more {
-                wanted.join(&foreseen);
+                wanted.join(&uses::foreseen(&ahead, &all));
             }
             // With only an open trade left, the handler has taken its place in the order, and needs just those items.
             if ahead.is_empty() {
                 all.0.retain(|(part, _)| matches!(part, Part::Object | Part::Items | Part::Item(_)));
             }
             let token = held.as_ref().map_or_else(|| cx.link.random.u64(..limits::COUNT_END), |claim| claim.token);
-            Arc::new(Claim { token, uses: all, foreseen, gained })
+            Arc::new(Claim { token, uses: all, ahead, gained })
         });
         let inherited = callers.iter().flat_map(|caller| &self.handlers.by_id[caller].progress.claim);
-        let enclosing = inherited.filter(|claim| !used.0.is_subset(&claim.uses.0)).cloned().collect();
+        let growing = inherited.filter(|claim| !used.0.is_subset(&claim.uses.0));
+        let enclosing = growing.map(|it| (it.token, uses::foreseen(&it.ahead, &Uses(&it.uses.0 | &used.0)))).collect();
         self.queues.charge(LOOK_COST * (wanted.0.len() + claim.as_ref().map_or(0, |claim| claim.uses.0.len())));
         let want = Want { enclosing, ..handler.want(wanted, claim.is_some(), &callers) };
         if self.contest(handler).is_some_and(|contest| contest.is_blocked(handler.id, &want)) {

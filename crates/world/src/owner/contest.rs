@@ -1,7 +1,7 @@
 //! The claims on one object, and the turns that wait for them. It knows nothing of handlers but their ids.
 
 use super::pace::Pace;
-use crate::ledger::{Claim, Mode, Part, Uses};
+use crate::ledger::{Mode, Part, Uses};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Items, Map, Micros, Set};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,8 +39,8 @@ impl Index {
 /// What a turn needs to be free before it may end.
 pub struct Want {
     pub uses: Uses,
-    /// The claims that it would add to, whose code ahead must be free too: but not of the calls back inside them.
-    pub enclosing: Vec<Arc<Claim>>,
+    /// The claims that it would add to, and their code ahead. That must be free too, except of calls back inside them.
+    pub enclosing: Vec<(u64, Uses)>,
     /// The holders that do not count: its own handler, and those that wait for it.
     pub friends: Vec<u64>,
     /// It would make its handler's first claim, so it may not pass a waiter that it clashes with.
@@ -89,10 +89,10 @@ impl Contest {
 
     /// The holders that it clashes with, some of them more than once.
     pub fn blockers<'a>(&'a self, want: &'a Want) -> impl Iterator<Item = u64> {
-        let of_caller = |claim: &'a Arc<Claim>| {
+        let of_caller = |(token, foreseen): &'a (u64, Uses)| {
             let is_inside =
-                |holder| self.callers.get(holder).is_some_and(|it| it.claims.iter().any(|it| it.0 == claim.token));
-            self.held.rivals(&claim.foreseen).flatten().filter(move |holder| !is_inside(*holder))
+                |holder| self.callers.get(holder).is_some_and(|it| it.claims.iter().any(|it| it.0 == *token));
+            self.held.rivals(foreseen).flatten().filter(move |holder| !is_inside(*holder))
         };
         let all = self.held.rivals(&want.uses).flatten().chain(want.enclosing.iter().flat_map(of_caller));
         all.copied().filter(|holder| !want.friends.contains(holder))
