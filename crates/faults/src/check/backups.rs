@@ -4,9 +4,11 @@
 use super::reads::{high_waters, mark, sightings};
 use super::{Fate, Findings, History};
 use crate::cast::{MARKET, REGISTER, SUPPLIED, kind_of};
+use crate::load::shops::Round;
 use crate::record::{Backup, Entry};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Map, Set};
+use lanternfall_model::{Items, Map, Micros, Name, Set};
+use std::collections::BTreeSet;
 
 pub fn whole(history: &History, findings: &mut Findings) {
     let backups =
@@ -21,7 +23,7 @@ pub fn whole(history: &History, findings: &mut Findings) {
         (Op::Create(create), Fate::Answered(_)) => Some((request.object.as_str(), (request.done, &create.items))),
         _ => None,
     });
-    // Registers are deleted, and hold no items. Shops destroy themselves, and `serial` judges them after a restore.
+    // Registers are deleted, and hold no items. Shops destroy themselves, so `markets_balance` judges them.
     let made: Map<_, _> = made.filter(|(id, _)| !matches!(kind_of(id), REGISTER | MARKET)).collect();
     for Backup { began, done, objects } in backups {
         let Ok(objects) = objects else { continue };
@@ -49,5 +51,24 @@ pub fn whole(history: &History, findings: &mut Findings) {
         let held: Set<_> = objects.iter().map(|(id, ..)| id.as_str()).collect();
         let missing = made.iter().find(|(id, (at, _))| at < began && !held.contains(*id));
         claim!(findings, missing.is_none(), "the backup of {began} lacks {missing:?}");
+        markets_balance(history, *began, objects, findings);
+    }
+}
+
+/// A market trades only within itself, and a shop that has destroyed itself held nothing.
+fn markets_balance(history: &History, began: Micros, objects: &[(Name, u64, Items)], findings: &mut Findings) {
+    for (seed, number, run) in BTreeSet::from_iter(history.market_objects().filter_map(Round::named_by)) {
+        let market = Round::draw(seed, number, run).market;
+        let given = |id: &Name| {
+            history.to(id).find_map(|request| match (request.op, request.fate) {
+                (Op::Create(create), Fate::Answered(_)) if request.done < began => Some(&create.items),
+                _ => None,
+            })
+        };
+        let Some(given) = market.ids().try_fold(Items::NONE, |sum, id| Some(sum.plus(given(id)?))) else { continue };
+        let held =
+            objects.iter().filter(|(id, ..)| market.has(id)).fold(Items::NONE, |sum, (.., items)| sum.plus(items));
+        let (shop, [held, given]) = (&market.shops[0].id, [held, given].map(|items| items.0.to_json()));
+        claim!(findings, held == given, "in the backup of {began}, the market of {shop} has {held}, of {given}");
     }
 }

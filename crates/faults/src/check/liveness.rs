@@ -70,6 +70,13 @@ pub fn carries_on(history: &History, findings: &mut Findings) {
     }
 }
 
+/// The code with which a handler failed after its effect.
+fn cause_of_partial(call: &&Call) -> Option<Code> {
+    let error = call.outcome.as_ref()?.as_ref().err()?;
+    let is_cause = |code: &Code| error.message.starts_with(code.because("").after_effect().message.as_str());
+    [Code::Overloaded, Code::Refused, Code::Stale].into_iter().find(is_cause)
+}
+
 /// No node died or stayed unready, every object can be read at rest with its items, and no request met an error that
 /// the load gives no cause for.
 pub fn progress(history: &History, findings: &mut Findings) {
@@ -84,9 +91,10 @@ pub fn progress(history: &History, findings: &mut Findings) {
     for request in history.requests.iter().filter(|request| request.kind() != MARKET) {
         let Fate::Refused(code) = request.fate else { continue };
         let is_burn = matches!(request.op, Op::Supply(supply) if !supply.burn.is_empty());
-        let has_cause = match code {
+        // A `partial` needs the cause that its error would have needed with no effect before it.
+        let is_partial = code == Code::Partial && matches!(request.op, Op::Event { .. });
+        let has_cause = match request.calls.iter().find_map(cause_of_partial).filter(|_| is_partial).unwrap_or(code) {
             Code::Overloaded | Code::Refused => true,
-            Code::Partial => matches!(request.op, Op::Event { .. }),
             Code::Stale => request.calls[0].bound.is_some() || request.event() == "admit",
             Code::NotFound | Code::Exists => request.kind() == REGISTER,
             // A burn is refused while trades have reserved its items.

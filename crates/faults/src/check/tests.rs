@@ -366,6 +366,12 @@ fn backups_that_are_not_whole() {
     caught("backups", |story| story.backed_up("book.0").1 = 5);
     caught("backups", |story| story.backed_up("regular.0").2 = Items::of([("coins", PLENTY)]));
     caught("backups", |story| drop(story.backup().as_mut().unwrap().remove(0)));
+    // It is made later, and lacks the market's goods.
+    caught("backups", |story| {
+        let (objects, began) = (story.backup().clone(), 1_000 * SECOND);
+        story.entries.push(Entry::Backup(Backup { began, done: began, objects }));
+        assert!(check(&story.entries).to_string().contains("the market of"));
+    });
     caught("backups", |story| *story.backup() = Err("no owner".into()));
 }
 
@@ -381,6 +387,7 @@ fn hangs_and_a_world_that_stays_broken() {
     caught("no-hangs", |story| story.call(5).done += 6 * SECOND);
     caught("progress", |story| story.answer(37, Err(Code::Timeout.because(""))));
     caught("progress", |story| story.answer(22, Err(Code::ScriptError.because("replay mismatch"))));
+    caught("progress", |story| story.answer(22, Err(Code::Stale.because("too old").after_effect())));
     caught("progress", |story| story.entries.push(Entry::NodeFailed { at: 0, node: 1, why: "ended".into() }));
 }
 
