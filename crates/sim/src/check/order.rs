@@ -1,7 +1,7 @@
 //! Promise 2: an object's changes apply in one order, which its versions number, and which keeps each session's order.
 
 use super::Verdict;
-use crate::history::{History, Party, Sight};
+use crate::history::{Attempt, Entry, History, Party, SCRIPT_TICK, Sight};
 use crate::workload::{Action, Bound, Sending, Step, Tag};
 use lanternfall_model::{Map, Name};
 use std::collections::BTreeMap;
@@ -75,6 +75,25 @@ fn opening(history: &History, request: Tag) -> Option<Tag> {
     }
 }
 
+fn diary_of_host<'h>(history: &'h History, step: Tag) -> impl Iterator<Item = &'h Entry> {
+    history.diaries.get(&history.plan.steps[step].host).into_iter().flatten()
+}
+
+/// The `_upgrade` that a deploy brings sleeps. It is over once a mark has been signed by code of that shape.
+fn may_have_met_upgrade(history: &History, attempt: &Attempt) -> bool {
+    let earlier = diary_of_host(history, attempt.tag).filter(|mark| mark.at + SCRIPT_TICK < attempt.began);
+    let shape = earlier.map(|mark| shape_of((mark.signature % 10) as u8)).max().unwrap_or(shape_of(0));
+    let is_newer =
+        |tag: &Tag| matches!(*history.plan.action(*tag), Action::Deploy { edition } if shape_of(edition) > shape);
+    let mut deploys = history.plan.tags().filter(is_newer).flat_map(|tag| &history.attempts[tag]);
+    deploys.any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended)
+}
+
+/// As `actor.luau` has it.
+fn shape_of(edition: u8) -> u8 {
+    edition.div_ceil(3) + 1
+}
+
 /// Whether the request may have had to wait after it started: for an answer of its own, or for another handler of its
 /// object that was waiting for one. Only then may its client's later requests pass it, and never its avatar's events.
 fn may_have_waited(history: &History, request: Tag) -> bool {
@@ -83,12 +102,7 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
         return false;
     }
     let [attempt] = &history.attempts[request][..] else { return true };
-    // The `_upgrade` that a deploy brings sleeps.
-    let upgrades = plan.tags().filter(|tag| matches!(plan.action(*tag), Action::Deploy { edition: 1.. }));
-    if upgrades
-        .flat_map(|tag| &history.attempts[tag])
-        .any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended)
-    {
+    if may_have_met_upgrade(history, attempt) {
         return true;
     }
     let waits = plan.tags().filter(|tag| {
@@ -100,7 +114,10 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
     let overlaps = |handler: Tag| {
         let root = plan.ancestors(handler).last().unwrap_or(handler);
         let (tries, sent) = (&history.attempts[handler], &history.attempts[root]);
-        let had_ended = root == handler && tries.iter().all(|it| !it.is_in_doubt() && it.ended < attempt.began);
+        let was_answered = root == handler && tries.iter().all(|it| !it.is_in_doubt() && it.ended < attempt.began);
+        let closed_at = diary_of_host(history, handler).find(|mark| mark.tag == handler).map(|mark| mark.at);
+        let has_closed = closed_at.is_some_and(|at| at + SCRIPT_TICK < attempt.began);
+        let had_ended = was_answered || (has_closed && plan.handler(handler).is_some_and(|it| it.doomed.is_empty()));
         let came_later = !attempt.is_in_doubt() && sent.iter().all(|it| it.began > attempt.ended);
         !had_ended && !came_later
     };
