@@ -1,5 +1,6 @@
 //! All that clients and scripts got in one run, on one true clock. The checkers read this and nothing of the core.
 
+use crate::asks::{self, Asks};
 use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
@@ -102,6 +103,7 @@ pub struct History<'a> {
     /// By tag: whether the final state holds the step.
     pub happened: Vec<bool>,
     pub diaries: BTreeMap<Name, Vec<Entry>>,
+    pub asks: Asks<'a>,
     markable: Map<Name, Vec<Tag>>,
     notes_read: Vec<Vec<Note>>,
     count: usize,
@@ -230,6 +232,7 @@ impl<'a> History<'a> {
             happened: vec![false; plan.steps.len()],
             diaries: ending.objects.iter().map(|(id, object)| (id.clone(), diary_of(object))).collect(),
             ending: Ending::default(),
+            asks: asks::gather(plan, cluster),
             markable,
             notes_read: vec![Vec::new(); plan.steps.len()],
             count: 0,
@@ -270,24 +273,6 @@ impl<'a> History<'a> {
         };
         let answer = self.success([tag].into_iter().chain(self.plan.ancestors(tag)).find(answers)?)?;
         Some(answer.ended + answer.by.tick())
-    }
-
-    /// When a step was first asked for, at the earliest. Until its handler's first effect, the run that reported it may
-    /// have taken over the read or trade of an earlier run of the same turn.
-    pub fn first_asked_at(&self, tag: Tag, began: Micros) -> Micros {
-        let plan = self.plan;
-        let Some(handler) = plan.steps[tag].parent.and_then(|parent| plan.handler_of(parent)) else { return began };
-        let causes = self.attempts[plan.steps[handler].parent.unwrap_or(handler)].iter();
-        // Another branch of a `world.all` may be in the same turn, whatever it has done.
-        let outermost = plan.ancestors(tag).take_while(|it| *it != handler).last().unwrap_or(tag);
-        let own = (handler..outermost).filter(|it| plan.handler_of(*it) == Some(handler));
-        let earlier = own.flat_map(|it| &self.attempts[it]).filter(|it| it.ended <= began);
-        let turn_starts = earlier.filter_map(|it| match plan.action(it.tag) {
-            Action::Write { .. } | Action::Call { .. } | Action::Trade { .. } if it.error.is_none() => Some(began),
-            Action::Sleep { .. } | Action::Lock { .. } => Some(it.began),
-            _ => None,
-        });
-        turn_starts.chain(causes.map(|cause| cause.began).min()).max().map_or(began, |at| at.min(began))
     }
 
     /// Whether the attempt failed only after all the time that it allowed.

@@ -1,7 +1,7 @@
 //! The calls that scripts make, for a simulator. Nothing else tells of a run that was undone.
 
 use lanternfall_model::{Name, Packed};
-use lanternfall_script::{Call, Query, Ticket};
+use lanternfall_script::{Call, Invocation, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct WitnessedCall {
@@ -12,7 +12,7 @@ pub struct WitnessedCall {
     pub ticket: Ticket,
     /// What `world.now()` gave the script.
     pub unix_ms: u64,
-    pub fresh_read: Option<Query>,
+    pub call: Call,
 }
 
 /// Keeps nothing until it is first asked.
@@ -21,11 +21,10 @@ pub struct Witness(Option<Vec<WitnessedCall>>);
 
 impl Witness {
     #[inline]
-    pub fn note(&mut self, event: &lanternfall_script::Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
+    pub fn note(&mut self, event: &Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
         let Some(calls) = &mut self.0 else { return };
-        let fresh_read = if let Call::Read { query, max_age_ms: None, .. } = call { Some(query.clone()) } else { None };
         let (object, args) = (event.object.clone(), event.args.clone());
-        calls.push(WitnessedCall { object, args, ticket, unix_ms, fresh_read });
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.clone() });
     }
 
     pub fn take(&mut self) -> Vec<WitnessedCall> {

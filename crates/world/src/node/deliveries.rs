@@ -6,11 +6,6 @@ use lanternfall_grid::{Class, Delivery};
 use lanternfall_model::{Error, NodeId, Principal};
 
 impl Node {
-    /// The calls that scripts have made since it was last asked. A node that is never asked keeps none.
-    pub fn take_witnessed_calls(&mut self) -> Vec<crate::WitnessedCall> {
-        self.cx.link.witness.take()
-    }
-
     /// `holder_of` checks a new client's credentials.
     ///
     /// An error is only for the driver's log: the core has already closed the client that caused it.

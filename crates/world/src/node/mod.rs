@@ -14,7 +14,7 @@ use crate::context::{Context, Link, Usage};
 use crate::ledger::Ledger;
 use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
-use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status};
+use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status, WitnessedCall};
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
@@ -296,6 +296,11 @@ impl Node {
     /// Hands shards over before a clean stop, which is safe once `status().owned` is empty.
     pub fn retire(&mut self) {
         self.log.retire();
+    }
+
+    /// The calls that scripts have made since it was last asked. A node that is never asked keeps none.
+    pub fn take_witnessed_calls(&mut self) -> Vec<WitnessedCall> {
+        self.cx.link.witness.take()
     }
 
     /// For checks of what the node stores.

@@ -1,0 +1,80 @@
+//! When a read or a trade was first asked for. The run that reports it may have taken it over from one that was undone.
+
+use crate::cluster::{Cluster, true_time_of};
+use crate::history::{History, number_in};
+use crate::workload::{Action, Bound, Part, Plan, Tag};
+use lanternfall_model::{Map, Micros, NodeId};
+use lanternfall_script::{Call, Query};
+use lanternfall_world::WitnessedCall;
+use std::collections::BTreeMap;
+
+/// The calls of each actor's handler on each node, in order.
+pub type Asks<'a> = Map<Tag, BTreeMap<NodeId, Vec<&'a WitnessedCall>>>;
+
+pub fn gather<'a>(plan: &Plan, cluster: &'a Cluster) -> Asks<'a> {
+    let mut asks = Asks::default();
+    for (node, witnessed) in &cluster.witnessed {
+        for ask in witnessed {
+            let handler = number_in(&ask.args, "tag") as Tag;
+            if plan.steps.get(handler).is_some_and(|step| step.host == ask.object) {
+                asks.entry(handler).or_default().entry(*node).or_default().push(ask);
+            }
+        }
+    }
+    asks
+}
+
+fn is_made_by(call: &Call, step: &Action) -> bool {
+    match (call, step) {
+        (Call::Read { query, max_age_ms, .. }, Action::Read { ids, part, bound }) => {
+            let wanted = match (part, &ids[..]) {
+                (Part::Count(item), _) => Query::Count(ids[0].clone(), item.clone()),
+                (Part::Items, _) => Query::Items(ids[0].clone()),
+                (_, [id]) => Query::State(id.clone()),
+                _ => Query::States(ids.clone()),
+            };
+            *query == wanted && max_age_ms.is_none() == (*bound == Bound::Fresh)
+        }
+        (Call::Trade { with, give, take, .. }, Action::Trade { with: other, give: given, take: taken }) => {
+            (with, give, take) == (other, given, taken)
+        }
+        _ => false,
+    }
+}
+
+impl History<'_> {
+    /// `began`, unless an undone run of the same turn, on the same node, is on record as having asked earlier.
+    pub fn first_asked_at(&self, tag: Tag, began: Micros) -> Micros {
+        let Some(handler) = self.plan.steps[tag].parent.and_then(|parent| self.plan.handler_of(parent)) else {
+            return began;
+        };
+        let asked_at =
+            |ask: &WitnessedCall| is_made_by(&ask.call, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms));
+        let has_last_run = |asks: &&Vec<&WitnessedCall>| asks.iter().any(|ask| asked_at(ask) >= Some(began));
+        let Some(asks) = self.asks.get(&handler).and_then(|nodes| nodes.values().find(has_last_run)) else {
+            return began;
+        };
+        let is_undone = |at: &usize| asks[at + 1..].iter().any(|later| later.ticket <= asks[*at].ticket);
+        let earlier = self.reusable_since(handler, tag, began)..began;
+        let mut undone = (0..asks.len()).filter(is_undone).filter_map(|at| asked_at(asks[at]));
+        undone.find(|at| earlier.contains(at)).unwrap_or(began)
+    }
+
+    /// Nothing that was asked before a sleep or a lock will do after it, and no read will once there has been an effect.
+    fn reusable_since(&self, handler: Tag, tag: Tag, began: Micros) -> Micros {
+        let plan = self.plan;
+        let is_read = matches!(plan.action(tag), Action::Read { .. });
+        // Another branch of a `world.all` may be in the same turn, whatever it has done.
+        let outermost = plan.ancestors(tag).take_while(|it| *it != handler).last().unwrap_or(tag);
+        let own = (handler..outermost).filter(|it| plan.handler_of(*it) == Some(handler));
+        let earlier = own.flat_map(|it| &self.attempts[it]).filter(|it| it.ended <= began);
+        let limits = earlier.filter_map(|it| match plan.action(it.tag) {
+            Action::Write { .. } | Action::Call { .. } | Action::Trade { .. } if it.error.is_none() => {
+                Some(if is_read { began } else { it.began })
+            }
+            Action::Sleep { .. } | Action::Lock { .. } => Some(it.began),
+            _ => None,
+        });
+        limits.max().unwrap_or(0)
+    }
+}
