@@ -29,7 +29,7 @@ const HOLD_MAX: Micros = 32 * FIRST_HOLD;
 /// A machine gets this part of its shards back at a time, and borrows no more than this part for long.
 const PART: usize = 8;
 /// With fewer requests a second than this, moving a machine's shards would help no one.
-const LOAD_MIN: f64 = 100.0;
+const LOAD_MIN: u64 = 100;
 
 #[derive(Default)]
 pub struct Reliefs {
@@ -62,6 +62,8 @@ struct Machine {
     strain: Strain,
     /// At least a quarter of its nodes are refusing work.
     is_pressed: bool,
+    /// Requests a second, to the shards that it owns or is home to.
+    load: u64,
     /// Positions in the map of the shards that it should own now, and of those that it is home to.
     owned: Vec<usize>,
     homed: Vec<usize>,
@@ -96,16 +98,19 @@ impl Survey<'_> {
 
     /// One that has lent, or that refuses work, needs less to count as slow.
     fn is_slow(&self, machine: &Machine) -> bool {
-        machine.strain.delay
-            > if machine.is_short() || machine.is_pressed { self.calm_delay() } else { self.slow_delay() }
+        let limit = if machine.is_short() || machine.is_pressed { self.calm_delay() } else { self.slow_delay() };
+        machine.strain.delay > limit && machine.load >= LOAD_MIN
     }
 
     /// How many shards a slow machine should lend.
-    fn excess(&self, Machine { strain, is_pressed, owned, homed }: &Machine) -> usize {
+    fn excess(&self, Machine { strain, is_pressed, owned, homed, .. }: &Machine) -> usize {
+        // A hot shard would be as hot elsewhere. Swaps spread those.
+        let is_hot = 2 * strain.work_per_s > 3 * self.usual.work_per_s;
         match owned.len().saturating_sub(homed.len()) {
-            // A hot shard would be as hot elsewhere. Swaps spread those.
-            0 if 2 * strain.work_per_s > 3 * self.usual.work_per_s => 0,
-            0 if strain.is_full || strain.delay > 2 * self.slow_delay() => (3 * owned.len()).div_ceil(4),
+            borrowed if is_hot => borrowed,
+            _ if strain.delay > 4 * self.slow_delay() => owned.len(),
+            _ if strain.delay > 2 * self.slow_delay() => (3 * owned.len()).div_ceil(4),
+            0 if strain.is_full => (3 * owned.len()).div_ceil(4),
             0 => owned.len().div_ceil(3),
             borrowed if *is_pressed => borrowed.max(homed.len() / PART),
             borrowed => borrowed,
@@ -163,9 +168,7 @@ impl Director {
             lender.slow_at = now;
             now < lender.stepped_at + STEP_INTERVAL
         });
-        let observed = machine.owned.iter().filter_map(|at| self.shards.get(&map.shards[*at].id));
-        let is_idle = observed.map(|it| f64::from(it.report.requests_per_s)).sum::<f64>() < LOAD_MIN;
-        if now < *suspects.entry(name.into()).or_insert(now) + SUSPICION || is_resting || is_idle {
+        if now < *suspects.entry(name.into()).or_insert(now) + SUSPICION || is_resting {
             return;
         }
         let [delay, usual] = [machine.strain.delay, survey.usual.delay].map(|span| span as f64 / MS as f64);
@@ -189,6 +192,7 @@ impl Director {
         let machine = |strains: &[Strain]| Machine {
             strain: middle(strains),
             is_pressed: 4 * strains.iter().filter(|strain| strain.is_full).count() >= strains.len(),
+            load: 0,
             owned: Vec::new(),
             homed: Vec::new(),
         };
@@ -198,6 +202,13 @@ impl Director {
             let owner = if self.reliefs.lent.contains_key(&shard.id) { shard.members[0] } else { home };
             machines.get_mut(machine_of(map, owner)).into_iter().for_each(|it| it.owned.push(at));
             machines.get_mut(machine_of(map, home)).into_iter().for_each(|it| it.homed.push(at));
+        }
+        for Machine { load, owned, homed, .. } in machines.values_mut() {
+            let observed = |at: &usize| self.shards.get(&map.shards[*at].id);
+            let of = |shards: &[usize]| {
+                shards.iter().filter_map(observed).map(|it| u64::from(it.report.requests_per_s)).sum()
+            };
+            *load = u64::max(of(owned), of(homed));
         }
         let strains = Vec::from_iter(machines.values().map(|machine| machine.strain));
         (machines.len() >= MACHINES_MIN).then(|| Survey { map, machines, usual: middle(&strains) })
