@@ -1,0 +1,38 @@
+# Slow machines, and those that return
+
+**Problem.** On 144 machines the same load took 1.6 cores on one and 5.3 on another, and nothing moved it. A machine that came back
+was handed all its shards in one tick, while it was still catching up.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is measured? | CPU time, which says nothing of a stolen core or a slow switch | How late the log's frames are, by the middle peer, plus the time that work is left over |
+| What moves? | A shard's home, which costs up to four copies and takes the slow machine's own CPU | Only which member owns it |
+| Who takes it? | The three partners, equally | By their delay, and they pass on what is over an eighth |
+| When does it come back? | As soon as the machine is calm, which it always is once it is empty | After a minute, an eighth at a time. The wait doubles at each relapse. |
+| Who paces a return? | Each owner, who cannot see the others | The receiver, one shard at a time |
+
+The rejected options were reasoned, but for equal partners, which is `fafb410`.
+
+Sixteen eight-core virtual machines with 128 nodes ran the standard mix, pinned to some of their cores. One then lost two thirds of
+those. Each row is one run with no wrong answer, on four different fleets. The new builds had no link-time optimisation. Times are the worst stream's p99 in ms.
+
+| Build | Cores; events/s | Errors | They ended after | p99 before; median and worst second from 30 s on | What happened |
+|---|---|---|---|---|---|
+| `76422ca` | 6 → 2; 1.4 million | 0 | | 40; 38, 39 | Too light to show the fault |
+| `fafb410` | The same | 0 | | 42; 50, 71 | Nothing was lent, at 4.6 ms against 4.0 |
+| `76422ca` | 3 → 1; 1.4 million | 504,572 | 9 s | 60; 115, 154 | 66 takeovers |
+| `da7ddeb` | The same | 59,294 | 13 s | 62; 57, 74 | The swamped machine showed 10.5 ms against 5.1, and the threshold was 14 |
+| With a lower threshold | The same, on a slower fleet | 477,754 | 8 s, then again | 75; 112, 138 | A partner that was already the slowest got ten shards, and refused work for the rest of the run |
+| `a2deab4` | 3 → 1; 1.2 million | 359,480 | 9 s | 108; 98, 210 | This fleet was at its peak, and had errors before the fault |
+| | The same | 638,682 | 9 s, and 71 more later | 112; 105, 280 | |
+| | The same, on the director's machine | 634,770 | 11 s, then a trickle | 117; 138, 193 | |
+
+**No run has yet met the aim in full,** which is no error after 10 s and every second's p99 within 1.5 times the usual. The last three
+were not at a load that the rest could carry. In them a machine whose work waited 400 ms took three steps to empty, and one that had
+borrowed gave up only that. Both now lend everything at once, which has run only in tests.
+
+The wrong guess was that a swamped machine stands out tenfold. It batches more and refuses the rest, so its mean delay may only double.
+
+With all sixteen on one core and 45% of requests refused, nothing moved in 25 s. One machine lent 22 shards as that
+load began, because its report came first, so a machine must now look slow for half a second. Before lending stopped for a swamped cluster, 67
+shards had moved in 70 s of an even overload.
