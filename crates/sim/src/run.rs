@@ -131,6 +131,7 @@ impl Run<'_> {
             cluster.submit(sending.client, self.plan.call(sending.tag));
         }
         Faults::heal(&mut cluster);
+        by("progress", self.plan.mend_scripts(&mut cluster))?;
         let (scenario, plan, sent) = (self.scenario, self.plan, BTreeMap::new());
         let ending = Ending { backups: vec![backup], is_restored: true, ..Ending::default() };
         let ending = Run { scenario, plan, cluster: &mut cluster, rng, sent, registries: Registries::default() }
@@ -261,6 +262,7 @@ impl Run<'_> {
         Faults::heal(self.cluster);
         let mut ending = Ending { healed_at: self.cluster.now(), ..Ending::default() };
         by("progress", progress::await_operator(self.cluster, faults))?;
+        by("progress", self.plan.mend_scripts(self.cluster))?;
         if self.scenario.has_beat {
             by("progress", progress::await_ready(self.cluster).and_then(|()| progress::await_answers(self.cluster)))?;
             let (actor, slack) = (&self.plan.actors[0].id, self.scenario.unhindered());

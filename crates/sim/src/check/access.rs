@@ -17,7 +17,8 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
     let is_own = || *role == Role::Creator && plan.creator_of(&step.host) == name;
     let is_avatar = || !step.host.contains(':') && plan.creator_of(&step.host) == OPERATOR;
     let is_allowed = match (role, &step.action) {
-        (Role::Operator, _) | (_, Action::Read { .. } | Action::Announce { .. } | Action::Deploy { .. }) => true,
+        (Role::Operator, _) | (_, Action::Read { .. } | Action::Announce { .. }) => true,
+        (_, Action::Deploy { .. } | Action::Rollback) => true,
         (Role::Game, Action::Handler(_)) => true,
         (Role::Game, Action::Write { coins: 0, .. }) => is_avatar(),
         (_, Action::Handler(handler)) => is_own() && handler.offer.is_none(),

@@ -1,6 +1,6 @@
 //! Every error is one that its step could rightly get. Whether a refusal had a cause is for `service` and `isolation`.
 
-use super::{Verdict, access, claims, offers};
+use super::{Verdict, access, claims, offers, rollbacks};
 use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Plan, Step, Tag};
@@ -32,6 +32,9 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
     let step = &plan.steps[tag];
     let on_ghost = plan.ghosts.contains(&step.host);
     let handler = if let Action::Call { handler } = step.action { handler } else { tag };
+    if let Some(versions) = rollbacks::versions_in(error) {
+        return rollbacks::has_cause(history, attempt, versions);
+    }
     match (error.code, &step.action) {
         (Code::Timeout, _) if matches!(attempt.by, Party::Client(_)) => {
             attempt.ended < history.ending.healed_at + LONGEST_WAIT
@@ -43,6 +46,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (_, Action::Visit(_)) => true,
         (Code::Denied, _) if access::is_forbidden(plan, tag) => true,
         (Code::Stale, Action::Read { .. } | Action::Write { guarded: true, .. }) => true,
+        (Code::Conflict | Code::NotFound, Action::Rollback) => rollbacks::may_find_no_earlier(history, attempt),
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict, Action::Call { .. }) => claims::gave_up(history, attempt),

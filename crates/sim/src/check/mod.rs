@@ -32,6 +32,7 @@ pub mod phase;
 pub mod progress;
 mod readers;
 mod refusals;
+mod rollbacks;
 pub mod saved;
 mod sends;
 mod serial;

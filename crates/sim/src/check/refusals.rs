@@ -1,7 +1,7 @@
 //! A step that was refused has not applied and never will. Only `timeout` and `expired` leave doubt, and for a
 //! script's trade not even those.
 
-use super::Verdict;
+use super::{Verdict, rollbacks};
 use crate::history::{Attempt, History};
 use crate::workload::{Action, Tag};
 use lanternfall_model::Code;
@@ -11,6 +11,7 @@ fn is_refusal(history: &History, attempt: &Attempt) -> bool {
     match (&step.action, attempt.code()) {
         (_, None) => false,
         (Action::Trade { .. }, _) if step.parent.is_some() => true,
+        _ if attempt.error.as_ref().and_then(rollbacks::versions_in).is_some() => true,
         // The handler ran, and its earlier turns stand.
         (Action::Handler(_) | Action::Call { .. }, Some(Code::ScriptError | Code::Conflict)) => false,
         _ => !attempt.is_in_doubt(),

@@ -3,7 +3,7 @@
 
 use super::{Action, Actor, Bound, COINS, GEMS, Handler, LANE_BITS, LANE_SUPPLY, Lane, Part, Plan, Sending, Tag};
 use crate::chance::{Mix, spread};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Trouble};
 use fastrand::Rng;
 use lanternfall_model::{Items, MS, Name, OPERATOR, Offer, Principal, format_name, region_of, script_object_id};
 
@@ -122,6 +122,10 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     }
     if scenario.has_market {
         generator.plan.add_market(scenario, generator.rng);
+    }
+    // A frame from a long storm could undo the deploy that opens the objects again.
+    if scenario.trouble != Trouble::LongStorm && generator.chance(0.15) {
+        generator.plan.add_rollbacks(scenario, generator.rng);
     }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
     generator.plan

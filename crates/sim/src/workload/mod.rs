@@ -11,6 +11,7 @@ pub mod market;
 pub mod registry;
 mod render;
 mod roles;
+pub mod rollbacks;
 
 pub use flood::Flood;
 pub use generate::generate;
@@ -123,6 +124,7 @@ pub enum Action {
     Deploy {
         edition: u8,
     },
+    Rollback,
     Announce {
         id: Name,
     },
@@ -197,6 +199,8 @@ pub struct Plan {
     pub sendings: Vec<Sending>,
     /// When a duel over an actor begins. Its owner should fail then.
     pub duels: Vec<(Micros, Name)>,
+    /// Whether a script may end older than its objects.
+    pub has_rollbacks: bool,
 }
 
 impl Plan {

@@ -73,6 +73,7 @@ impl Plan {
             }
             Action::Delete => Op::Delete,
             Action::Deploy { edition } => Op::Deploy { source: source(*edition) },
+            Action::Rollback => Op::Rollback,
             Action::Visit(visit) => self.market.event(visit, tag),
             other => unreachable!("a client cannot {other:?}"),
         };
