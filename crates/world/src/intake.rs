@@ -32,7 +32,7 @@ struct Peer {
     /// The least delay in the present spell of `MEMORY`, and in the last.
     quickest: [Micros; 2],
     heard_at: Micros,
-    /// When its last outage ended. What it sent before then has no vote.
+    /// When it was first heard, or its last outage ended. What it sent before then has no vote.
     returned_at: Micros,
     /// When it last voted, and where that is in `votes`.
     voted: (Micros, usize),
@@ -61,7 +61,7 @@ impl Intake {
             return;
         }
         let (now, delay) = (self.now, self.now.saturating_sub(sent_after));
-        let newcomer = Peer { quickest: [delay; 2], heard_at: now, returned_at: 0, voted: (0, 0) };
+        let newcomer = Peer { quickest: [delay; 2], heard_at: now, returned_at: now, voted: (0, 0) };
         let peer = self.peers.entry(from).or_insert(newcomer);
         peer.quickest[0] = peer.quickest[0].min(delay);
         let lateness = delay.saturating_sub(peer.quickest[0].min(peer.quickest[1]));
@@ -178,7 +178,7 @@ pub mod tests {
     #[test]
     fn late_bursts_that_keep_coming_are_congestion() {
         let intake = &mut Intake::default();
-        run(intake, SECOND, |_| Some(MS));
+        run(intake, 3 * SECOND, |_| Some(MS));
         let bursts = [(); 4].map(|()| {
             run(intake, 350 * MS, |_| None);
             run(intake, 2 * STEP, |_| Some(350 * MS)).1

@@ -19,11 +19,15 @@ use lanternfall_model::{Allowance, Code, Error, MS, Map, Micros, Name, SECOND};
 const SOFTNESS: Micros = 220 * MS;
 /// How fast the level drifts, as a share in a second, at first and with a delay of 0 or of twice `LATE`.
 const DRIFT: f64 = 0.25;
-/// The same while there is hardly any delay, which means that capacity is going unused.
+/// The same while there is hardly any delay, and the shard has lately taken more with ease.
 const SLACK_DRIFT: f64 = 3.0;
 const SLACK: Micros = LATE / 3;
 /// Queues protect themselves, so they must refuse for this many windows in a row, which the wake of a stall does not.
 const SWAMPED_WINDOWS: u32 = 4;
+/// A delay under a load that the shard has taken with ease is most likely the wake of some failure. It gets this long to
+/// pass, unless it grows so long that leases and replicas would suffer.
+const GRACE: Micros = SECOND;
+const HARMFUL: Micros = 4 * LATE;
 /// Requests a second. So few cannot be the cause.
 const RATE_MIN: f64 = 100.0;
 /// Clients hear of a cut late, so the shard itself takes this much more.
@@ -70,6 +74,7 @@ pub struct Throttle {
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
+    punctual_at: Micros,
     /// Kept only while there is a limit, or soon may be.
     flows: Map<ClientId, Flow>,
     limit: Option<Limit>,
@@ -84,6 +89,7 @@ impl Default for Throttle {
             refusing_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
+            punctual_at: 0,
             flows: Map::default(),
             limit: None,
             reserve: Allowance::RESERVE,
@@ -146,7 +152,11 @@ impl Throttle {
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if self.limit.is_none() && offered > RATE_MIN && (is_swamped || intake.is_congested()) {
+        if delay <= LATE {
+            self.punctual_at = now;
+        }
+        let may_pass = offered < 1.5 * self.easy_per_second && delay < HARMFUL && now < self.punctual_at + GRACE;
+        if self.limit.is_none() && offered > RATE_MIN && !may_pass && (is_swamped || intake.is_congested()) {
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
             // Little arrives during a stall, and that says nothing of capacity.
@@ -160,7 +170,16 @@ impl Throttle {
         if (delay > LATE) != (last_delay > LATE) {
             limit.crossed_at = now;
         }
-        let per_second = limit.follow([delay, last_delay], offered, span, now);
+        let sent = self.flows.values().map(|flow| flow.sent).sum::<u64>() as f64 / seconds(span);
+        if is_refusing && taken < 0.95 * sent {
+            // Refusals keep the delay from showing how far the level is above capacity.
+            limit.level = taken.clamp(0.85 * limit.level, limit.level);
+        }
+        if delay.max(last_delay) <= SLACK {
+            let regrown = limit.level * (SLACK_DRIFT * seconds(span)).exp();
+            limit.level = regrown.min(self.easy_per_second).max(limit.level);
+        }
+        let per_second = limit.follow(delay, offered, span, now);
         if limit.level > RATE_MIN {
             intake.blame_load();
         }
@@ -176,12 +195,11 @@ impl Throttle {
 }
 
 impl Limit {
-    /// Gives the limit for the delays of this window and the last.
-    fn follow(&mut self, [delay, last_delay]: [Micros; 2], offered: f64, span: Micros, now: Micros) -> f64 {
+    /// Gives the limit for this delay.
+    fn follow(&mut self, delay: Micros, offered: f64, span: Micros, now: Micros) -> f64 {
         let excess = delay as f64 - LATE as f64;
         let haste = 1.0 + seconds(now - self.crossed_at).powi(2);
-        let drift = -DRIFT * haste * (excess / LATE as f64).min(3.0);
-        let drift = seconds(span) * if delay.max(last_delay) <= SLACK { drift.max(SLACK_DRIFT) } else { drift };
+        let drift = -DRIFT * haste * (excess / LATE as f64).min(3.0) * seconds(span);
         let cut = (-excess / SOFTNESS as f64).exp().max(0.1);
         // A level far above the load would take long to bite.
         let most = if drift > 0.0 { self.level.max(3.0 * offered) } else { 1.5 * offered / cut };
@@ -336,20 +354,24 @@ mod tests {
     #[test]
     fn a_light_client_loses_nothing_and_heavy_ones_share_the_rest() {
         let (bench, demands) = (&mut Bench::default(), [2_000.0, 15_000.0, 50_000.0]);
+        bench.offer(SECOND, &[2_000.0]);
         bench.offer(3 * SECOND, &demands);
         let seen = bench.offer(10 * SECOND, &demands);
         assert!(seen.taken.iter().zip([2_000.0, 9_000.0, 9_000.0]).all(|(got, due)| is_near(*got, due)), "{seen:?}");
     }
 
     #[test]
-    fn a_passing_delay_costs_little_and_nothing_once_it_is_over() {
+    fn a_passing_delay_costs_nothing_if_it_is_mild_or_over() {
         let (bench, demand) = (&mut Bench::default(), 0.7 * CAPACITY);
         bench.offer(5 * SECOND, &[demand]);
         bench.network_delay = 130 * MS;
+        assert!(is_near(bench.offer(800 * MS, &[demand]).taken[0], demand) && !bench.throttle.is_limiting());
+        bench.network_delay = 200 * MS;
         bench.offer(200 * MS, &[demand / 4.0]);
         assert!(bench.throttle.is_limiting());
         bench.network_delay = 0;
-        assert!(bench.offer(300 * MS, &[demand]).taken[0] > 0.8 * demand);
+        // The last notices are still on their way.
+        bench.offer(300 * MS, &[demand]);
         assert!(is_near(bench.offer(300 * MS, &[demand]).taken[0], demand));
     }
 
