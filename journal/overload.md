@@ -135,10 +135,60 @@ happened without them. Acting on a single late window would be quicker, but ever
 **Two mistakes.** Windows in which few peers were heard counted as calm, but a starved switch makes just such windows. And
 lateness that outlasted one second at the least rate was taken for the network's own, though a backlog can last longer. It is now three.
 
+## Refusing in the client
+
+The rule above refused at the node. On 8 four-core machines that could answer 1.45 million a second, an offer of 3.6 million got
+1.25 million, and the refusals' p99 was 1,049 ms: they crossed the same full switches as everything else. With 64 nodes on those
+machines, 1.2 million deposed 89 owners. On one core, 16 nodes with a peak of about 55,000 answered 21,000 of 270,000.
+
+So each shard now has a `throttle`, which tells its clients a rate. The old objection to that was that a client does not know an
+object's creator. The throttle therefore acts only on what would refuse everyone alike: late frames, a full light round, or the
+queue of a shard's only creator.
+
+| Option | Verdict |
+|---|---|
+| Tell clients a share to drop | Not built. A client that ignored it would drive everyone else's share to nothing. |
+| Have clients report what they dropped | Not built. A creator's client could lie. |
+| Keep the excess waiting in the client | Not built. It serves bursts, but a standing queue there adds to every answer. A reserve for quiet clients and shards is simpler. |
+| **One rate for all clients, filled like water** | Built. The shard still refuses what passes its limit by half, since a client that seldom sends never hears in time. |
+
+| Rule | Offered | Answered | Refusals' p99 | Notes |
+|---|---|---|---|---|
+| At the node (`743060c`) | 3.6 million | 1.25 million | 1,049 ms | |
+| In the client (`78a72b5`) | 4.2 million | 1.97 million | 19 ms | 102 ms at 1.6 million, and 197 ms in a sudden surge |
+| Quick regrowth whenever there is no delay (`f462566`) | 1.7 million | 0.79 to 0.98 million | 56 to 75 ms | It overshot, and nodes made a tenth of the refusals |
+| **Regrowth only to what was lately easy, and cuts to what a refusing queue takes** | 2.1 million | 0.84 to 0.91 million | 45 to 58 ms | |
+
+Each row is another fleet of the same shape. The last two saturated at 0.71 million and the first two at 1.45, so compare only within a row.
+
+**Mistakes.**
+
+- With a cut by e for each 170 ms, and each peer's *first* frame in a window as its vote, the limit swung. The last frame is 50 ms fresher.
+- Under a lasting throttle no frame is quick, so the standing queue became each peer's "quickest", and the delay rose by 45 ms
+  every half minute. The quickest is now kept until the throttle ends.
+- One stall of 130 ms made four shards refuse half of their load for 3 s, because the limit began from what the starved window had brought.
+  On 64 machines, the wake of a failover cost 28,000 requests so. A load that a shard has lately taken with ease now gets a second's grace.
+
+**The wrong reasons.** Frames that were sent before an outage ended have no vote, once in 2 s. A nearly idle client or shard has 8,192
+requests in reserve, which serves the burst of 5,000 reads that a starved host used to refuse.
+
+## Large writes
+
+Writes of 60 KB to 8 nodes on three cores, which can take about 1,700 a second:
+
+| Build | Answered, of 5,000 a second | Timed out, in 5 s | Owners deposed |
+|---|---|---|---|
+| `76422ca` | 67 | 24,417 | 50 |
+| The throttle, counting each KiB as a request | 1,277 | 1,778 | 2 |
+| **The client also refuses what would wait for half of its deadline (`a9e176a`)** | 1,681 | 0 | 0 |
+
+The rest had waited in the client's own links, where no node sees them. The client's rule leaves small requests alone, as
+thousands of handlers that sleep would look the same.
+
 ## Not done
 
 - Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.
 - A guest's line is bounded by its length, not by time.
 - Overload through HTTP was not measured.
-- If every link becomes 45 ms slower at once, nodes refuse most requests for about five seconds before they put up with it.
-- The rate limit is first come, first served, and not fair among creators. It has not been tried on separate machines.
+- If every link becomes far slower at once, shards refuse most requests for about five seconds before they put up with it.
+- The throttle is fair among clients, and not among creators. One creator's full queue among several still refuses at the node.
