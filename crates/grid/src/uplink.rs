@@ -9,11 +9,13 @@ use crate::station::{Inbox, Station};
 use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires};
-use lanternfall_model::{Error, Map, Micros, NodeId, Set, ShardMap};
+use lanternfall_model::{Error, Map, Micros, NodeId, SECOND, Set, ShardMap};
 use std::collections::{BTreeMap, VecDeque};
 
 /// What may wait for one node's credit. Past it, that node is reset.
 const WAITING_BYTES_MAX: usize = 256 << 20;
+/// So it is once a frame has waited this long. Its requests have since ended, or been sent again behind it.
+const WAITING_TIME_MAX: Micros = 10 * SECOND;
 
 #[derive(Debug, PartialEq)]
 pub enum Arrival {
@@ -30,7 +32,7 @@ pub enum Arrival {
 struct Talk {
     machine: StationId,
     used_credit: usize,
-    waiting: VecDeque<Vec<u8>>,
+    waiting: VecDeque<(Micros, Vec<u8>)>,
     waiting_bytes: usize,
 }
 
@@ -194,7 +196,7 @@ impl Uplink {
             self.put(now, machine, &Record::ClientFrame { node, frame });
         } else if talk.waiting_bytes < WAITING_BYTES_MAX {
             talk.waiting_bytes += frame.len();
-            talk.waiting.push_back(frame.to_vec());
+            talk.waiting.push_back((now, frame.to_vec()));
         } else {
             self.talks.reset(node);
         }
@@ -216,8 +218,12 @@ impl Uplink {
     }
 
     fn send_waiting(&mut self, now: Micros, node: NodeId) {
+        let oldest = self.talks.by_node.get(&node).and_then(|talk| talk.waiting.front());
+        if oldest.is_some_and(|(since, _)| now > since + WAITING_TIME_MAX) {
+            self.talks.reset(node);
+        }
         while let Some(talk) = self.talks.by_node.get_mut(&node).filter(|talk| talk.used_credit < CREDIT_BYTES)
-            && let Some(frame) = talk.waiting.pop_front()
+            && let Some((_, frame)) = talk.waiting.pop_front()
         {
             talk.waiting_bytes -= frame.len();
             talk.used_credit += credit_for(&frame);

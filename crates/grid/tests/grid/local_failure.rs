@@ -71,6 +71,18 @@ fn a_machine_that_returns_is_not_sent_what_is_past_its_deadline_and_the_log_says
 }
 
 #[test]
+fn a_node_that_returns_late_is_not_sent_what_a_client_has_long_kept_for_it() {
+    let mut net = Net::new(9, 2, 2, 1, Settings::default());
+    net.paused_nodes.insert(1);
+    (0..200).for_each(|_| net.send(Client(2), &[Node(1)], Class::Requests, 100_000));
+    net.run(11 * SECOND, |_| {});
+    net.paused_nodes.clear();
+    net.run(SECOND, |_| {});
+    net.ends.assert_settled();
+    assert!(net.ends.delays.len() < 20, "{}", net.ends.delays.len());
+}
+
+#[test]
 fn a_machine_that_wakes_does_not_forward_what_others_have_long_had() {
     let mut net = Net::new(4, 9, 3, 0, Settings::default());
     net.hosts[1].is_paused = true;
