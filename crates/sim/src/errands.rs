@@ -3,7 +3,7 @@
 //! They go one at a time to new objects, so none has a reason to fail. A storm's checkers must accept most refusals,
 //! and would pass a node that refuses some kind of work always, or ever since a fault.
 
-use crate::check::Verdict;
+use crate::check::{Verdict, progress};
 use crate::cluster::{ClientIndex, Cluster, RequestId, event_op};
 use crate::workload::{self, COINS, Plan};
 use fastrand::Rng;
@@ -67,10 +67,7 @@ impl Errands<'_> {
     }
 
     fn submit(&mut self, call: Call) -> Result<Reply, String> {
-        if self.cluster.setup.capacities != Capacities::default() {
-            // What the last request left to be saved may fill a small log.
-            self.cluster.run_for(SECOND / 4);
-        }
+        progress::await_room_in_logs(self.cluster)?;
         let what: String = format!("{call:?}").chars().take(120).collect();
         let request = self.cluster.submit(self.client, call);
         self.wait(request, &what)

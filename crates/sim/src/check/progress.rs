@@ -7,6 +7,7 @@ use crate::faults::Faults;
 use crate::workload::{Plan, market};
 use lanternfall_client::Call;
 use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{MS, Micros, SECOND};
 use lanternfall_world::Gauges;
@@ -81,6 +82,17 @@ fn astray(cluster: &Cluster) -> String {
 pub fn await_answers(cluster: &mut Cluster) -> Verdict {
     let answered = cluster.run_until(DRAINING, |cluster| cluster.answered.len() == cluster.requests.len());
     require!(answered, "a request hangs: {:?}", cluster.requests.iter().find(|request| request.outcome.is_none()));
+    Ok(())
+}
+
+/// What the last request left to be saved may fill a small log. A deploy leaves its script in every shard's.
+pub fn await_room_in_logs(cluster: &mut Cluster) -> Verdict {
+    if cluster.setup.capacities != Capacities::default() {
+        let is_unsaved = |gauges: &Gauges| gauges.unsaved_bytes > 0;
+        cluster.run_for(SECOND / 4);
+        let is_saved = cluster.poll_until(SECOND, |cluster| busy(cluster, is_unsaved).is_empty());
+        require!(is_saved, "a log stays behind: {:?}", busy(cluster, is_unsaved));
+    }
     Ok(())
 }
 
