@@ -54,6 +54,10 @@ A trade that is short, or is covered only by what other holders have gained, cou
 | A call back added to its caller's claim without regard to the caller's code ahead, and closed a circle (seed 359) | A claim keeps what was foreseen, and must find it free whenever it grows |
 | Two handlers each gave one of the last two pearls, and both heard that the second was lacking (seed 995). We had exempted that case, to avoid a circle | The exemption went. In the circle, one trade raises `conflict`, which a script can catch and refund |
 | A rival kept its vote for a claim that lapses, which became a real one. The buyer's coins stayed held for 12 s (seeds 370 and 609) | Such rivals are woken when the claim lapses, and drop the vote if they must wait on |
+| Two calls back in sibling branches each waited for the other, on behalf of their caller's code ahead (seed 20220) | That code need not be free of calls back inside it |
+| A caller's computed field was one that only its call back had read (seed 1887) | A claim keeps the code ahead itself, and what it may use is worked out anew |
+| A refused `world.destroy` told a handler that there were items, which a rival then gave away (seed 1002820) | The refusal is a count |
+| A second trade waited for goods that paused drafts had reserved, and lost them to those later handlers (seed 1022544) | Such a trade is a count too, so the drafts give way |
 | At ten times its capacity, a shop answered no one in time: a full line served each buyer just as it gave up | Newcomers are refused at half their deadline, and so is a waiter with less than two turns left |
 
 ## Measured

@@ -104,6 +104,19 @@ function shop.pair(self: any)
     return problem.code
 end
 
+function shop.close(self: any)
+    local is_gone = pcall(world.destroy)
+    ask(self.state.far)
+    self.state.chair = if is_gone then "gone" else "held coins"
+end
+
+function shop.two_pearls(self: any)
+    world.trade({ with = self.state.far, give = { pearl = 1 } })
+    self.state.n += 1
+    local place = self.state.n
+    return { place, (pcall(world.trade, { with = self.state.far, give = { pearl = 1 } })) }
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

@@ -189,6 +189,24 @@ fn of_two_handlers_that_split_the_last_goods_one_hears_of_the_other() {
 }
 
 #[test]
+fn a_refused_destroy_has_counted_the_items() {
+    let mut shop = Shop::new(&[("coins", 10)]);
+    shop.begin_holder(event("close", json!(null)));
+    let tip = shop.begin(event("tip", json!(null)));
+    shop.assert_waits(tip);
+}
+
+#[test]
+fn a_second_trade_is_not_robbed_by_handlers_that_come_after_it() {
+    let mut shop = Shop::new(&[("pearl", 4)]);
+    let sent = shop.crowd("two_pearls", vec![json!(null); 4]);
+    let mut results: Vec<_> =
+        sent.into_iter().filter_map(|request| shop.cluster.wait_for_result(request).ok()).collect();
+    results.sort_by_key(Json::to_string);
+    assert_eq!(results, [json!([1, true]), json!([2, true])]);
+}
+
+#[test]
 fn a_call_back_runs_inside_its_caller() {
     for crash_after_ms in [None, Some(60), Some(110), Some(170)] {
         let mut shop = Shop::new(&[]);

@@ -101,7 +101,10 @@ impl TurnHost<'_> {
             }
             Call::Destroy => {
                 self.owner.drop_spare_trades(self.recall, self.cx);
-                self.owner.check_destroy(own, self.recall.trade).map(|()| 0)?
+                // A refusal tells the script that there are items.
+                let count =
+                    |_: &Error| self.actions.items = self.owner.store.objects.get(own).map(|it| it.items.clone());
+                self.owner.check_destroy(own, self.recall.trade).inspect_err(count).map(|()| 0)?
             }
             Call::Unwatch { .. } | Call::Cancel { .. } => {
                 // If there turns out to be nothing to remove, that may rest on an unsaved removal.

@@ -14,6 +14,7 @@
 use super::Owner;
 use super::contest::{Contest, Want};
 use super::handlers::{Handler, Lived};
+use super::recall::Opening;
 use super::turn::Actions;
 use super::uses;
 use super::waits::{NO_TICKET, RUN_AGAIN};
@@ -130,11 +131,25 @@ impl Handler {
             Awaited::Trade { give, take, .. } => Some((give, take)),
             _ => None,
         });
-        begun.chain(actions.calls.iter().filter_map(|(_, call)| match call {
+        begun.chain(actions.trades())
+    }
+}
+
+impl Actions {
+    /// What the turn gives and takes in the trades that begin when it ends.
+    fn trades(&self) -> impl Iterator<Item = (&Items, &Items)> {
+        self.calls.iter().filter_map(|(_, call)| match call {
             Call::Trade { give, take, .. } => Some((give, take)),
             _ => None,
-        }))
+        })
     }
+}
+
+/// Refuses a trade that would have to wait for a handler that waits for this one.
+pub fn check_undisputed(disputed: &[Name], start: &Start, give: &Items) -> Result<(), Error> {
+    let Some(item) = disputed.iter().find(|item| give.count(item.as_bytes()) > 0) else { return Ok(()) };
+    let id = &start.event.object;
+    Err(Code::Conflict.because(format!("two handlers of {id} are part way through trading its last {item}")))
 }
 
 impl Owner {
@@ -228,17 +243,25 @@ impl Owner {
     /// Adds the turn's trades to `used`, and returns what the handler will have gained once the turn is recorded.
     fn add_trades(&self, used: &mut Uses, handler: &Handler, actions: &Actions, items: &Items, gained: Items) -> Items {
         let others = self.contest(handler).map_or(Items::NONE, |contest| contest.gained.minus(&gained));
-        let (mut sure, mut gained) = (items.minus(&others), gained);
-        // Whether a trade that needs another's gains goes through depends on that handler, as a count would.
-        let mut add = |sure: &Items, give: &Items, take: &Items| {
+        let (id, mut gained) = (&handler.start.event.object, gained);
+        let reserved = self.trades.reserved.get(id).map(|reserved| &reserved.debit);
+        let promised = self.store.holds_on(id).iter().map(|hold| &hold.debit).chain(reserved);
+        let (mut sure, mut free) = (items.minus(&others), promised.fold(items.clone(), |free, out| free.minus(out)));
+        // Whether a trade goes through that needs another's gains, or goods that another has reserved, depends on that
+        // handler, as a count would.
+        let mut add = |have: &Items, give: &Items, take: &Items| {
             uses::add_trade(used, give, take);
-            uses::shortfall(sure, give).for_each(|part| used.add(part, Mode::Reads));
+            uses::shortfall(have, give).for_each(|part| used.add(part, Mode::Reads));
         };
         if let Some(Awaited::Trade { give, take, .. }) = handler.recall.trade.map(|it| self.trades.awaited(it)) {
             add(&sure, &give, &take);
-            (sure, gained) = (sure.minus(&give).plus(&take), gained.plus(&take).minus(&give));
+            (sure, free, gained) = (sure.minus(&give).plus(&take), free.plus(&take), gained.plus(&take).minus(&give));
         }
         handler.open_trades(actions).for_each(|(give, take)| add(&sure, give, take));
+        for (give, take) in actions.trades() {
+            add(&free, give, take);
+            free = free.minus(give);
+        }
         gained
     }
 
@@ -304,6 +327,12 @@ impl Owner {
     pub(super) fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
         self.let_lapse(handler);
         if self.is_in_circle(handler, &want) && handler.recall.dispute(&want.uses) {
+            if let Some(Opening { wait, .. }) = handler.recall.opening.as_deref_mut()
+                && let Awaited::Trade { give, .. } = &wait.on
+                && let Err(error) = check_undisputed(&handler.recall.disputed, &handler.start, give)
+            {
+                wait.on = Awaited::Turn(Err(error));
+            }
             self.reopen(handler, cx);
             return (true, 0);
         }

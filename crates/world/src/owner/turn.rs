@@ -219,10 +219,8 @@ impl TurnHost<'_> {
         let Call::Trade { ref with, ref give, ref take, timeout_ms } = call else {
             unreachable!("the caller matched it")
         };
-        if let Some(item) = self.recall.disputed.iter().find(|item| give.count(item.as_bytes()) > 0) {
-            let message =
-                format!("two handlers of {} are part way through trading its last {item}", self.start.event.object);
-            return Some(Err(Code::Conflict.because(message)));
+        if let Err(error) = super::claims::check_undisputed(&self.recall.disputed, self.start, give) {
+            return Some(Err(error));
         }
         let earlier = self.recall.take(timeout_ms.into(), &mut self.actions.cost, |on| {
             matches!(on, Awaited::Trade { with: other, give: given, take: taken, .. }
