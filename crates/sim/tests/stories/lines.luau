@@ -42,6 +42,22 @@ function door.ring(_, event)
     world.call(event.args, "later", 1000)
 end
 
+function door.doze(self)
+    self.state.touches += 1
+    world.sleep(1000)
+    world.sleep(1000000)
+end
+
+function door.dawdle(self, event)
+    world.sleep(500)
+    self.state.trail ..= "1"
+    world.read(event.args, { fresh = true, timeout_ms = 30000 })
+end
+
+function door.tell(_, event)
+    world.send(event.args.to, event.args.name, event.args.args)
+end
+
 function door.hold(_, event)
     world.lock("till")
     world.sleep(event.args)

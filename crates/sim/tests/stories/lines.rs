@@ -54,6 +54,11 @@ impl Hall {
         self.cluster.hold(|it| matches!(it, PeerMessage::Fetched { view, .. } if view.id.starts_with("far")));
     }
 
+    fn deploy_upgrade(&mut self, body: &str) {
+        let upgrade = format!("door.state_version = 2 function door._upgrade() {body} end return door");
+        self.cluster.deploy("door", &include_str!("lines.luau").replace("return door", &upgrade)).unwrap();
+    }
+
     fn begin(&mut self, op: Op) -> RequestId {
         self.cluster.begin(&self.door, op)
     }
@@ -253,8 +258,7 @@ fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
     for (waits, trail) in [(false, "written"), (true, "writtennoted")] {
         let mut hall = Hall::new();
         let body = if waits { format!("world.read('{}')", hall.far) } else { String::new() };
-        let upgrade = format!("door.state_version = 2 function door._upgrade() {body} end return door");
-        hall.cluster.deploy("door", &include_str!("lines.luau").replace("return door", &upgrade)).unwrap();
+        hall.deploy_upgrade(&body);
         hall.cluster.run_for(SECOND);
         hall.hold_reads_of_far();
         hall.begin(event_op("note", json!("noted"), None, None));
@@ -266,6 +270,42 @@ fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
         hall.cluster.let_go();
         assert_eq!(hall.trail(), trail);
     }
+}
+
+#[test]
+fn writes_that_pass_a_short_upgrade_are_not_overtaken_by_a_later_event() {
+    let mut hall = Hall::with(Capacities { step_bytes: 16, ..Capacities::default() });
+    hall.deploy_upgrade("world.sleep(1)");
+    hall.cluster.run_for(SECOND);
+    hall.begin(event_op("note", json!("first"), None, None));
+    for n in 1..=3_000 {
+        hall.begin(Op::Write(Write { set: Packed::from_json(&json!({ "trail": n.to_string() })), ..Write::default() }));
+    }
+    let last = hall.begin(event_op("note", json!(" last"), None, None));
+    hall.cluster.wait(last).unwrap();
+    assert!(["3000 last", "3000first last"].contains(&hall.trail().as_str()), "{}", hall.trail());
+}
+
+#[test]
+fn a_send_that_waits_for_an_upgrade_is_not_passed_by_one_that_finds_their_line_taken() {
+    let mut hall = Hall::new();
+    let tell = |hall: &mut Hall, name: &str, args: &str, then_ms: u64| {
+        hall.cluster.event(&hall.near, "tell", json!({ "to": hall.door, "name": name, "args": args })).unwrap();
+        hall.cluster.run_for(then_ms * MS);
+    };
+    let far = hall.far.clone();
+    hall.hold_reads_of_far();
+    hall.begin(event_op("doze", json!(null), None, None));
+    tell(&mut hall, "dawdle", &far, 50);
+    hall.deploy_upgrade("");
+    hall.cluster.run_for(100 * MS);
+    tell(&mut hall, "note", "2", 500);
+    tell(&mut hall, "note", "3", 500);
+    // This finds that the upgrade would wait too long, and opens the door to the earlier code.
+    hall.cluster.event(&hall.door, "note", json!("")).unwrap();
+    hall.cluster.let_go();
+    hall.cluster.run_for(SECOND);
+    assert_eq!(hall.trail(), "123");
 }
 
 #[test]
