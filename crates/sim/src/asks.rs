@@ -48,8 +48,9 @@ impl History<'_> {
         let Some(handler) = self.plan.steps[tag].parent.and_then(|parent| self.plan.handler_of(parent)) else {
             return began;
         };
-        let asked_at =
-            |ask: &WitnessedCall| is_made_by(&ask.call, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms));
+        let asked_at = |ask: &WitnessedCall| {
+            is_made_by(ask.call.as_ref()?, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms))
+        };
         let has_last_run = |asks: &&Vec<&WitnessedCall>| asks.iter().any(|ask| asked_at(ask) >= Some(began));
         let Some(asks) = self.asks.get(&handler).and_then(|nodes| nodes.values().find(has_last_run)) else {
             return began;

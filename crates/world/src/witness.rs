@@ -12,7 +12,8 @@ pub struct WitnessedCall {
     pub ticket: Ticket,
     /// What `world.now()` gave the script.
     pub unix_ms: u64,
-    pub call: Call,
+    /// `None` stands for the moment at which the run was undone.
+    pub call: Option<Call>,
 }
 
 /// Keeps nothing until it is first asked.
@@ -22,9 +23,18 @@ pub struct Witness(Option<Vec<WitnessedCall>>);
 impl Witness {
     #[inline]
     pub fn note(&mut self, event: &Invocation, ticket: Ticket, call: &Call, unix_ms: u64) {
+        self.keep(event, ticket, Some(call), unix_ms);
+    }
+
+    #[inline]
+    fn keep(&mut self, event: &Invocation, ticket: Ticket, call: Option<&Call>, unix_ms: u64) {
         let Some(calls) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
-        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.clone() });
+        calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned() });
+    }
+
+    pub fn note_undone(&mut self, event: &Invocation, unix_ms: u64) {
+        self.keep(event, Ticket::MAX, None, unix_ms);
     }
 
     pub fn take(&mut self) -> Vec<WitnessedCall> {

@@ -6,8 +6,8 @@ use crate::scenario::Trouble;
 use crate::workload::{Action, Plan, Step, Tag};
 use lanternfall_model::{Code, Error, SECOND};
 
-/// How long after healing a client's request may still be waiting, unless it queues for a lock.
-const LONGEST_WAIT: u64 = 15 * SECOND;
+/// How long after healing a client's request may still be waiting, unless it queues for a lock or behind claims.
+pub const LONGEST_WAIT: u64 = 15 * SECOND;
 
 pub fn check(history: &History) -> Verdict {
     for attempt in history.all_attempts() {
@@ -39,6 +39,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Timeout, _) if matches!(attempt.by, Party::Client(_)) => {
             attempt.ended < history.ending.healed_at + LONGEST_WAIT
                 || steps_of(plan, tag).any(|action| matches!(action, Action::Lock { .. }))
+                || (plan.handler(tag).is_some() && claims::lines::explain_timeout(history, attempt))
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,
@@ -50,6 +51,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Exists, Action::Claim | Action::Create { .. }) => true,
         (Code::Conflict, Action::Bump { .. } | Action::Write { guarded: true, .. }) => true,
         (Code::Conflict, Action::Call { .. }) => claims::gave_up(history, attempt),
+        (Code::Conflict, Action::Handler(_)) if claims::lines::explain_giving_up(history, attempt) => true,
         (Code::Conflict, Action::Handler(_)) if !on_ghost => {
             steps_of(plan, tag).any(|it| matches!(it, Action::Bump { .. }))
         }

@@ -4,6 +4,7 @@
 //! It is also a backup of other shards, and may be the home of the script, a hop on others' paths or a client's way in.
 //! That excuses nothing.
 
+use super::claims::lines;
 use super::{Verdict, serial};
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
@@ -27,13 +28,18 @@ pub fn check(history: &History) -> Verdict {
             continue;
         }
         if let Some(deadline) = deadline(history, attempt).filter(|_| !by_client) {
-            require!(took <= deadline + unhindered, "{} took {} ms, past its deadline", name(), took / MS);
+            let is_in_time =
+                took <= deadline + unhindered || lines::explain_lateness(history, attempt, attempt.began + deadline);
+            require!(is_in_time, "{} took {} ms, past its deadline", name(), took / MS);
         }
         if needs_victim(history, victim, &step.action, &step.host) {
             continue;
         }
+        let due = || first_in_line_at(history, attempt) + unhindered;
         require!(
-            !never_queues(&step.action) || attempt.ended <= first_in_line_at(history, attempt) + unhindered,
+            !never_queues(&step.action)
+                || attempt.ended <= due()
+                || (!by_client && lines::explain_lateness(history, attempt, due())),
             "{} took {} ms from {} ms, and needs no failed node",
             name(),
             took / MS,

@@ -1,8 +1,9 @@
 //! When nothing is wrong, work gets done. In a calm run, a step fails for lack of service only after waiting its whole
 //! time for something that the plan put in its way, or because it asks for a view fresher than the network allows.
 
+use super::Verdict;
+use super::claims::{self, lines};
 use super::isolation::{first_in_line_at, lost_to_rivals, never_queues};
-use super::{Verdict, claims};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
@@ -31,8 +32,7 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     }
     // A line refuses early those whom it would not serve in time.
     if attempt.code() == Some(Code::Overloaded) {
-        let has_little_time = step.timeout_ms.is_some() || matches!(step.action, Action::Call { .. });
-        return has_little_time && claims::holds_up(history, attempt);
+        return lines::explain_refusal(history, attempt);
     }
     let is_hurried = step.timeout_ms.is_some_and(|ms| u64::from(ms) * MS < unhindered || !never_queues(&step.action));
     let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));

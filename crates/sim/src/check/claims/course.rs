@@ -1,0 +1,159 @@
+//! When actors' handlers really ran and waited, whether or not anyone got their notes.
+//!
+//! `actor.luau` interprets its steps, so anything may lie ahead of it. A handler therefore claims whenever a turn ends in
+//! a read, write, call or trade. The creators' logs show each turn that counted, and the witnessed calls show the runs
+//! that paused or were undone.
+
+use crate::cluster::true_time_of;
+use crate::history::{History, SCRIPT_TICK};
+use crate::workload::{Action, Tag};
+use lanternfall_model::{MS, Map, Micros, Name, limits};
+use lanternfall_script::Call;
+use lanternfall_world::WitnessedCall;
+
+/// From and until.
+pub type Span = (Micros, Micros);
+
+/// No read, write, call or trade of an actor waits longer, on a clock that is 2% slow.
+const LONGEST_CALL: Micros = limits::DEFAULT_TIMEOUT_MS as u64 * MS * 102 / 100;
+
+pub struct Course<'h> {
+    pub history: &'h History<'h>,
+    /// By step: when turns that began it, and turns that ended it, counted.
+    begins: Map<Tag, Vec<Micros>>,
+    ends: Map<Tag, Vec<Micros>>,
+}
+
+/// The spans in order, with those joined that are at most `gap` apart.
+pub fn joined(spans: impl IntoIterator<Item = Span>, gap: Micros) -> Vec<Span> {
+    let mut spans = Vec::from_iter(spans);
+    spans.sort_unstable();
+    spans.dedup_by(|later, earlier| {
+        let meets = later.0 <= earlier.1 + gap;
+        if meets {
+            earlier.1 = earlier.1.max(later.1);
+        }
+        meets
+    });
+    spans
+}
+
+fn times(of: &Map<Tag, Vec<Micros>>, tag: Tag) -> impl Iterator<Item = Micros> {
+    of.get(&tag).into_iter().flatten().copied()
+}
+
+impl<'h> Course<'h> {
+    pub fn of(history: &'h History<'h>) -> Course<'h> {
+        let mut course = Course { history, begins: Map::default(), ends: Map::default() };
+        for line in &history.cluster.logs {
+            let (times, tag) = match line.text.split_once('\t') {
+                Some(("begins", tag)) => (&mut course.begins, tag),
+                Some(("ends", tag)) => (&mut course.ends, tag),
+                _ => continue,
+            };
+            times.entry(tag.parse().expect("a tag")).or_default().push(true_time_of(line.unix_ms));
+        }
+        course
+    }
+
+    pub fn handlers_of(&self, object: &Name) -> impl Iterator<Item = Tag> {
+        let plan = self.history.plan;
+        plan.tags().filter(move |tag| plan.steps[*tag].host == *object && plan.handler(*tag).is_some())
+    }
+
+    /// The handler itself, and the steps that it takes.
+    pub fn steps_of(&self, handler: Tag) -> impl Iterator<Item = Tag> {
+        let plan = self.history.plan;
+        plan.inside(handler).filter(move |tag| plan.handler_of(*tag) == Some(handler))
+    }
+
+    pub fn began_at(&self, step: Tag) -> Option<Micros> {
+        times(&self.begins, step).min()
+    }
+
+    pub fn ended_at(&self, step: Tag) -> Option<Micros> {
+        times(&self.ends, step).max()
+    }
+
+    /// When the handler was sent, called or due.
+    pub fn asked_at(&self, handler: Tag) -> Option<Micros> {
+        let plan = self.history.plan;
+        let Some(cause) = plan.steps[handler].parent else {
+            return self.history.attempts[handler].iter().map(|it| it.began).min();
+        };
+        let delay = if let Action::After { ms, .. } = plan.action(cause) { ms * MS * 98 / 100 } else { 0 };
+        Some(self.began_at(cause)? + delay)
+    }
+
+    /// When the handler's turns counted.
+    pub fn turns(&self, handler: Tag) -> impl Iterator<Item = Micros> {
+        self.steps_of(handler).flat_map(|step| times(&self.begins, step).chain(times(&self.ends, step)))
+    }
+
+    fn witnessed(&self, handler: Tag) -> impl Iterator<Item = &WitnessedCall> {
+        self.history.asks.get(&handler).into_iter().flat_map(|nodes| nodes.values().flatten().copied())
+    }
+
+    fn undoings(&self, handler: Tag) -> impl Iterator<Item = Micros> {
+        self.witnessed(handler).filter(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms))
+    }
+
+    /// When a turn of the handler was last undone, if that turn had yet to count at `now`.
+    pub fn undone_before(&self, handler: Tag, now: Micros) -> Option<Micros> {
+        let counted = self.turns(handler).filter(|at| *at < now).max();
+        self.undoings(handler).filter(|at| *at <= now && Some(*at) >= counted).max()
+    }
+
+    pub fn was_undone_during(&self, handler: Tag, (from, until): Span) -> bool {
+        self.undone_before(handler, from).is_some() || self.undoings(handler).any(|at| (from..=until).contains(&at))
+    }
+
+    /// From the turn that ended in the step until the one that heard of it.
+    pub fn waited(&self, step: Tag) -> Option<Span> {
+        let (began, last_began) = (self.began_at(step)?, times(&self.begins, step).max()?);
+        let ended = self.ended_at(step).filter(|at| *at >= last_began).unwrap_or_else(|| {
+            // Its handler was dropped, or lost its object. In a storm, the shard's clock may have stood still till then.
+            let is_stormy = self.history.scenario.trouble.is_stormy();
+            last_began.max(if is_stormy { self.history.ending.healed_at } else { 0 }) + 2 * LONGEST_CALL
+        });
+        Some((began, ended + SCRIPT_TICK))
+    }
+
+    /// The handler's steps at which it holds a claim, and for how long.
+    pub fn claims(&self, handler: Tag) -> impl Iterator<Item = (Tag, Span)> {
+        use Action::*;
+        let claims = |step: &Tag| {
+            matches!(self.history.plan.action(*step), Read { .. } | Write { .. } | Call { .. } | Trade { .. })
+        };
+        self.steps_of(handler).filter(claims).filter_map(|step| Some((step, self.waited(step)?)))
+    }
+
+    /// A run may pause for a read or a trade, and keeps its place in any line meanwhile.
+    pub fn pauses(&self, handler: Tag) -> Vec<Span> {
+        let calls = Vec::from_iter(self.witnessed(handler));
+        let may_pause = |it: &WitnessedCall| matches!(it.call, Some(Call::Read { .. } | Call::Trade { .. }));
+        let pause = |(index, asked): (usize, &&WitnessedCall)| {
+            let at = true_time_of(asked.unix_ms);
+            let undone = calls[index..].iter().find(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms));
+            // A turn that counted in the same millisecond may be the one before.
+            let ends = undone.into_iter().chain(self.turns(handler).filter(|turn| *turn > at));
+            let until = ends.filter(|end| *end >= at).fold(at + LONGEST_CALL, Micros::min);
+            (at, until.min(self.ended_at(handler).unwrap_or(until)).max(at) + SCRIPT_TICK)
+        };
+        calls.iter().enumerate().filter(|(_, it)| may_pause(it)).map(pause).collect()
+    }
+
+    /// When the handler took its first claim, if it had to stand in line for that. A call back does not.
+    pub fn served_at(&self, handler: Tag) -> Option<Micros> {
+        let plan = self.history.plan;
+        let is_call_back = plan.ancestors(handler).any(|above| plan.steps[above].host == plan.steps[handler].host);
+        let held = self.claims(handler).map(|(_, span)| span).filter(|(from, until)| from + SCRIPT_TICK < *until);
+        held.map(|(from, _)| from).min().filter(|_| !is_call_back)
+    }
+
+    /// When the handler ran, paused or held a claim.
+    pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
+        let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));
+        turns.chain(self.pauses(handler)).chain(self.claims(handler).map(|(_, span)| span))
+    }
+}

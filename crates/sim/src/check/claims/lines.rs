@@ -1,0 +1,177 @@
+//! When a line explains a long wait or an early refusal.
+//!
+//! An event stands behind its client's earlier requests, and then behind the rivals of its object's claims. A wait is
+//! right only if the object never stood idle meanwhile, and no later handler was served first. A refusal is right only
+//! if those really ahead, at the pace that the line really had, needed more time than was left. No line can know that
+//! it is about to get faster.
+
+use super::course::{Course, Span, joined};
+use crate::check::errors::LONGEST_WAIT;
+use crate::history::{Attempt, History, Party, SCRIPT_TICK};
+use crate::workload::{Action, CLIENT_TIMEOUT_MS, Tag};
+use lanternfall_model::{Code, MS, Micros, SECOND, limits};
+
+/// A line goes by this many of its last turns at most, and by two at least.
+const TURNS_KEPT: usize = 16;
+/// A request whose client has given up may stay in line for this long.
+const SWEEP: Micros = 2 * SECOND;
+
+/// A line as the record shows it at one moment.
+struct Line {
+    ahead: usize,
+    busy: Vec<Span>,
+    /// It may have served others too.
+    served: Vec<Micros>,
+}
+
+/// Whether the handler's object was at work from when the event was overdue until its end, and kept to the order of its
+/// line.
+pub fn explain_timeout(history: &History, event: &Attempt) -> bool {
+    let since = history.ending.healed_at + LONGEST_WAIT;
+    let (course, plan) = (Course::of(history), history.plan);
+    let host = &plan.steps[event.tag].host;
+    let own_waits = course.steps_of(event.tag).skip(1).filter_map(|step| course.waited(step));
+    let spans = course.handlers_of(host).flat_map(|handler| course.activity(handler)).chain(own_waits);
+    covers(history, spans, (since, event.ended)) && !was_starved(&course, event, since)
+}
+
+/// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
+pub fn explain_giving_up(history: &History, event: &Attempt) -> bool {
+    let first_sent = history.attempts[event.tag].iter().fold(event.began, |first, it| first.min(it.began));
+    let first_ended = history.attempts[event.tag].iter().filter(|it| it.error == event.error).min_by_key(|it| it.ended);
+    event.ended - first_sent >= limits::LOCK_WAIT_MS * MS * 98 / 100
+        && !history.plan.inside(event.tag).any(|tag| history.happened[tag])
+        && first_ended.is_some_and(|it| explain_timeout(history, it))
+}
+
+/// Whether other handlers' claims kept a script from hearing of its step between `due` and when it did.
+pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
+    let (course, plan) = (Course::of(history), history.plan);
+    let rivals = course.handlers_of(&plan.steps[step.tag].host).filter(|it| Some(*it) != plan.handler_of(step.tag));
+    covers(history, rivals.flat_map(|rival| course.activity(rival)), (due, step.ended))
+}
+
+fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): Span) -> bool {
+    let gap = history.scenario.unhindered();
+    joined(spans, gap).iter().any(|span| span.0 <= from + gap && until <= span.1 + gap)
+}
+
+/// Whether the event's last run was undone, and a handler that came after that took a claim.
+fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
+    let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
+    // It may have been outdated, and then have paused once more before it joined the line.
+    let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
+    let in_line_at = since.max(undone_at).max(paused_until.unwrap_or(0));
+    let too_late = event.ended - course.history.scenario.unhindered();
+    course.handlers_of(&course.history.plan.steps[event.tag].host).any(|other| {
+        course.asked_at(other).is_some_and(|at| at > in_line_at)
+            && course.served_at(other).is_some_and(|at| at < too_late)
+    })
+}
+
+/// Whether a client's request was refused by a line that was too long for the time that it had left.
+pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
+    let (Party::Client(_), Some(error)) = (&request.by, &request.error) else { return false };
+    let course = Course::of(history);
+    let timeout = u64::from(history.plan.steps[request.tag].timeout_ms.unwrap_or(CLIENT_TIMEOUT_MS)) * MS;
+    let is_too_long = |copy: &Attempt| {
+        let (now, left) = (request.ended, (copy.began + timeout).saturating_sub(request.ended));
+        if error.message.contains("wait their turn") {
+            // It keeps half of the time as a margin, also for the one at its head.
+            let line = line_for_claims(&course, copy, now);
+            return left < 2 * line.ahead.max(1) as u64 * line.turn_time(history, now);
+        }
+        let lines = [line_behind_events(&course, copy, now), line_behind_burns(history, copy, now)];
+        error.message.contains("this client's requests")
+            && lines.iter().any(|line| left < line.ahead as u64 * line.turn_time(history, now))
+    };
+    // A keyed request shares the fate of a copy that it has joined.
+    let is_joined = |copy: &&Attempt| copy.began <= request.ended && last_seen(copy) + SECOND >= request.began;
+    history.attempts[request.tag].iter().filter(is_joined).any(is_too_long)
+}
+
+impl Line {
+    /// The slowest mean of its last few turns.
+    fn turn_time(&self, history: &History, now: Micros) -> Micros {
+        let lag = history.scenario.unhindered();
+        let busy = joined(self.busy.iter().copied(), lag);
+        let mut served = Vec::from_iter(self.served.iter().copied().filter(|at| *at <= now).chain([0]));
+        served.sort_unstable();
+        let mean = |(turns, since): (usize, &Micros)| {
+            let within = |(from, until): &Span| now.min(*until).saturating_sub(since.saturating_sub(lag).max(*from));
+            busy.iter().map(within).sum::<Micros>() / turns.saturating_sub(1).max(2) as u64
+        };
+        served.iter().rev().enumerate().take(TURNS_KEPT + 2).map(mean).max().unwrap_or(0) * 102 / 100 + SCRIPT_TICK
+    }
+}
+
+fn last_seen(request: &Attempt) -> Micros {
+    request.ended + if request.is_in_doubt() { SWEEP } else { 0 }
+}
+
+fn line_for_claims(course: &Course, event: &Attempt, now: Micros) -> Line {
+    let (history, plan) = (course.history, course.history.plan);
+    let (host, earliest) = (&plan.steps[event.tag].host, now.saturating_sub(history.scenario.unhindered()));
+    let is_there = |handler: &Tag| {
+        let has_left = match plan.steps[*handler].parent.map(|cause| (cause, plan.action(cause))) {
+            None => history.attempts[*handler].iter().all(|it| last_seen(it) < earliest),
+            Some((call, Action::Call { .. })) => {
+                history.attempts[call].iter().any(|it| it.code() == Some(Code::Conflict) && it.ended < earliest)
+            }
+            Some(_) => false,
+        };
+        let has_ended = course.ended_at(*handler).is_some_and(|at| at < earliest);
+        let is_undone = course.was_undone_during(*handler, (earliest, now));
+        *handler != event.tag && is_undone && !has_left && !has_ended
+    };
+    let repeats = |step: &Tag| {
+        matches!(plan.action(*step), Action::Watch { .. } | Action::Every { .. })
+            && plan.steps[*step].host == *host
+            && course.began_at(*step).is_some_and(|at| at <= now)
+    };
+    let repeating = plan.tags().filter(repeats).count() + usize::from(history.scenario.has_beat);
+    Line {
+        ahead: course.handlers_of(host).filter(is_there).count() + repeating,
+        busy: course.handlers_of(host).flat_map(|handler| course.activity(handler)).collect(),
+        served: course.handlers_of(host).filter_map(|handler| course.served_at(handler)).collect(),
+    }
+}
+
+/// The same client's other requests to the same object.
+fn companions<'h>(history: &'h History, request: &'h Attempt, now: Micros) -> impl Iterator<Item = &'h Attempt> {
+    let host_of = |it: &Attempt| &history.plan.steps[it.tag].host;
+    history.all_attempts().filter(move |it| {
+        (&it.by, host_of(it)) == (&request.by, host_of(request)) && it.order != request.order && it.began <= now
+    })
+}
+
+fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
+    let (history, plan) = (course.history, course.history.plan);
+    let (avatar, earliest) = (plan.avatar_of(event.tag), now.saturating_sub(history.scenario.unhindered()));
+    let is_member = |it: &&Attempt| it.began <= event.began && avatar.is_some() && plan.avatar_of(it.tag) == avatar;
+    let members = Vec::from_iter(companions(history, event, now).filter(is_member));
+    let waits = |it: &&&Attempt| last_seen(it) >= earliest && course.began_at(it.tag).is_none_or(|at| at >= earliest);
+    // One that pauses before it has changed anything lets the others by.
+    let keeps_place = |it: &&&Attempt| {
+        let first = plan.handler(it.tag).and_then(|handler| handler.steps.first());
+        !plan.steps[it.tag].keyed && first.is_some_and(|step| matches!(plan.action(*step), Action::Mark))
+    };
+    Line {
+        ahead: members.iter().filter(waits).count(),
+        busy: members.iter().map(|it| (it.began, last_seen(it))).collect(),
+        served: members.iter().filter(keeps_place).filter_map(|it| course.began_at(it.tag)).collect(),
+    }
+}
+
+fn line_behind_burns(history: &History, request: &Attempt, now: Micros) -> Line {
+    let (plan, earliest) = (history.plan, now.saturating_sub(history.scenario.unhindered()));
+    let is_burn = |it: &&Attempt| matches!(plan.action(it.tag), Action::Write { coins: ..0, .. } | Action::Delete);
+    let burns = Vec::from_iter(companions(history, request, now).filter(is_burn));
+    let is_headed = burns.iter().any(|it| last_seen(it) >= earliest);
+    let was_served = |it: &&&Attempt| !plan.steps[it.tag].keyed && !it.is_unserved();
+    Line {
+        ahead: companions(history, request, now).filter(|it| is_headed && last_seen(it) >= earliest).count(),
+        busy: burns.iter().map(|it| (it.began, last_seen(it))).collect(),
+        served: burns.iter().filter(was_served).map(|it| it.ended).collect(),
+    }
+}
