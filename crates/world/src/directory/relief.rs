@@ -151,7 +151,8 @@ impl Director {
             let machine = &survey.machines[name];
             if survey.is_slow(machine) {
                 self.shed(name, &mut survey, map, now, incidents);
-            } else if machine.owned.len() > machine.homed.len() + machine.homed.len() / PART {
+            } else if machine.owned.len() > machine.homed.len() + machine.homed.len() / PART && machine.load >= LOAD_MIN
+            {
                 let count = machine.owned.len() - machine.homed.len() - machine.homed.len() / PART;
                 if self.lend(name, count, &mut survey, map) > 0 {
                     self.reliefs.lenders.entry(name.into()).or_insert(Lender::new(now));

@@ -128,6 +128,7 @@ struct Fleet {
     now: Micros,
     /// By machine, in shards. Each is home to 16.
     capacities: [f64; 16],
+    requests_per_s: u32,
     moves: usize,
     random: fastrand::Rng,
 }
@@ -137,7 +138,7 @@ impl Fleet {
         let map =
             ShardMap::founding((0..64).map(|at| NodeInfo { id: at + 1, ..sibling(at % 16, at / 16) }).collect(), 4);
         let (director, random) = (Director::default(), fastrand::Rng::with_seed(1));
-        Fleet { map, director, now: 0, capacities: [capacity; 16], moves: 0, random }
+        Fleet { map, director, now: 0, capacities: [capacity; 16], requests_per_s: 2_000, moves: 0, random }
     }
 
     fn owned(&self, machine: usize) -> usize {
@@ -162,7 +163,7 @@ impl Fleet {
             let work_per_s = (1e6 * owned.min(capacity)) as u64;
             let strain = Strain { delay: delay as Micros, work_per_s, is_full: owned > capacity };
             let own = self.map.shards.iter().filter(|shard| shard.members[0] == node);
-            let shards = own.map(|shard| settled(&self.map, shard, 2_000)).collect();
+            let shards = own.map(|shard| settled(&self.map, shard, self.requests_per_s)).collect();
             self.director.handle_report(node, Report { shards, strain, ..Report::default() }, self.now);
         }
         if let Some(new) = self.director.plan(&self.map, self.now, &mut Default::default()) {
@@ -211,4 +212,18 @@ fn a_slow_machine_lends_shards_at_once_seldom_tries_for_more_and_gets_them_back_
     fleet.capacities[5] = 24.0;
     fleet.run(2_100);
     assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
+}
+
+#[test]
+fn idle_machines_pass_no_shards_on() {
+    let mut fleet = Fleet::of(24.0);
+    fleet.run(10);
+    fleet.capacities[5] = 2.0;
+    while fleet.moves == 0 {
+        fleet.run(1);
+    }
+    (fleet.capacities[5], fleet.requests_per_s) = (24.0, 0);
+    let lent = fleet.moves;
+    fleet.run(110);
+    assert_eq!((owned(&fleet.map, |_| 1), fleet.moves), (vec![4; 64], 2 * lent));
 }
