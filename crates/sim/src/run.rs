@@ -348,6 +348,7 @@ impl Run<'_> {
         let unwatch = |target: &Actor| json!({ "op": "unwatch", "id": target.id, "tag": 0 });
         let handler = json!({ "tag": 0, "steps": self.plan.actors.iter().map(unwatch).collect::<Vec<_>>() });
         for actor in &self.plan.actors {
+            by("progress", progress::await_room_in_logs(self.cluster))?;
             served("an unwatch", self.cluster.call(&actor.id, event_op("run", handler.clone(), None, None)))?;
         }
         let others = usize::from(self.scenario.has_market) + usize::from(!self.registries.ids.is_empty());
