@@ -68,9 +68,8 @@ fn plan_surge(faults: &mut Faults, client: ClientIndex, neighbour: Name, during:
             faults.at(at, move |_, cluster| _ = cluster.submit(client, call));
         }
         for machine in cluster.machines() {
-            let usual = cluster.machine(machine).processor.slowness;
-            cluster.machine_mut(machine).processor.slowness *= slowing;
-            faults.at(during.end, move |_, cluster| cluster.machine_mut(machine).processor.slowness = usual);
+            cluster.machine_mut(machine).processor.surge = Some(slowing);
+            faults.at(during.end, move |_, cluster| cluster.machine_mut(machine).processor.surge = None);
         }
     });
 }

@@ -10,6 +10,8 @@ const BYTES_PER_MICROSECOND: u64 = 100;
 pub struct Processor {
     /// How many times as long as at full speed each step takes. At 0 steps take no time.
     pub slowness: u64,
+    /// A surge slows it as many times more. That may begin and end during a fault that sets `slowness`.
+    pub surge: Option<u64>,
     free_at: Micros,
 }
 
@@ -21,6 +23,7 @@ impl Processor {
 
     /// Charges for a step that has begun `now`.
     pub(super) fn spend(&mut self, now: Micros, bytes: usize) {
-        self.free_at = now + (STEP_COST + bytes as u64 / BYTES_PER_MICROSECOND) * self.slowness;
+        self.free_at =
+            now + (STEP_COST + bytes as u64 / BYTES_PER_MICROSECOND) * self.slowness * self.surge.unwrap_or(1);
     }
 }
