@@ -366,13 +366,17 @@ fn backups_that_are_not_whole() {
     caught("backups", |story| story.backed_up("book.0").1 = 5);
     caught("backups", |story| story.backed_up("regular.0").2 = Items::of([("coins", PLENTY)]));
     caught("backups", |story| drop(story.backup().as_mut().unwrap().remove(0)));
-    // It is made later, and lacks the market's goods.
-    caught("backups", |story| {
-        let (objects, began) = (story.backup().clone(), 1_000 * SECOND);
-        story.entries.push(Entry::Backup(Backup { began, done: began, objects }));
-        assert!(check(&story.entries).to_string().contains("the market of"));
-    });
     caught("backups", |story| *story.backup() = Err("no owner".into()));
+}
+
+#[test]
+fn a_backup_that_lacks_a_markets_goods() {
+    let mut story = honest();
+    let (objects, began) = (story.backup().clone(), 1_000 * SECOND);
+    story.entries.push(Entry::Backup(Backup { began, done: began, objects }));
+    let report = check(&story.entries);
+    let mut violations = report.0.iter().flat_map(|(_, findings)| &findings.violations);
+    assert!(violations.any(|it| it.contains("the market of")), "{report}");
 }
 
 #[test]
