@@ -2,6 +2,7 @@
 
 use super::Verdict;
 use crate::history::{Attempt, Entry, History, Party, SCRIPT_TICK, Sight};
+use crate::workload::rollbacks::state_version_of;
 use crate::workload::{Action, Bound, Sending, Step, Tag};
 use lanternfall_model::{Map, Name};
 use std::collections::BTreeMap;
@@ -82,16 +83,10 @@ fn diary_of_host<'h>(history: &'h History, step: Tag) -> impl Iterator<Item = &'
 /// The `_upgrade` that a deploy brings sleeps. It is over once a mark has been signed by code of that shape.
 fn may_have_met_upgrade(history: &History, attempt: &Attempt) -> bool {
     let earlier = diary_of_host(history, attempt.tag).filter(|mark| mark.at + SCRIPT_TICK < attempt.began);
-    let shape = earlier.map(|mark| shape_of((mark.signature % 10) as u8)).max().unwrap_or(shape_of(0));
-    let is_newer =
-        |tag: &Tag| matches!(*history.plan.action(*tag), Action::Deploy { edition } if shape_of(edition) > shape);
+    let shape = earlier.map(|mark| state_version_of((mark.signature % 10) as u8)).max().unwrap_or(state_version_of(0));
+    let is_newer = |tag: &Tag| matches!(*history.plan.action(*tag), Action::Deploy { edition } if state_version_of(edition) > shape);
     let mut deploys = history.plan.tags().filter(is_newer).flat_map(|tag| &history.attempts[tag]);
     deploys.any(|deploy| attempt.is_in_doubt() || deploy.began < attempt.ended)
-}
-
-/// As `actor.luau` has it.
-fn shape_of(edition: u8) -> u8 {
-    edition.div_ceil(3) + 1
 }
 
 /// Whether the request may have had to wait after it started: for an answer of its own, or for another handler of its
