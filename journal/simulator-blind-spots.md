@@ -54,7 +54,7 @@ It then found these in the new rules, before or soon after they landed:
 
 The new rules made three checkers looser. `age` dates a fresh read from the earliest moment at which its turn can have
 begun, unless an effect came before it. `isolation` lets a request wait behind its sender's paused handler, as does
-`service`. `backups` lets several timers of one object be paused at once.
+`service`. `backups` lets several timers of one object be paused at once. That was a mistake: see [Strict again](#strict-again).
 
 ## Requiring service
 
@@ -126,20 +126,63 @@ meter let one safepoint pass after an answer, but only if the read had not waite
 of cost, which the next reading of the clock could use up. It now counts safepoints, from the one place that pushes views.
 A run of reads with no other safepoint between them must still give way, and does after 2 ms, just after one of them.
 
-These failures are open, and no checker was loosened for them. The four with eight million came from 22,000 seeds on `6ec6151`.
-
-- **Seed 8,214,527, `age`.** A watch's handler gave way at its very first safepoint, so its view aged 5 ms before any of it ran. That is
-  mended. The seed still fails: the handler now reads the clock at once, with a true age, and gives way before it reads it again, and
-  the checker dates a view from that second reading. For a watch, the first is the moment that the promise names.
-- **Seed 8,206,641, `watches`.** The last change reached the watcher's node 75 µs before the observing client's request to follow the
-  watcher did, so its emit would have had no one to go to. The runner should wait for its follows before it makes that change.
-- **Seeds 8,216,491 and 8,220,814, `isolation`.** A fresh read waited 701 ms and a write 430. Neither has been traced.
-- **Seed 900,233 on about `1d8dd84`, with only calm and one-victim runs drawn, `isolation`.** A client's read waited 420 ms,
-  probably behind its own handler, whose `world.all` of two trades had changed no state.
-
-`isolation` once waived a script's write wholly if the plan held a send from its object to a handler that might pause with
-changes. Now the sender's diary must show that send before the write, and the bound counts from the handler's last mark.
-It has no exemption for a wait behind a handler that yields in its first run, which must keep its place. That may yet fail a seed.
-
 The grid had raised what `isolation` and `service` allow an unhindered step from 10 link delays to 12, or 24 with hops.
 Counting the legs gives 10 and 14 (`1d8dd84`), and no seed has needed more.
+
+## Strict again
+
+An audit of `76422ca` ran the earlier checkers on the newer core. The looser `age` and `isolation` had hidden real faults: a
+second run that counted one gem on both sides, and bystanders that waited behind a paused handler until they timed out. An old
+`insufficient` that was acted on after a restock had no checker at all. Each has a story now, in `claims.rs`, `turns.rs` and `lines.rs`.
+
+The hard one was `age`. A second run may keep a fresh read, and a run that was undone leaves nothing that a script can report.
+
+| Date a fresh read from | Result |
+|---|---|
+| The last run's call | Forbids a reuse that the rules allow: 104 of 1,000 seeds failed on `76422ca` |
+| The earliest that its turn can have begun | Excused reads that had no second run. A planted bug failed 1 of 600 seeds |
+| The time that the core keeps for the read | Would follow the core into the same bug. Not built |
+| A fetch seen on the wire | Another reader's fetch would excuse it. Not built |
+| **An undone run's call, noted as the script made it** | The same kind of bug fails 23 of 200 seeds |
+
+The node notes calls only for a driver that asks, so a server pays one branch for each call. The record alone would still pass the
+gem, so the read must also be as new as the diary that its run had marked. With the reuse planted again, that fails 4 of the 200 default seeds.
+`service` now dates a deadline by the same record.
+
+| Check | Had excused | Now |
+|---|---|---|
+| `isolation` | A wait behind the sender's paused handler, or its sends | Neither |
+| `handlers` | Any skipped send, if outboxes were small | One that raised `overloaded`, or whose notes reached no one |
+| `backups` | One missing timer for each suspended handler; a market's goods | Each alarm is a timer, a retry or its own handler. Markets balance, in the harness too |
+| `keys` | A `stale` beside another outcome | Nothing |
+| `errors` | A failed `_init` on any object that comes and goes | One that was planned to fail |
+| `order` | Events after any deploy, or after any sent handler that waits | Until the upgrade has shown, or that handler has closed |
+| The harness's `progress` | Any `partial` | One whose inner error has a cause |
+
+`progress` keeps its longer gap between nudges. It is 1 s for up to 76 shards, so it changes no usual seed. With 1 s throughout,
+seed 3 on 72 nodes never came to rest, and with the longer gap it did. A nudge puts off a client's report, which waits 10 ms for each shard.
+
+| Open seeds | Cause | Mended by |
+|---|---|---|
+| 1,959, 9,210,288 | A script's write timed out behind its object's sends | Sends have a line of their own |
+| 3,506, 8,216,491, 8,220,814, 9,101,980, 9,217,293 | A handler that yielded held up its client's plain requests | It holds up only its avatar's events |
+| 8,214,527 | `age` dated a watch's view from the handler's second look at the clock | It uses the first |
+| 8,206,641 | The runner counted a follower's events, and two views of one object stood in for another's first | It waits for a view of each |
+| 900,233 | Probably the second row's. Its build was not recorded | |
+
+These numbers draw other runs today, so their passing shows nothing. The first two causes have stories in `lines.rs`.
+
+### Planted bugs that had survived
+
+Each was planted again in `626b20c`.
+
+| Bug | Caught by |
+|---|---|
+| A fresh read takes any view since its handler's first read | `a_fresh_read_takes_no_view_from_before_its_call…`, and `age` from seed 4 |
+| Watermarks leave before updates; or before a resting topic's | `a_watermark_follows_every_saved_change…`. It drives one owner's feeds, since a long rest needs 2,000 subscribers |
+| A watermark counts before the updates in its batch | `a_peek_that_waited_with_an_update_and_a_watermark…` |
+| A copy is caught up once it hears an owner | `a_member_is_not_caught_up_until…` |
+| A member may vote once it hears an owner | `a_member_that_heard_the_owner_and_never_caught_up…` |
+
+The last test holds the guard to its rule, and shows no lost write. With one bad disk we found no history that loses one: two
+quorums of three in four share two members, and one of them remembers.
