@@ -14,7 +14,7 @@ was handed all its shards in one tick, while it was still catching up.
 The rejected options were reasoned, but for equal partners, which is `fafb410`.
 
 Sixteen eight-core virtual machines with 128 nodes ran the standard mix, pinned to some of their cores. One then lost two thirds of
-those. Each row is one run with no wrong answer, on four different fleets. The new builds had no link-time optimisation. Times are the worst stream's p99 in ms.
+those. Each row is one run with no wrong answer, on five different fleets. The new builds had no link-time optimisation. Times are the worst stream's p99 in ms.
 
 | Build | Cores; events/s | Errors | They ended after | p99 before; median and worst second from 30 s on | What happened |
 |---|---|---|---|---|---|
@@ -26,10 +26,11 @@ those. Each row is one run with no wrong answer, on four different fleets. The n
 | `a2deab4` | 3 → 1; 1.2 million | 359,480 | 9 s | 108; 98, 210 | This fleet was at its peak, and had errors before the fault |
 | | The same | 638,682 | 9 s, and 71 more later | 112; 105, 280 | |
 | | The same, on the director's machine | 634,770 | 11 s, then a trickle | 117; 138, 193 | |
+| `bdca1e1` | 6 → 2; 1.7 million | 130,986 | 5 s, and 4,379 more later | 202; 129, 153 | Empty after 5 s. The drivers ran up to 239 ms late, and there were 118 errors before the fault. |
 
-**No run has yet met the aim in full,** which is no error after 10 s and every second's p99 within 1.5 times the usual. The last three
+**No run has yet met the aim in full,** which is no error after 10 s and every second's p99 within 1.5 times the usual. The three on `a2deab4`
 were not at a load that the rest could carry. In them a machine whose work waited 400 ms took three steps to empty, and one that had
-borrowed gave up only that. Both now lend everything at once, which has run only in tests.
+borrowed gave up only that. Since `bdca1e1` such a machine lends everything at once.
 
 The wrong guess was that a swamped machine stands out tenfold. It batches more and refuses the rest, so its mean delay may only double.
 
