@@ -45,3 +45,9 @@ whose price follows its count, so that each sale outdates all the others. One ru
 
 **A mistake.** The first sweep of parked requests could drop the `create` that a script was being fetched for, and its id then
 stayed parked. The simulator's `progress` checker found that. The first request under a name now waits to be let go.
+
+## A paused send
+
+A send kept its place only if its turn had changes in hand. Once failed sends were retried, an independent client saw 3 of 1,128 apply after
+their successors, each beside a fault. A send now holds its pair's line until its first turn ends. The price is that a pair whose handler trades goes one
+round trip at a time. Letting later sends run and only holding back their ends would avoid that, and was not built.

@@ -64,3 +64,28 @@ fn a_request_that_finds_no_object_stays_behind_its_clients_queued_create() {
     let later = [Op::Write(set_n(1)), Op::Get { items: true }].map(|op| plaza.cluster.begin(&shop, op));
     assert_eq!(later.map(|request| code(plaza.cluster.wait(request))), [None::<Code>; 2]);
 }
+
+#[test]
+fn a_send_that_waits_with_no_changes_is_not_passed_by_the_next() {
+    const SOURCE: &str = r#"
+        local it = {}
+        function it.post(_, event)
+            world.send(event.args.to, "take", { n = 1, far = event.args.far })
+            world.send(event.args.to, "take", { n = 2 })
+        end
+        function it.take(self, event)
+            if event.args.far then world.read(event.args.far, { fresh = true, timeout_ms = 200 }) end
+            self.state.trail ..= event.args.n
+        end
+        return it"#;
+    let mut cluster = world();
+    cluster.deploy("post", SOURCE).unwrap();
+    let [from, to, far] = [1, 2, 3].map(|node| cluster.id_on(node, "post"));
+    [&from, &to, &far].into_iter().for_each(|id| _ = cluster.create(id, Some("post"), json!({ "trail": "" }), &[]));
+    cluster.hold(|message| matches!(message, lanternfall_world::PeerMessage::Fetched { view, .. } if view.id.starts_with("post")));
+    cluster.event(&from, "post", json!({ "to": to, "far": far })).unwrap();
+    cluster.run_for(lanternfall_model::SECOND);
+    cluster.let_go();
+    cluster.run_for(2 * lanternfall_model::SECOND);
+    assert_eq!(cluster.field(&to, "trail"), "12");
+}

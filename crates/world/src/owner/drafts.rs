@@ -66,7 +66,9 @@ impl Owner {
         for (ticket, trade) in actions.calls.extract_if(.., |(_, call)| matches!(call, Call::Trade { .. })) {
             self.await_trade(handler, ticket, trade, cx);
         }
-        if (has_changes || !actions.calls.is_empty()) && !handler.progress.had_effect {
+        // A send may yet fail and be tried again, and no later one of its pair may have passed it by then.
+        let is_send = handler.start.origin.is_none() && handler.start.event.from.is_some() && handler.notes.is_empty();
+        if (is_send || has_changes || !actions.calls.is_empty()) && !handler.progress.had_effect {
             self.keep_place(handler);
         }
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
