@@ -39,7 +39,8 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Timeout, _) if matches!(attempt.by, Party::Client(_)) => {
             attempt.ended < history.ending.healed_at + LONGEST_WAIT
                 || steps_of(plan, tag).any(|action| matches!(action, Action::Lock { .. }))
-                || (plan.handler(tag).is_some() && claims::lines::explain_timeout(history, attempt))
+                || (matches!(step.action, Action::Handler(_) | Action::Visit(_))
+                    && claims::lines::explain_timeout(history, attempt))
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,

@@ -23,7 +23,10 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let step = &plan.steps[attempt.tag];
     if let (Action::Visit(_), Some(error)) = (&step.action, &attempt.error) {
         let is_hasty = error.message.contains(&format!("bound of {} ms", market::TIGHT_BOUND_MS));
-        return market::is_raised_by_script(error) || (is_hasty && market::TIGHT_BOUND_MS * MS < unhindered);
+        return market::is_raised_by_script(error)
+            || (is_hasty && market::TIGHT_BOUND_MS * MS < unhindered)
+            || lines::explain_refusal(history, attempt)
+            || (history.ran_out_of_time(attempt) && lines::explain_timeout(history, attempt));
     }
     let is_demanding = matches!(step.action, Action::Read { bound: Bound::Ms(ms), .. }
         if ms < limits::DEFAULT_MAX_AGE_MS && u64::from(ms) * MS < unhindered);

@@ -15,7 +15,7 @@ use lanternfall_world::WitnessedCall;
 pub type Span = (Micros, Micros);
 
 /// No read, write, call or trade of an actor waits longer, on a clock that is 2% slow.
-const LONGEST_CALL: Micros = limits::DEFAULT_TIMEOUT_MS as u64 * MS * 102 / 100;
+pub const LONGEST_CALL: Micros = limits::DEFAULT_TIMEOUT_MS as u64 * MS * 102 / 100;
 
 pub struct Course<'h> {
     pub history: &'h History<'h>,

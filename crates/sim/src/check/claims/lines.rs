@@ -6,10 +6,12 @@
 //! it is about to get faster.
 
 use super::course::{Course, Span, joined};
+use super::shops;
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, CLIENT_TIMEOUT_MS, Tag};
 use lanternfall_model::{Code, MS, Micros, SECOND, limits};
+use lanternfall_serial::Route;
 
 /// A line goes by this many of its last turns at most, and by two at least.
 const TURNS_KEPT: usize = 16;
@@ -32,7 +34,9 @@ pub fn explain_timeout(history: &History, event: &Attempt) -> bool {
     let host = &plan.steps[event.tag].host;
     let own_waits = course.steps_of(event.tag).skip(1).filter_map(|step| course.waited(step));
     let spans = course.handlers_of(host).flat_map(|handler| course.activity(handler)).chain(own_waits);
-    covers(history, spans, (since, event.ended)) && !was_starved(&course, event, since)
+    let trails = shops::trails(history, host);
+    covers(history, spans.chain(trails.iter().flat_map(shops::Trail::activity)), (since, event.ended))
+        && !was_starved(&course, event, since)
 }
 
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
@@ -78,7 +82,8 @@ pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
         let (now, left) = (request.ended, (copy.began + timeout).saturating_sub(request.ended));
         if error.message.contains("wait their turn") {
             // It keeps half of the time as a margin, also for the one at its head.
-            let line = line_for_claims(&course, copy, now);
+            let is_visit = matches!(history.plan.action(copy.tag), Action::Visit(_));
+            let line = if is_visit { line_at_shop(history, copy, now) } else { line_for_claims(&course, copy, now) };
             return left < 2 * line.ahead.max(1) as u64 * line.turn_time(history, now);
         }
         let lines = [line_behind_events(&course, copy, now), line_behind_burns(history, copy, now)];
@@ -137,6 +142,16 @@ fn line_for_claims(course: &Course, event: &Attempt, now: Micros) -> Line {
     }
 }
 
+fn line_at_shop(history: &History, visit: &Attempt, now: Micros) -> Line {
+    let (trails, lag) = (shops::trails(history, &history.plan.steps[visit.tag].host), history.scenario.unhindered());
+    Line {
+        // The visit itself stands in for one that runs again at the line's head.
+        ahead: trails.iter().filter(|trail| trail.is_in_line((now.saturating_sub(lag), now))).count(),
+        busy: trails.iter().flat_map(shops::Trail::activity).collect(),
+        served: trails.iter().filter_map(|trail| trail.served_at(lag)).collect(),
+    }
+}
+
 /// The same client's other requests to the same object.
 fn companions<'h>(history: &'h History, request: &'h Attempt, now: Micros) -> impl Iterator<Item = &'h Attempt> {
     let host_of = |it: &Attempt| &history.plan.steps[it.tag].host;
@@ -147,8 +162,14 @@ fn companions<'h>(history: &'h History, request: &'h Attempt, now: Micros) -> im
 
 fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
     let (history, plan) = (course.history, course.history.plan);
-    let (avatar, earliest) = (plan.avatar_of(event.tag), now.saturating_sub(history.scenario.unhindered()));
-    let is_member = |it: &&Attempt| it.began <= event.began && avatar.is_some() && plan.avatar_of(it.tag) == avatar;
+    let avatar_of = |tag| match plan.action(tag) {
+        Action::Visit(it) if it.route == Route::Event => Some(plan.market.shops[it.shop].buyers[it.buyer].clone()),
+        _ => plan.avatar_of(tag),
+    };
+    let trails = shops::trails(history, &plan.steps[event.tag].host);
+    let visited_at = |it: &&Attempt| trails.iter().find_map(|trail| trail.began_at(it.tag));
+    let (avatar, earliest) = (avatar_of(event.tag), now.saturating_sub(history.scenario.unhindered()));
+    let is_member = |it: &&Attempt| it.began <= event.began && avatar.is_some() && avatar_of(it.tag) == avatar;
     let members = Vec::from_iter(companions(history, event, now).filter(is_member));
     let waits = |it: &&&Attempt| last_seen(it) >= earliest && course.began_at(it.tag).is_none_or(|at| at >= earliest);
     // One that pauses before it has changed anything lets the others by.
@@ -156,10 +177,11 @@ fn line_behind_events(course: &Course, event: &Attempt, now: Micros) -> Line {
         let first = plan.handler(it.tag).and_then(|handler| handler.steps.first());
         !plan.steps[it.tag].keyed && first.is_some_and(|step| matches!(plan.action(*step), Action::Mark))
     };
+    let marked = members.iter().filter(keeps_place).filter_map(|it| course.began_at(it.tag));
     Line {
         ahead: members.iter().filter(waits).count(),
         busy: members.iter().map(|it| (it.began, last_seen(it))).collect(),
-        served: members.iter().filter(keeps_place).filter_map(|it| course.began_at(it.tag)).collect(),
+        served: marked.chain(members.iter().filter(|it| !plan.steps[it.tag].keyed).filter_map(visited_at)).collect(),
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod course;
 pub mod lines;
+mod shops;
 
 use crate::history::{Attempt, History, SCRIPT_TICK};
 use crate::workload::{Action, Tag};

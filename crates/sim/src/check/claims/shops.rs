@@ -1,0 +1,69 @@
+//! When shops' handlers ran and waited. They print nothing, so this goes by their witnessed calls alone.
+
+use super::course::{LONGEST_CALL, Span};
+use crate::cluster::true_time_of;
+use crate::history::{History, SCRIPT_TICK};
+use crate::workload::Tag;
+use lanternfall_model::{Map, Micros, Name};
+use lanternfall_script::Call;
+use lanternfall_world::WitnessedCall;
+
+/// One handler's calls and undoings, in order.
+pub struct Trail<'h>(Vec<&'h WitnessedCall>);
+
+fn time(of: &WitnessedCall) -> Micros {
+    true_time_of(of.unix_ms)
+}
+
+/// There are none unless the object is a shop.
+pub fn trails<'h>(history: &'h History, object: &Name) -> Vec<Trail<'h>> {
+    let mut by_args: Map<&[u8], Vec<_>> = Map::default();
+    let is_shop = history.plan.market.has(object);
+    for call in history.cluster.witnessed.values().flatten().filter(|it| is_shop && it.object == *object) {
+        by_args.entry(call.args.bytes()).or_default().push(call);
+    }
+    let in_order = |mut calls: Vec<&'h WitnessedCall>| {
+        calls.sort_by_key(|it| time(it));
+        Trail(calls)
+    };
+    by_args.into_values().map(in_order).collect()
+}
+
+impl Trail<'_> {
+    /// When it first ran, if it is that visit's own handler.
+    pub fn began_at(&self, visit: Tag) -> Option<Micros> {
+        (self.0[0].args.to_json()["run"].as_str() == Some(&visit.to_string())).then(|| time(self.0[0]))
+    }
+
+    /// When it ran, or waited for anything but a lock or its turn.
+    pub fn activity(&self) -> impl Iterator<Item = Span> {
+        self.0.iter().enumerate().map(|(index, made)| {
+            let at = time(made);
+            let waits = matches!(
+                made.call,
+                Some(
+                    Call::Read { .. }
+                        | Call::Write { .. }
+                        | Call::Call { .. }
+                        | Call::Trade { .. }
+                        | Call::Sleep { .. }
+                )
+            );
+            let next = self.0[index..].iter().find(|it| it.call.is_none() || time(it) > at);
+            let until = next.map_or(Micros::MAX, |it| time(it)).min(at + LONGEST_CALL);
+            (at, if waits { until } else { at } + SCRIPT_TICK)
+        })
+    }
+
+    /// Whether it stood in line at some moment of the span.
+    pub fn is_in_line(&self, (from, until): Span) -> bool {
+        let undone = self.0.iter().rposition(|it| it.call.is_none() && time(it) <= until);
+        undone.is_some_and(|index| self.0.get(index + 1).is_none_or(|next| time(next) >= from))
+    }
+
+    /// When it last left the line, if it stood there for longer than any run is `delayed`.
+    pub fn served_at(&self, delayed: Micros) -> Option<Micros> {
+        let undone = self.0.iter().rposition(|it| it.call.is_none())?;
+        Some(time(self.0.get(undone + 1)?)).filter(|at| *at > time(self.0[undone]) + delayed)
+    }
+}
