@@ -2,10 +2,10 @@
 
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{MAP_OBJECT, MS, SECOND};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{MS, SECOND};
 use lanternfall_sim::Setup;
-use lanternfall_sim::cluster::{Address, Crash, Fate, node_info};
+use lanternfall_sim::cluster::{Address, Crash, Fate};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -42,10 +42,7 @@ fn sends_from_before_a_split_all_arrive_though_their_session_fills() {
     cluster.run_for(SECOND);
     cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
     (0..30).for_each(|_| drop(cluster.event(&sender, "go", json!(receiver)).unwrap()));
-    for node in 6..=10 {
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
-        cluster.add_node(node);
-    }
+    cluster.join_five();
     assert!(cluster.poll_until(60 * SECOND, |cluster| cluster.map().shards.len() == 10 && cluster.is_ready()));
     cluster.stop_intercepting();
     cluster.run_for(20 * SECOND);

@@ -6,9 +6,9 @@ use crate::world::{World, world_of};
 use fastrand::Rng;
 use lanternfall_model::deliveries::{FailedOp, Failures, Kind, Stage};
 use lanternfall_model::limits::{self, Capacities};
-use lanternfall_model::protocol::{Admin, Op, Reply, Write};
-use lanternfall_model::{Code, Error, MAP_OBJECT, MS, Name, NodeId, Packed, SECOND};
-use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_model::protocol::{Op, Reply, Write};
+use lanternfall_model::{Code, Error, MS, Name, NodeId, Packed, SECOND};
+use lanternfall_sim::cluster::Crash;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
 
@@ -151,10 +151,7 @@ fn what_waits_and_what_has_failed_survive_splits_and_a_restore() {
         ship(&mut cluster, &shop, id, "take", json!(["bad", "1"]));
     }
     let shards = cluster.map().shards.len();
-    for node in 6..=10 {
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
-        cluster.add_node(node);
-    }
+    cluster.join_five();
     cluster.run_for(40 * SECOND);
     assert!(cluster.map().shards.len() > shards);
     let random = &mut Rng::with_seed(1);

@@ -62,6 +62,11 @@ fn keyed(cluster: &mut Cluster, id: &str, op: Op) -> Outcome {
     cluster.wait(request)
 }
 
+pub fn restored(cluster: &mut Cluster) -> Cluster {
+    let random = &mut Rng::with_seed(1);
+    restore(&back_up(cluster, random), random)
+}
+
 #[test]
 fn every_send_arrives_once_and_in_order_across_a_restore() {
     let (mut sends, mut handlers) = (0, 0);

@@ -1,13 +1,12 @@
 //! An `_init` or `_upgrade` that fails after it has saved a turn, and what a change of script starts.
 
-use crate::restore::{back_up, restore};
+use crate::restore::restored;
 use crate::world::{World, world};
-use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Create, Op, Outcome};
 use lanternfall_model::{Code, MS, OPERATOR, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Fate};
+use lanternfall_sim::cluster::Fate;
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -51,19 +50,6 @@ fn amount(cluster: &mut Cluster) -> Result<Json, Code> {
     cluster.event(JAR, "amount", json!(null)).map_err(|error| error.code)
 }
 
-fn fail_over(cluster: &mut Cluster) {
-    let owner = cluster.owner_of(JAR).unwrap();
-    cluster.crash(owner, Crash::PowerLoss);
-    cluster.run_for(SECOND);
-    cluster.start(owner);
-    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
-}
-
-fn restored(cluster: &mut Cluster) -> Cluster {
-    let random = &mut Rng::with_seed(1);
-    restore(&back_up(cluster, random), random)
-}
-
 fn set_script(cluster: &mut Cluster, script: &str, init: bool) -> Outcome {
     cluster.call(JAR, Op::SetScript { script: script.into(), init })
 }
@@ -104,7 +90,7 @@ fn a_failed_call_read_or_turn_is_tried_again_through_a_failover_and_a_restore() 
         ] {
             let (mut cluster, _) = jar(start, rest, |_| Fate::Pass);
             assert!(amount(&mut cluster).is_err() && amount(&mut cluster).is_err(), "{start} {rest}");
-            fail_over(&mut cluster);
+            cluster.fail_over(JAR);
             assert!(amount(&mut cluster).is_err(), "{start} {rest}");
             for cluster in [&mut restored(&mut cluster), &mut cluster] {
                 cluster.create("far:late", Some("registry"), json!({ "n": 0 }), &[]).unwrap();
@@ -131,7 +117,7 @@ fn a_deploy_mends_a_start_only_if_it_would_have_saved_the_same() {
 
         deploy_start(&mut cluster, start, "world.sleep(1); self.state.amount += 1; world.sleep(5000)");
         cluster.run_for(SECOND);
-        fail_over(&mut cluster);
+        cluster.fail_over(JAR);
         assert_eq!(amount(&mut cluster), Ok(json!(701)));
     }
 }
@@ -197,7 +183,7 @@ fn another_script_keeps_the_state_and_the_timers_that_it_has_handlers_for() {
     cluster.create(JAR, Some("jar"), json!({}), &[]).unwrap();
     assert_eq!(amount(&mut cluster), Ok(json!(0)));
     set_script(&mut cluster, "mended", false).unwrap();
-    fail_over(&mut cluster);
+    cluster.fail_over(JAR);
     for cluster in [&mut restored(&mut cluster), &mut cluster] {
         cluster.run_for(10 * SECOND);
         assert_eq!((amount(cluster), cluster.logs.len()), (Ok(json!(10)), 0));

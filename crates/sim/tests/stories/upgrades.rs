@@ -1,13 +1,13 @@
 //! `state_version` and `_upgrade`, through failovers, splits, rollbacks and backups.
 
-use crate::restore::{back_up, restore};
+use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world, world_of};
 use fastrand::Rng;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Admin, Op, Write};
-use lanternfall_model::{Code, MAP_OBJECT, MS, OPERATOR, Packed, SECOND, script_object_id};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{Code, MS, OPERATOR, Packed, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, Setup, event_op, node_info};
+use lanternfall_sim::cluster::{Crash, Setup, event_op};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -143,28 +143,12 @@ fn versions_survive_splits_and_snapshots() {
     deploy(&mut cluster, 2, "");
     ids.iter().step_by(2).for_each(|id| _ = go(&mut cluster, id));
     let shards = cluster.map().shards.len();
-    for node in 6..=10 {
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
-        cluster.add_node(node);
-    }
+    cluster.join_five();
     cluster.run_for(40 * SECOND);
     assert!(cluster.map().shards.len() > shards);
     for (at, id) in ids.iter().enumerate() {
         assert_eq!(go(&mut cluster, id), ["1>2 2 2 ", "1>2 2 "][at % 2]);
     }
-}
-
-fn fail_over(cluster: &mut Cluster, id: &str) {
-    let owner = cluster.owner_of(id).unwrap();
-    cluster.crash(owner, Crash::PowerLoss);
-    cluster.run_for(SECOND);
-    cluster.start(owner);
-    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
-}
-
-fn restored(cluster: &mut Cluster) -> Cluster {
-    let random = &mut Rng::with_seed(1);
-    restore(&back_up(cluster, random), random)
 }
 
 #[test]
@@ -176,7 +160,7 @@ fn an_upgrade_waits_for_a_handler_that_has_had_an_effect() {
         cluster.begin_event(ID, "later", json!(null));
         cluster.run_for(100 * MS);
         match fault {
-            "failover" => fail_over(&mut cluster, ID),
+            "failover" => cluster.fail_over(ID),
             "restore" => cluster = restored(&mut cluster),
             _ => {}
         }
@@ -289,7 +273,7 @@ fn a_timers_draft_waits_out_an_upgrade_through_a_failover_and_a_restore() {
     cluster.deploy("aged", &source(2)).unwrap();
     cluster.begin_event(ID, "go", json!(null));
     cluster.run_for(100 * MS);
-    fail_over(&mut cluster, ID);
+    cluster.fail_over(ID);
     for cluster in [&mut restored(&mut cluster), &mut cluster] {
         cluster.run_for(20 * SECOND);
         assert_eq!(cluster.field(ID, "trail"), "() 2 ");
@@ -305,7 +289,7 @@ fn older_code_is_refused_and_sends_and_timers_wait_for_newer() {
     create(&mut cluster, "far:sender");
     cluster.event("far:sender", "tell", json!(ID)).unwrap();
     cluster.run_for(40 * SECOND);
-    fail_over(&mut cluster, ID);
+    cluster.fail_over(ID);
     for cluster in [&mut restored(&mut cluster), &mut cluster] {
         let error = cluster.event(ID, "go", json!(null)).unwrap_err();
         assert!(error.code == Code::Conflict && error.message.contains("is newer than script aged"), "{error}");
@@ -336,7 +320,7 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
     [ID, "hall:open"].iter().for_each(|id| _ = cluster.event("far:sender", "tell", json!(id)).unwrap());
     cluster.run_for(SECOND);
     assert_eq!([cluster.field(ID, "trail"), cluster.field("hall:open", "trail")], ["", "12345"]);
-    fail_over(&mut cluster, ID);
+    cluster.fail_over(ID);
     cluster.deploy("aged", &source(2)).unwrap();
     cluster.run_for(SECOND);
     assert_eq!(cluster.field(ID, "trail"), "12345");

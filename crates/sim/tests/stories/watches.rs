@@ -3,10 +3,10 @@
 use crate::restore::{back_up, restore};
 use crate::world::{World, world};
 use fastrand::Rng;
-use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{MAP_OBJECT, MS, Name, SECOND};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{MS, Name, SECOND};
 use lanternfall_sim::Cluster;
-use lanternfall_sim::cluster::{Crash, node_info};
+use lanternfall_sim::cluster::Crash;
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
@@ -83,10 +83,7 @@ fn a_run_holds_up_the_next_through_a_failover_a_split_and_a_restore() {
     cluster.run_for(2 * SECOND);
     cluster.start(1);
     let shards = cluster.map().shards.len();
-    for node in 6..=10 {
-        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
-        cluster.add_node(node);
-    }
+    cluster.join_five();
     assert_eq!(trail_after(&mut cluster, &id, 40), "(0");
     assert!(cluster.map().shards.len() > shards);
     let random = &mut Rng::with_seed(1);

@@ -1,9 +1,9 @@
 //! What the stories share: a cluster that runs `kit.luau`, and short ways to act on it.
 
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Op, Outcome, Reply, ToClient, Write};
-use lanternfall_model::{Error, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
-use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
+use lanternfall_model::protocol::{Admin, Op, Outcome, Reply, ToClient, Write};
+use lanternfall_model::{Error, Items, MAP_OBJECT, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
+use lanternfall_sim::cluster::{Address, ClientIndex, Crash, Fate, RequestId, event_op, node_info};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::{Counters, PeerMessage};
 use serde_json::{Value as Json, json};
@@ -48,6 +48,10 @@ pub trait World {
     fn lose_answers(&mut self, client: ClientIndex, numbers: Range<u64>);
     /// Stops steering, delivers what was held, and lets the world settle.
     fn let_go(&mut self);
+    /// Cuts the power of the object's owner for a second, and waits until the cluster is ready again.
+    fn fail_over(&mut self, id: &str);
+    /// Doubles a cluster of five, so that its shards begin to split.
+    fn join_five(&mut self);
 }
 
 impl World for Cluster {
@@ -129,5 +133,20 @@ impl World for Cluster {
         self.stop_intercepting();
         self.release_held();
         self.run_for(SECOND);
+    }
+
+    fn fail_over(&mut self, id: &str) {
+        let owner = self.owner_of(id).unwrap();
+        self.crash(owner, Crash::PowerLoss);
+        self.run_for(SECOND);
+        self.start(owner);
+        assert!(self.poll_until(10 * SECOND, Cluster::is_ready));
+    }
+
+    fn join_five(&mut self) {
+        for node in 6..=10 {
+            self.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
+            self.add_node(node);
+        }
     }
 }
