@@ -1,19 +1,19 @@
 //! Every error must have its cause. `conflict` has three: an update would be lost across a sleep, a lock or a call back;
-//! a called handler waited too long for a claim; or two handlers waited for each other's keys, or for the
-//! last of an item that both had begun to trade.
+//! a called handler waited too long for a claim; or handlers waited for each other in a circle.
 
-use super::Verdict;
 use super::model::{Use, place_of};
 use super::runs::Run;
 use super::stretches::callers;
 use super::trail::What;
-use super::waits::share_scarce_item;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten, is_in_store};
+use super::{Verdict, circles};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten};
 use crate::market::Market;
 use lanternfall_model::{Code, Error};
 
 const HOLDS_ITEMS: &str = "still holds items";
 const IS_TRADING: &str = "part of a trade";
+const IN_CIRCLE: &str = "each need what the other has";
+const IS_DISPUTED: &str = "part way through trading";
 
 /// Who had too few of which item.
 fn shortage(error: &Error) -> Option<(&str, &'static str)> {
@@ -131,7 +131,7 @@ impl<'a> Judge<'a> {
     fn is_explained(&self, error: &Error, lines: &[&Line], price: i64, events: usize) -> bool {
         let has = |lines: &[&Line], is: fn(&Act) -> bool| lines.iter().any(|line| is(&line.act));
         let destroys = |act: &Act| matches!(act, Act::Destroy);
-        let uses_keys = |act: &Act| act.place().is_some_and(is_in_store);
+        let is_in_circle = || circles::may_be_in_one(self.market, self.runs, self.index);
         match error.code {
             Code::Timeout | Code::Expired | Code::Overloaded | Code::Refused | Code::Stale | Code::Partial => true,
             Code::Denied => {
@@ -147,21 +147,13 @@ impl<'a> Judge<'a> {
                 let trades = |run: &Run| has(&run.lines, |act| matches!(act, Act::Trade(..)));
                 has(lines, destroys) && (trades(self.run) || self.rivals().any(|(_, rival)| trades(rival)))
             }
-            Code::Conflict if has(lines, |act| matches!(act, Act::Trade(..))) && self.shares_last_item() => true,
-            Code::Conflict if self.run.has_effect() => {
-                let may_deadlock = self.rivals().any(|(_, rival)| rival.has_effect() && has(&rival.lines, uses_keys));
-                (may_deadlock && has(lines, uses_keys))
-                    || lines.iter().any(|line| self.would_lose_update(&line.act, events))
+            Code::Conflict if error.message.contains(IN_CIRCLE) => is_in_circle(),
+            Code::Conflict if error.message.contains(IS_DISPUTED) => {
+                has(lines, |act| matches!(act, Act::Trade(..))) && is_in_circle()
             }
+            Code::Conflict if self.run.has_effect() => lines.iter().any(|it| self.would_lose_update(&it.act, events)),
             _ => false,
         }
-    }
-
-    /// Whether it and a rival had both begun to trade an item of which the shop may have run short.
-    fn shares_last_item(&self) -> bool {
-        let has_traded = |run: &Run| (0..run.standing).any(|at| matches!(run.act(at), Act::Trade(..)));
-        let shares = |rival: &Run| has_traded(rival) && share_scarce_item(self.market, self.runs, self.run, rival);
-        has_traded(self.run) && self.rivals().any(|(_, rival)| shares(rival))
     }
 
     /// The least that the buyer can have had of an item while the run lasted.

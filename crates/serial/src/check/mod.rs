@@ -9,6 +9,7 @@ macro_rules! require {
     };
 }
 
+mod circles;
 mod errors;
 mod model;
 mod order;
@@ -94,14 +95,14 @@ fn gather<'a>(market: &'a Market, visits: &[Sent], remains: &Remains) -> Result<
 fn check_shop(market: &Market, runs: &[Run], shop: usize, remains: &Remains) -> Result<usize, String> {
     let (first, last) = (State::opening(&market.shops[shop]), remains.state_of(&market.shops[shop])?);
     let Cutter { stretches, doubtful, .. } = Cutter::cut(runs, shop, &[]);
-    let Err(dead_end) = order::find(runs, &stretches, first.clone(), &last) else { return Ok(stretches.len()) };
-    let mut guesses: Vec<usize> = (1..1 << doubtful.len().min(DOUBTS)).collect();
+    let mut guesses: Vec<usize> = (0..1 << doubtful.len().min(DOUBTS)).collect();
     guesses.sort_by_key(|guess| guess.count_ones());
     let fits = |guess: usize| {
         let flipped: Vec<_> = (0..DOUBTS).filter(|bit| guess >> bit & 1 == 1).map(|bit| doubtful[bit]).collect();
-        order::find(runs, &Cutter::cut(runs, shop, &flipped).stretches, first.clone(), &last).is_ok()
+        order::exists(runs, &Cutter::cut(runs, shop, &flipped).stretches, &first, &last)
     };
-    require!(guesses.into_iter().any(fits), "{}", explain(market, runs, &stretches, &dead_end, &last));
+    let dead_end = || order::dead_end(runs, &stretches, &first, &last);
+    require!(guesses.into_iter().any(fits), "{}", explain(market, runs, &stretches, &dead_end(), &last));
     Ok(stretches.len())
 }
 

@@ -5,7 +5,7 @@ use crate::lines::{GOODS, PEARLS, QUEUE};
 use crate::market::{Shop, WHO, opening_state};
 use lanternfall_model::{Name, format_name};
 use serde_json::Value as Json;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a line did or found.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +33,8 @@ pub enum Use {
     Exists(bool),
     /// A turn that saw all this, and then left nothing.
     Undone(Vec<Use>),
+    /// The same, if it is not known which of these it saw.
+    OneOf(Vec<Vec<Use>>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +90,27 @@ impl State {
         self.numbers.iter().filter(move |(path, _)| path.starts_with(&*prefix)).map(|(_, value)| *value)
     }
 
+    /// False only if no order of these stretches can lead from here to `last`.
+    pub fn may_reach(&self, last: &State, stretches: &[&[Use]]) -> bool {
+        let uses = || stretches.iter().copied().flatten();
+        let written = BTreeSet::from_iter(uses().filter_map(|it| match it {
+            Use::Write(path, value) => Some((path, *value)),
+            _ => None,
+        }));
+        let may_find = |path: &Name, value: i64| self.number(path) == value || written.contains(&(path, value));
+        let may_read = |it: &Use| if let Use::Read(path, seen) = it { may_find(path, *seen) } else { true };
+        let may_end = || {
+            let pops = uses().filter(|it| matches!(it, Use::Pop(_))).count().min(self.queue.len());
+            let is_front = |popped| self.queue.iter().skip(popped).zip(&last.queue).all(|(it, kept)| it == kept);
+            (0..=pops).any(is_front) && last.numbers.iter().all(|(path, value)| may_find(path, *value))
+        };
+        uses().all(may_read) && (last.is_gone || may_end())
+    }
+
+    fn number(&self, path: &Name) -> i64 {
+        self.numbers.get(path).copied().unwrap_or(0)
+    }
+
     /// Every state that the uses can leave. It fails if they saw something else than is here.
     pub fn after(&self, uses: &[Use]) -> Result<Vec<State>, String> {
         let mut state = self.clone();
@@ -111,9 +134,7 @@ impl State {
         };
         let same = |seen: i64, here: i64| found(seen == here, &here);
         match *step {
-            Use::Read(ref path, seen) | Use::Replace(ref path, seen) => {
-                same(seen, self.numbers.get(path).copied().unwrap_or(0))?
-            }
+            Use::Read(ref path, seen) | Use::Replace(ref path, seen) => same(seen, self.number(path))?,
             Use::Write(ref path, 0) => drop(self.numbers.remove(path)),
             Use::Write(ref path, value) => drop(self.numbers.insert(path.clone(), value)),
             Use::Count(QUEUE, seen) => same(seen, self.queue.len() as i64)?,
@@ -141,6 +162,7 @@ impl State {
             Use::HoldsSome => found(self.stock != [0; 3], &self.stock)?,
             Use::Exists(exists) => found(exists != self.is_gone, &!self.is_gone)?,
             Use::Undone(ref uses) => drop(self.after(uses)?),
+            Use::OneOf(ref ways) => found(ways.iter().any(|uses| self.after(uses).is_ok()), &self)?,
             Use::MayTrade(..) => unreachable!("`after` tries both ways"),
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! Looks for an order of a shop's stretches that the model agrees with.
 //!
 //! The book and the requests' times leave few choices. A stretch that changes nothing goes as early as it fits, which
-//! never rules out an order. The others are tried in the book's order, with backtracking.
+//! never rules out an order. The others are tried in the book's order, with backtracking. One whose window has no end
+//! could be put off until the very last, so an order is dropped as soon as it has lost a value that is still needed.
 
 use super::model::{State, Use};
 use super::runs::Run;
-use super::stretches::Stretch;
+use super::stretches::{EVER, Stretch};
 use std::collections::BTreeSet;
 
 /// How many dead ends the search may meet. A right history has few or none.
@@ -20,7 +21,17 @@ pub struct DeadEnd {
     pub state: State,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    /// Stretches whose windows have no end go as late as they can.
+    Late,
+    Early,
+    /// It goes on until a stretch does not fit, which is what a reader needs to see.
+    Explaining,
+}
+
 struct Search<'a> {
+    manner: Manner,
     runs: &'a [Run<'a>],
     stretches: &'a [Stretch],
     last: &'a State,
@@ -28,13 +39,22 @@ struct Search<'a> {
     best: DeadEnd,
 }
 
-pub fn find(runs: &[Run], stretches: &[Stretch], first: State, last: &State) -> Result<(), Box<DeadEnd>> {
-    let mut search = Search { runs, stretches, last, tried: BTreeSet::new(), best: DeadEnd::default() };
-    let is_found = search.go_on(Vec::new(), first);
-    if is_found { Ok(()) } else { Err(search.best.into()) }
+pub fn exists(runs: &[Run], stretches: &[Stretch], first: &State, last: &State) -> bool {
+    let finds = |manner| Search::new(manner, runs, stretches, last).go_on(Vec::new(), first.clone());
+    finds(Manner::Late) || finds(Manner::Early)
 }
 
-impl Search<'_> {
+pub fn dead_end(runs: &[Run], stretches: &[Stretch], first: &State, last: &State) -> DeadEnd {
+    let mut search = Search::new(Manner::Explaining, runs, stretches, last);
+    search.go_on(Vec::new(), first.clone());
+    search.best
+}
+
+impl<'a> Search<'a> {
+    fn new(manner: Manner, runs: &'a [Run<'a>], stretches: &'a [Stretch], last: &'a State) -> Search<'a> {
+        Search { manner, runs, stretches, last, tried: BTreeSet::new(), best: DeadEnd::default() }
+    }
+
     /// The stretches that nothing unplaced must come before, the likeliest first.
     fn ready(&self, is_placed: &[bool]) -> Vec<usize> {
         let left = || (0..self.stretches.len()).filter(|at| !is_placed[*at]);
@@ -46,7 +66,8 @@ impl Search<'_> {
             follows.is_none_or(|it| is_placed[it]) && Some(window.0) <= by_book && Some(run(*at).began) <= by_time
         };
         let mut ready: Vec<_> = left().filter(is_ready).collect();
-        ready.sort_by_key(|at| (self.stretches[*at].window.1, run(*at).ended));
+        let likeliest = |(first, last)| if last == EVER && self.manner == Manner::Early { first } else { last };
+        ready.sort_by_key(|at| (likeliest(self.stretches[*at].window), run(*at).ended));
         ready
     }
 
@@ -67,6 +88,10 @@ impl Search<'_> {
         if order.len() == stretches.len() && state.remains() == *self.last {
             return true;
         }
+        let left = Vec::from_iter(stretches.iter().zip(&is_placed).filter(|it| !it.1).map(|it| &it.0.uses[..]));
+        if self.manner != Manner::Explaining && !state.may_reach(self.last, &left) {
+            return false;
+        }
         if self.tried.len() > PATIENCE || !self.tried.insert((is_placed, state.clone())) {
             return false;
         }
@@ -75,8 +100,8 @@ impl Search<'_> {
             // Of two that do the same, the more urgent may as well go first.
             let is_last = |at: usize| !stretches.iter().any(|it| it.follows == Some(at));
             let ended = |at: usize| self.runs[stretches[at].run].ended;
-            let is_twin =
-                |it: &usize| stretches[*it].uses == stretches[at].uses && ended(*it) <= ended(at) && is_last(at);
+            let is_as_urgent = |it: usize| ended(it) <= ended(at) && stretches[it].window.1 <= stretches[at].window.1;
+            let is_twin = |it: &usize| stretches[*it].uses == stretches[at].uses && is_as_urgent(*it) && is_last(at);
             if ready[..place].iter().any(is_twin) {
                 continue;
             }

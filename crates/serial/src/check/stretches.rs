@@ -2,6 +2,7 @@
 //!
 //! A stretch takes effect with its last turn that touches the shop, so the note that ends that turn gives its place in
 //! the book. A call back is part of the stretch that caused it, if that has work left. Otherwise it is a later handler.
+//! One that outlasts its call goes between two of its cause's later turns, where the book has it.
 
 use super::errors;
 use super::model::Use;
@@ -12,7 +13,7 @@ use lanternfall_model::{Map, Name};
 
 /// The first and the last place in the book at which something may have happened.
 pub type Window = (usize, usize);
-const EVER: usize = usize::MAX;
+pub const EVER: usize = usize::MAX;
 
 #[derive(Debug)]
 pub struct Stretch {
@@ -32,6 +33,14 @@ pub struct Cutter<'a> {
     pub stretches: Vec<Stretch>,
     /// Runs that are part of no other.
     loose: Vec<usize>,
+}
+
+/// What some of a run's events did, with the calls back inside them.
+struct Part {
+    run: usize,
+    uses: Vec<Use>,
+    /// Of its last touch.
+    window: Option<Window>,
 }
 
 /// What a run takes the shop to hold, from what it has read.
@@ -67,7 +76,11 @@ impl<'a> Cutter<'a> {
         };
         for end in ends.collect::<Vec<_>>() {
             beliefs.has_counted_pearls = false;
-            let (uses, window) = self.walk(index, start..end, &mut beliefs, false);
+            let (Part { uses, window, .. }, later) = self.walk(index, start..end, &mut beliefs, false);
+            for Part { run, uses, window } in later {
+                let (uses, window) = ([vec![Use::Exists(true)], uses].concat(), window.unwrap_or((0, EVER)));
+                self.stretches.push(Stretch { run, follows: None, uses, window });
+            }
             if start < end || !uses.is_empty() {
                 add(self, [vec![Use::Exists(true)], uses].concat(), window.unwrap_or(window_of(run, start, end)));
             }
@@ -82,14 +95,14 @@ impl<'a> Cutter<'a> {
         }
     }
 
-    /// The uses of some of a run's events, and the window of their last touch. `is_held` says that a caller has work left.
+    /// What some of a run's events did, and the calls back that came after them. `is_held` says that a caller has work left.
     fn walk(
         &mut self,
         index: usize,
         events: std::ops::Range<usize>,
         beliefs: &mut Beliefs,
         is_held: bool,
-    ) -> (Vec<Use>, Option<Window>) {
+    ) -> (Part, Vec<Part>) {
         let run = &self.runs[index];
         let (mut uses, mut undone, mut window) = (Vec::new(), Vec::new(), None::<Window>);
         let mut touch = |(first, last): Window| {
@@ -98,21 +111,23 @@ impl<'a> Cutter<'a> {
         };
         let ends_asleep = events.clone().last().is_some_and(|at| is_start_of(run, at) && run.act(at).lets_others_in());
         let last = if events.end == run.events.len() && !ends_asleep { errors::last_uses(run) } else { Vec::new() };
-        let is_held = is_held || !last.is_empty();
-        // Calls back that are under way side by side.
-        let mut inside: Vec<(Vec<Use>, Option<Window>)> = Vec::new();
+        // Calls back that are under way side by side, and those that the run has no work left for.
+        let (mut inside, mut later) = (Vec::<Part>::new(), Vec::new());
         for at in events.clone() {
             let (act, is_start) = (run.act(at), matches!(run.events[at].what, What::Began(_)));
             if is_start && matches!(act, Act::Invoke { .. }) {
-                let is_held = is_held || (at + 1..events.end).any(|later| touches_after(run, at, later));
-                inside.extend(self.calls_back(index, at, is_held));
+                let has_work = !last.is_empty() || (at + 1..events.end).any(|later| touches_after(run, at, later));
+                let parts = self.calls_back(index, at, is_held || has_work);
+                if has_work || act.is_touch() || !is_held { &mut inside } else { &mut later }.extend(parts);
             }
-            if at + 1 == events.end || !is_beside(run, at, at + 1) {
-                inside.sort_by_key(|(_, window)| *window);
-                for (more, window) in inside.drain(..) {
-                    uses.extend(more);
-                    window.into_iter().for_each(&mut touch);
-                }
+            if at + 1 == events.end || !is_beside(run, at, at + 1) || !matches!(act, Act::Invoke { .. }) {
+                // A call lets in all that comes before the turn that follows it.
+                let is_call = is_start && matches!(act, Act::Invoke { .. });
+                let next_turn = window_of(run, at + usize::from(is_call), events.end).1;
+                let done = Vec::from_iter(inside.extract_if(.., |it| it.window.is_none_or(|it| it.0 < next_turn)));
+                let (more, windows) = self.join(done);
+                uses.extend(more);
+                windows.into_iter().for_each(&mut touch);
             }
             let own = uses_of(run, at, beliefs);
             if own.is_empty() {
@@ -136,11 +151,29 @@ impl<'a> Cutter<'a> {
         }
         undone.extend(last);
         uses.extend((!undone.is_empty()).then_some(Use::Undone(undone)));
-        (uses, window)
+        later.extend(inside);
+        (Part { run: index, uses, window }, later)
+    }
+
+    /// Puts calls back in the book's order. One that had no effect has no note, and may have come after any of the others.
+    fn join(&self, mut parts: Vec<Part>) -> (Vec<Use>, Vec<Window>) {
+        parts.sort_by_key(|part| part.window);
+        let (windows, mut uses) = (parts.iter().filter_map(|part| part.window).collect(), Vec::new());
+        for (at, part) in parts.iter().enumerate() {
+            let after = |end: usize| {
+                let before = parts[at + 1..end].iter().filter(|it| self.runs[it.run].has_effect());
+                before.chain([part]).flat_map(|it| it.uses.clone()).collect()
+            };
+            match self.runs[part.run].has_effect() || at + 1 == parts.len() {
+                true => uses.extend(part.uses.clone()),
+                false => uses.push(Use::OneOf((at + 1..=parts.len()).map(after).collect())),
+            }
+        }
+        (uses, windows)
     }
 
     /// Those calls back, caused by one call, that ran inside their cause. The others are set loose.
-    fn calls_back(&mut self, index: usize, call: usize, is_held: bool) -> Vec<(Vec<Use>, Option<Window>)> {
+    fn calls_back(&mut self, index: usize, call: usize, is_held: bool) -> Vec<Part> {
         let (runs, mut inside) = (self.runs, Vec::new());
         let cause = &runs[index];
         for back in (index + 1..runs.len()).filter(|run| cause_of(runs, *run) == Some((index, call))) {
@@ -157,12 +190,13 @@ impl<'a> Cutter<'a> {
                 is_inside = seems_inside != self.flipped.contains(&back);
                 self.doubtful.push(back);
             }
-            // Nothing says when a branch's call ran if it failed with no effect.
-            let is_placed = run.has_effect() || !is_beside(cause, call, call);
             if !is_inside || errors::found_shop_gone(run) && !run.has_effect() {
                 self.loose.push(back);
-            } else if is_placed {
-                inside.push(self.walk(back, 0..run.events.len(), &mut Beliefs::default(), is_held));
+            } else {
+                let (part, later) = self.walk(back, 0..run.events.len(), &mut Beliefs::default(), is_held);
+                let called = window_of(cause, call, EVER).0;
+                let window = part.window.map(|(first, last)| (first.max(called), last));
+                inside.extend([Part { window, ..part }].into_iter().chain(later));
             }
         }
         inside

@@ -73,7 +73,7 @@ fn may_claim(run: &Run) -> bool {
         || from_first_wait.any(Act::is_touch)
 }
 
-fn clash(one: &Run, other: &Run) -> bool {
+pub fn clash(one: &Run, other: &Run) -> bool {
     let part = |run: &Run, place| if is_in_store(place) { run.path(place) } else { root_of(place).into() };
     let spoils = |(changer, act): (&Run, &Act), (user, used): (&Run, &Act)| match (act, used) {
         // A handler's own waits stand for anything.
