@@ -14,7 +14,7 @@ local function owe(self: Self, avatar: string, items: Items)
 end
 
 function auction.bid(self: Self, event: AvatarEvent): string
-    -- The trade below suspends this handler. The lock keeps other bids, and the close, waiting until it ends.
+    -- Without the lock, a later bid, or the close, could pass this one while its trade waits.
     world.lock("bids")
     local coins = event.args.coins
     if not self.state.open then
