@@ -51,3 +51,32 @@ stayed parked. The simulator's `progress` checker found that. The first request 
 A send kept its place only if its turn had changes in hand. Once failed sends were retried, an independent client saw 3 of 1,128 apply after
 their successors, each beside a fault. A send now holds its pair's line until its first turn ends. The price is that a pair whose handler trades goes one
 round trip at a time. Letting later sends run and only holding back their ends would avoid that, and was not built.
+
+## How a line knows its pace
+
+**Problem.** In calm simulated runs, lines refused requests that they would have served (seeds 1189, 20150 and 20366).
+
+| Estimate | Result |
+|---|---|
+| A client's line: the quicker of its last two heads, for each one waiting | Two heads that waited out a timeout refused a request with 16 s left. Requests that take no time counted as heads. |
+| A claim's line: a moving mean that began at 10 ms | It refused on that guess, before it had served anyone |
+| Never extrapolate: refuse only once the line has been too slow for as long as the request has left | Not built. A crowd that comes at once would hear nothing for half of its time. |
+| **For both, the mean of the last 16 turns without the slowest** | Chosen |
+
+**The checker cannot judge by hindsight.** No line can know that it is about to get faster. So `service` requires that the waiters on
+record, at the slowest mean of the line's last two or more turns, needed more time than was left. That is an upper bound on the estimate:
+it catches a refusal with no such line, and may miss one that is too early by a small factor.
+
+Actors' notes could not show this, since they are lost with their answers, and the checkers took a lost note for a claim that never ended.
+Actors now print each step, which only a turn that counts does, and the simulator witnesses each run that is undone.
+
+## Calls that filled the window
+
+**Problem.** In seeds 20389 and 20630 events timed out 27 s after healing, behind handlers whose plain writes each took 2 s to time out.
+Both had a window of one letter. A call kept its place in the window until its handler ended, so a call that waited for a claim stopped
+the write that the claim's holder waited for. With the real window, 4,096 calls in a hot shop's line would do the same.
+
+The receiver now tells the sender when it has taken a batch that filled the window. Below that, nothing more is sent. Opening the window
+after a fixed time needs no message, but would have sent whole windows to a receiver that had stopped.
+
+A call from before a split of its own shard still goes alone, and holds up its channel until it is answered.
