@@ -17,7 +17,7 @@ pub struct Processor {
 
 impl Processor {
     /// In true time. No step begins before it.
-    pub(super) fn free_at(&self) -> Micros {
+    pub fn free_at(&self) -> Micros {
         self.free_at
     }
 

@@ -186,6 +186,13 @@ impl Faults {
 
     /// Ends whatever is left once the agenda is empty. Clocks stay wrong.
     pub fn heal(cluster: &mut Cluster) {
+        // A step that began on a slowed processor stays as slow to its end, so that fault lasts until then.
+        for machine in cluster.machines() {
+            let free_at = cluster.machine_mut(machine).processor.free_at();
+            if free_at > cluster.now() + SECOND {
+                cluster.run_to(free_at);
+            }
+        }
         cluster.tell("everything heals".into());
         cluster.network.heal();
         for machine in cluster.machines() {
