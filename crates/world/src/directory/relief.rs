@@ -48,11 +48,13 @@ struct Lender {
     /// How long it must be calm.
     hold: Micros,
     is_returning: bool,
+    /// It lent under an earlier director, so it may have been calm for long. Giving shards back can itself change the director.
+    is_recalled: bool,
 }
 
 impl Lender {
     fn new(now: Micros) -> Lender {
-        Lender { stepped_at: now, slow_at: now, hold: FIRST_HOLD, is_returning: false }
+        Lender { stepped_at: now, slow_at: now, hold: FIRST_HOLD, is_returning: false, is_recalled: false }
     }
 }
 
@@ -264,7 +266,8 @@ impl Director {
 impl Reliefs {
     /// The planner puts the home first again, once a shard is no longer marked as lent.
     fn give_back(&mut self, name: &str, machine: &Machine, map: &ShardMap, now: Micros, incidents: &mut Incidents) {
-        let is_due = |it: &&mut Lender| now >= (it.slow_at + it.hold).max(it.stepped_at + RETURN_INTERVAL);
+        let has_waited = |it: &Lender| now >= it.slow_at + it.hold || (it.is_recalled && machine.load < LOAD_MIN);
+        let is_due = |it: &&mut Lender| has_waited(it) && now >= it.stepped_at + RETURN_INTERVAL;
         let Some(lender) = self.lenders.get_mut(name).filter(is_due) else { return };
         let lent = machine.homed.iter().filter(|at| self.lent.remove(&map.shards[**at].id).is_some());
         let count = lent.take(machine.homed.len().div_ceil(PART)).count();
@@ -283,7 +286,8 @@ impl Reliefs {
             let has_all = voters.get(&home).is_some_and(|all| all.iter().all(|node| shard.members.contains(node)));
             if has_all && shard.members[0] != home {
                 self.lent.insert(shard.id, home);
-                self.lenders.entry(machine_of(map, home).into()).or_insert(Lender::new(now));
+                let lender = Lender { is_recalled: true, ..Lender::new(now) };
+                self.lenders.entry(machine_of(map, home).into()).or_insert(lender);
             }
         }
     }

@@ -227,3 +227,16 @@ fn idle_machines_pass_no_shards_on() {
     fleet.run(110);
     assert_eq!((owned(&fleet.map, |_| 1), fleet.moves), (vec![4; 64], 2 * lent));
 }
+
+#[test]
+fn a_new_director_does_not_start_an_idle_machines_wait_again() {
+    let mut fleet = Fleet::of(24.0);
+    fleet.capacities[5] = 8.0;
+    fleet.run(20);
+    (fleet.capacities[5], fleet.requests_per_s) = (24.0, 0);
+    fleet.run(55);
+    assert!(fleet.owned(5) < 16);
+    fleet.director = Director::default();
+    fleet.run(55);
+    assert_eq!(owned(&fleet.map, |_| 1), [4; 64]);
+}
