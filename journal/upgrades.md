@@ -63,6 +63,11 @@ A shelved handler took its script's newest code when the upgrade ended. If anoth
 version ahead of the state. The simulator found it. A shelved handler now asks for code as a new event does, and so sets off the
 next upgrade. An `_init` that `set-script` has planned could likewise change the version under older handlers, and now waits for them.
 
+## Sends to a closed object
+
+They first stayed in their sender's outbox, unanswered. An object can be closed for days, and its sends then filled their creator's
+room for letters to the whole shard. They are now logged at the object and answered, as sends behind a retry are.
+
 ## `set-script`
 
 Without `_init`, nothing would set the object's timers and watches again, and a clock would stop without a word. So they stay if

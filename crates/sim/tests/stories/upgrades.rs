@@ -31,6 +31,7 @@ fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
             nap = function(self, event) note(self); world.sleep(event.args); return note(self) end,
             doze = function(self, event) world.lock('bed'); world.sleep(event.args); return note(self) end,
             poll = function(self) note(self); repeat world.sleep(500) until self.state.is_up; note(self) end,
+            await_trail = function(self) while self.state.trail == '' do world.sleep(500) end; return note(self) end,
             rouse = function(self) self.state.is_up = true end,
             recur = function(self) note(self); world.sleep(500); world.call(self.id, 'go'); return note(self) end,
             give = function(self, event) world.trade({{ with = event.args, give = {{ gem = 1 }} }}); return note(self) end,
@@ -301,7 +302,7 @@ fn older_code_is_refused_and_sends_and_timers_wait_for_newer() {
 
 #[test]
 fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
-    let capacities = Capacities { letter_window: 2, ..Capacities::default() };
+    let capacities = Capacities { letter_window: 2, queued_messages: 5, ..Capacities::default() };
     let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
     let source = |version| {
         format!(
@@ -317,8 +318,10 @@ fn sends_to_a_closed_object_hold_up_no_others_and_keep_their_order() {
     cluster.deploy("aged", &source(1)).unwrap();
     cluster.run_for(100 * MS);
     ["hall:open", "far:sender"].iter().for_each(|id| create(&mut cluster, id));
-    [ID, "hall:open"].iter().for_each(|id| _ = cluster.event("far:sender", "tell", json!(id)).unwrap());
-    cluster.run_for(SECOND);
+    for id in [ID, "hall:open"] {
+        cluster.event("far:sender", "tell", json!(id)).unwrap();
+        cluster.run_for(SECOND);
+    }
     assert_eq!([cluster.field(ID, "trail"), cluster.field("hall:open", "trail")], ["", "12345"]);
     cluster.fail_over(ID);
     cluster.deploy("aged", &source(2)).unwrap();
@@ -357,11 +360,11 @@ fn newer_code_with_no_upgrade_is_refused_however_it_came() {
 #[test]
 fn a_draft_that_has_waited_for_one_upgrade_waits_for_the_next() {
     let mut cluster = first_version();
-    let dozing = cluster.begin_event(ID, "doze", json!(500));
+    let waiting = cluster.begin_event(ID, "await_trail", json!(null));
     deploy(&mut cluster, 2, "world.sleep(1000)");
     cluster.begin_event(ID, "rouse", json!(null));
     deploy(&mut cluster, 3, "world.sleep(1000)");
-    assert_eq!(cluster.wait_for_result(dozing).unwrap(), "1>2 2>3 3 ");
+    assert_eq!(cluster.wait_for_result(waiting).unwrap(), "1>2 2>3 3 ");
 }
 
 #[test]
