@@ -9,4 +9,6 @@ other code. Scripts are spread over all shards, and each shard keeps its own log
 | What is a deletion? | Removing the script's object. Shards that had the code would run it for ever, and others could not, so objects would behave by where they lived. | A deploy of a marker. It spreads, frees code and goes into a backup by the paths that deploys already have. |
 | Is a changed object a new life? | Yes, as delete and create, which needs no new effect. But it would end a suspended auction half way. | No. Handlers finish on the old code, as after a deploy. Timers and watches name the old script's handlers, so they end, and the new `_init` sets its own. |
 
+A changed object now [keeps its timers, and runs `_init` only if asked](upgrades.md#set-script).
+
 A deleted script leaves about 300 bytes behind, and a listing costs one request to each shard.

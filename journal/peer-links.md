@@ -1,5 +1,7 @@
 # How nodes reach each other
 
+[The grid](grid.md) has since replaced these links.
+
 **Problem.** One of 2,000 nodes has 1,999 peers, and small machines run out of packets before they run out of anything
 else. The starting design left two questions open: should requests go straight to their owner or share a few links, and
 should links be TCP or UDP?
