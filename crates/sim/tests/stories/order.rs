@@ -89,3 +89,28 @@ fn a_send_that_waits_with_no_changes_is_not_passed_by_the_next() {
     cluster.run_for(2 * lanternfall_model::SECOND);
     assert_eq!(cluster.field(&to, "trail"), "12");
 }
+
+#[test]
+fn an_event_that_waits_with_no_changes_is_passed_only_by_other_avatars() {
+    const SOURCE: &str = r#"
+        local it = {}
+        function it.note(self, event)
+            if event.args.far then world.read(event.args.far, { fresh = true }) end
+            self.state.trail ..= event.args.n
+        end
+        return it"#;
+    let mut cluster = world();
+    cluster.deploy("diary", SOURCE).unwrap();
+    let (diary, far) = (cluster.id_on(1, "diary"), cluster.object_on(3, "far", &[]));
+    cluster.create(&diary, Some("diary"), json!({ "trail": "" }), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Fetched { view, .. } if view.id.starts_with("far")));
+    for (avatar, args) in
+        [("ada", json!({ "n": 1, "far": far })), ("ada", json!({ "n": 2 })), ("bo", json!({ "n": 3 }))]
+    {
+        cluster.begin(&diary, lanternfall_sim::cluster::event_op("note", args, Some(avatar), None));
+    }
+    cluster.await_held();
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    assert_eq!(cluster.field(&diary, "trail"), "312");
+}

@@ -354,6 +354,7 @@ impl Owner {
             self.keep_place(handler);
         }
         self.note_counts(handler);
+        self.handlers.precedents.begin(handler);
         self.log_start(handler, cx);
         self.handlers.firings.begin(handler);
         let patience_ms = self.patience_ms(handler, cx);
@@ -367,7 +368,7 @@ impl Owner {
         (true, 0)
     }
 
-    fn drop_calls(&mut self, handler: &mut Handler, cx: &mut Context) {
+    pub(super) fn drop_calls(&mut self, handler: &mut Handler, cx: &mut Context) {
         self.drop_spare_trades(&mut handler.recall, cx);
         handler.recall.forget_calls(|_| true);
     }

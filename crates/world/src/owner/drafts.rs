@@ -30,6 +30,9 @@ pub struct Draft {
     pub paused: Option<Actions>,
     /// The line in which its sender's later requests wait.
     line: Option<Name>,
+    /// Its entry in `precedents`, and whether it waits for an earlier event there.
+    pub sequence: Option<u64>,
+    pub is_behind: bool,
     /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
     furthest: Ticket,
     setbacks: u32,
@@ -75,6 +78,7 @@ impl Owner {
         actions.is_interleaved |= frame.is_forked() && is_reading() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
         self.note_counts(handler);
+        self.handlers.precedents.begin(handler);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
         self.log_start(handler, cx);
@@ -211,7 +215,9 @@ impl Owner {
         }
         self.leave_contest(handler, cx);
         self.forget_counts(handler);
-        if let Some(line) = handler.draft.take().and_then(|draft| draft.line) {
+        let Draft { line, sequence, .. } = *handler.draft.take().expect("just seen");
+        sequence.into_iter().for_each(|sequence| self.end_precedent(sequence, handler.id));
+        if let Some(line) = line {
             self.leave_line(&line, &handler.start.event.object, cx.link.now);
         }
     }

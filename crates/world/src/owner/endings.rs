@@ -45,6 +45,10 @@ impl Owner {
                 self.undo(handler, end, &actions, engine, cx);
                 self.run_again(handler, engine, cx)
             }
+            end if self.handlers.precedents.is_early(handler) => {
+                self.undo(handler, end, &actions, engine, cx);
+                self.wait_for_precedent(handler, cx)
+            }
             end => match self.rule_on(handler, (&end, turn.looks), &actions, engine, cx) {
                 Ruling::Stands(claim) => (self.keep_turn(handler, (end, claim), actions, engine, cx), 0),
                 Ruling::Waits(want) => {

@@ -9,6 +9,7 @@ use super::counts::Counts;
 use super::drafts::Draft;
 use super::durable::Logged;
 use super::firings::Firings;
+use super::precedents::Precedents;
 use super::recall::{Opening, Recall};
 use super::redelivery::Retry;
 use super::requests::no_such_object;
@@ -82,6 +83,7 @@ pub struct Handlers {
     pub locks: Map<LockKey, VecDeque<(u64, Ticket)>>,
     pub claims: Claims,
     pub counts: Counts,
+    pub precedents: Precedents,
     pub firings: Firings,
 }
 
@@ -228,6 +230,9 @@ impl Owner {
         self.work_on(id, |owner, handler| match ticket {
             _ if owner.drop_if_overdue(handler, cx) => (false, 0),
             START_AGAIN => owner.unshelve(handler, engine, cx),
+            RUN_AGAIN if handler.draft.as_mut().is_some_and(|draft| std::mem::take(&mut draft.is_behind)) => {
+                owner.run_again(handler, engine, cx)
+            }
             RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
             _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {

@@ -38,6 +38,7 @@ mod order;
 mod outbox;
 mod pace;
 mod plans;
+mod precedents;
 mod pressure;
 mod queue;
 mod quotas;
