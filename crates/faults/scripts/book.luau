@@ -19,8 +19,16 @@ function book.picky(self: Self, event: Event): number | string
     return append(self, event.args.token)
 end
 
+-- Some of what is posted fails for a while, with no effect. It must be tried again, and nothing may pass it.
+function book.receive(self: Self, event: Event)
+    if event.args.token % 16 == 0 and world.now() < event.args.posted_at + 150 then
+        error({ code = "refused", message = "not yet" })
+    end
+    append(self, event.args.token)
+end
+
 function book.post(self: Self, event: Event): number
-    world.send(self.state.inbox, "append", { token = event.args.token })
+    world.send(self.state.inbox, "receive", { token = event.args.token, posted_at = world.now() })
     return append(self, event.args.token)
 end
 

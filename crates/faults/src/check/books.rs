@@ -93,7 +93,7 @@ pub fn turns(history: &History, findings: &mut Findings) {
     }
 }
 
-/// A book's inbox ends with exactly what the book posted, in the same order.
+/// A book's inbox ends with exactly what the book posted, in the same order, though some of it had to be tried again.
 pub fn sends(history: &History, findings: &mut Findings) {
     for (book, state) in history.states_at_rest(BOOK) {
         let Some(inbox) = history.at_rest(&partner(book, INBOX)) else { continue };
