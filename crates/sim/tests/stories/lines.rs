@@ -274,16 +274,20 @@ fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
 
 #[test]
 fn writes_that_pass_a_short_upgrade_are_not_overtaken_by_a_later_event() {
-    let mut hall = Hall::with(Capacities { step_bytes: 16, ..Capacities::default() });
-    hall.deploy_upgrade("world.sleep(1)");
-    hall.cluster.run_for(SECOND);
-    hall.begin(event_op("note", json!("first"), None, None));
-    for n in 1..=3_000 {
-        hall.begin(Op::Write(Write { set: Packed::from_json(&json!({ "trail": n.to_string() })), ..Write::default() }));
+    for (writes, unsaved_bytes) in [(5, 100), (30, 100), (30, 1 << 20), (300, 1 << 20)] {
+        let mut hall = Hall::with(Capacities { step_bytes: 16, unsaved_bytes, ..Capacities::default() });
+        hall.deploy_upgrade("world.sleep(1)");
+        hall.cluster.run_for(SECOND);
+        hall.cluster.setup.step_delay = MS;
+        hall.begin(event_op("note", json!(""), None, None));
+        for n in 1..=writes {
+            let set = Packed::from_json(&json!({ "trail": n.to_string() }));
+            hall.begin(Op::Write(Write { set, ..Write::default() }));
+        }
+        let last = hall.begin(event_op("note", json!(" last"), None, None));
+        hall.cluster.wait(last).unwrap();
+        assert_eq!(hall.trail(), format!("{writes} last"));
     }
-    let last = hall.begin(event_op("note", json!(" last"), None, None));
-    hall.cluster.wait(last).unwrap();
-    assert!(["3000 last", "3000first last"].contains(&hall.trail().as_str()), "{}", hall.trail());
 }
 
 #[test]
