@@ -80,3 +80,6 @@ The receiver now tells the sender when it has taken a batch that filled the wind
 after a fixed time needs no message, but would have sent whole windows to a receiver that had stopped.
 
 A call from before a split of its own shard still goes alone, and holds up its channel until it is answered.
+
+The room for unheard answers has the same shape, and is not mended. A client or a channel reports only its oldest open request, so one
+that waits for a claim pins every later answer, and at 200,000 answers or 64 MiB the later requests wait for it (seed 62103).

@@ -39,8 +39,7 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
         (Code::Timeout, _) if matches!(attempt.by, Party::Client(_)) => {
             attempt.ended < history.ending.healed_at + LONGEST_WAIT
                 || steps_of(plan, tag).any(|action| matches!(action, Action::Lock { .. }))
-                || (matches!(step.action, Action::Handler(_) | Action::Visit(_))
-                    && claims::lines::explain_timeout(history, attempt))
+                || claims::lines::explain_timeout(history, attempt)
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,

@@ -9,7 +9,8 @@ use super::course::{Course, Span, joined};
 use super::shops;
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
-use crate::workload::{Action, CLIENT_TIMEOUT_MS, Tag};
+use crate::workload::{Action, CLIENT_TIMEOUT_MS, Step, Tag};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Code, MS, Micros, SECOND, limits};
 use lanternfall_serial::Route;
 
@@ -26,17 +27,28 @@ struct Line {
     served: Vec<Micros>,
 }
 
-/// Whether the handler's object was at work from when the event was overdue until its end, and kept to the order of its
-/// line.
-pub fn explain_timeout(history: &History, event: &Attempt) -> bool {
-    let since = history.ending.healed_at + LONGEST_WAIT;
-    let (course, plan) = (Course::of(history), history.plan);
-    let host = &plan.steps[event.tag].host;
-    let own_waits = course.steps_of(event.tag).skip(1).filter_map(|step| course.waited(step));
-    let spans = course.handlers_of(host).flat_map(|handler| course.activity(handler)).chain(own_waits);
-    let trails = shops::trails(history, host);
-    covers(history, spans.chain(trails.iter().flat_map(shops::Trail::activity)), (since, event.ended))
-        && !was_starved(&course, event, since)
+/// Whether the request was held up from when it was overdue until its end: by a full session or, if it is an event, by
+/// an object that was at work and kept to the order of its line.
+pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
+    let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
+    let Step { host, action, .. } = &history.plan.steps[request.tag];
+    let mut spans = behind_unheard(history, request);
+    if matches!(action, Action::Handler(_) | Action::Visit(_)) {
+        spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
+        spans.extend(course.handlers_of(host).flat_map(|handler| course.activity(handler)));
+        spans.extend(shops::trails(history, host).iter().flat_map(shops::Trail::activity));
+    }
+    covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
+}
+
+/// A client has heard a shard's answers only up to its oldest open request. If the shard has room for few, later
+/// requests wait for that one, whose own wait is judged in its turn.
+fn behind_unheard(history: &History, request: &Attempt) -> Vec<Span> {
+    let room = |it: Capacities| (it.unheard_requests, it.unheard_bytes);
+    let is_cramped = room(history.scenario.capacities) != room(Capacities::default());
+    let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
+    let is_ahead = |it: &&Attempt| it.by == request.by && it.order < request.order && shard_of(it) == shard_of(request);
+    history.all_attempts().filter(|it| is_cramped && is_ahead(it)).map(|it| (it.began, last_seen(it))).collect()
 }
 
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
@@ -65,7 +77,12 @@ fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
-    let in_line_at = since.max(undone_at).max(paused_until.unwrap_or(0));
+    // Or it was undone to let its avatar's earlier events go first.
+    let (plan, avatar) = (course.history.plan, course.history.plan.avatar_of(event.tag));
+    let earlier = companions(course.history, event, event.began)
+        .filter(|it| avatar.is_some() && plan.avatar_of(it.tag) == avatar);
+    let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
+    let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
     course.handlers_of(&course.history.plan.steps[event.tag].host).any(|other| {
         course.asked_at(other).is_some_and(|at| at > in_line_at)
