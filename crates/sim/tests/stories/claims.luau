@@ -117,6 +117,23 @@ function shop.two_pearls(self: any)
     return { place, (pcall(world.trade, { with = self.state.far, give = { pearl = 1 } })) }
 end
 
+function shop.hand_out(self: any)
+    local far = self.state.far
+    world.trade({ with = far, give = { pearl = 1 } })
+    for _ = 1, 4 do
+        ask(far)
+    end
+    self.state.left -= 1
+    return "given"
+end
+
+function shop.promise(self: any)
+    local far, left = self.state.far, self.state.left
+    ask(far)
+    local _, problem = pcall(world.trade, { with = far, give = { pearl = 1 } })
+    return { left, problem.code }
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

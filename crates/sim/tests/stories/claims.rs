@@ -189,6 +189,17 @@ fn of_two_handlers_that_split_the_last_goods_one_hears_of_the_other() {
 }
 
 #[test]
+fn in_a_circle_over_the_last_goods_only_the_short_trade_fails_whoever_waits_last() {
+    let mut shop = Shop::new(&[("pearl", 1)]);
+    let giver = shop.begin_holder(event("hand_out", json!(null)));
+    let rival = shop.begin(event("promise", json!(null)));
+    shop.assert_waits(rival);
+    shop.cluster.let_go();
+    assert_eq!(shop.results(vec![giver, rival]), [json!("given"), json!([3, "conflict"])]);
+    assert_eq!(shop.cluster.field(&shop.id, "left"), json!(2));
+}
+
+#[test]
 fn a_refused_destroy_has_counted_the_items() {
     let mut shop = Shop::new(&[("coins", 10)]);
     shop.begin_holder(event("close", json!(null)));

@@ -47,6 +47,12 @@ pub struct Want {
     pub queues: bool,
 }
 
+impl Want {
+    fn shortages(&self) -> impl Iterator<Item = &(Part, Mode)> {
+        self.uses.0.iter().filter(|used| matches!(used, (Part::Item(_), Mode::Reads)))
+    }
+}
+
 struct Waiter {
     handler: u64,
     want: Want,
@@ -106,19 +112,35 @@ impl Contest {
         self.blockers(want).next().is_some() || (want.queues && is_behind_rival())
     }
 
-    /// Whether one of its blockers waits for this handler's claim, however indirectly.
+    /// Whether one of its blockers waits for this handler's claim, however indirectly. A circle is left to those in it
+    /// that can give way, if there are any.
     pub fn would_deadlock(&self, handler: u64, want: &Want) -> bool {
-        let (mut seen, mut next) = (Set::default(), vec![want]);
+        let (mut seen, mut next, can_give_way) = (Set::default(), vec![want], self.can_give_way(want));
+        let stays = |waiter: &&Waiter| !waiter.is_woken && (can_give_way || !self.can_give_way(&waiter.want));
         while let Some(want) = next.pop() {
             for blocker in self.blockers(want) {
                 if blocker == handler {
                     return true;
                 }
                 let waiter = self.places.get(&blocker).map(|place| &self.line[place]);
-                next.extend(waiter.filter(|it| !it.is_woken && seen.insert(blocker)).map(|it| &it.want));
+                next.extend(waiter.filter(|it| stays(it) && seen.insert(blocker)).map(|it| &it.want));
             }
         }
         false
+    }
+
+    /// Whether it waits since a trade is short of what another has traded. That trade can fail, and its handler go on.
+    fn can_give_way(&self, want: &Want) -> bool {
+        let shortages = Uses(want.shortages().cloned().collect());
+        self.held.rivals(&shortages).flatten().any(|holder| !want.friends.contains(holder))
+    }
+
+    /// Whether a circle has been left to it. It must run to end that, even if it can no longer give way.
+    fn must_give_way(&self, Waiter { handler, want, .. }: &Waiter) -> bool {
+        let is_holder = |users: &[BTreeSet<u64>; 4]| users.iter().any(|users| users.contains(handler));
+        want.shortages().next().is_some()
+            && self.held.0.get(&Part::Object).is_some_and(is_holder)
+            && self.would_deadlock(*handler, want)
     }
 
     pub fn is_in_line(&self, handler: u64) -> bool {
@@ -159,11 +181,11 @@ impl Contest {
         true
     }
 
-    /// Wakes the first waiter that is free, and counts those that it looked at. Each wakes the next when it has run, so a
-    /// long line is neither run nor searched for each of its members.
+    /// Wakes the first waiter that is free or must give way, and counts those that it looked at. Each wakes the next when
+    /// it has run, so a long line is neither run nor searched for each of its members.
     pub fn wake_next(&mut self) -> (Option<u64>, usize) {
         let mut looks = 0;
-        let is_free = |waiter: &Waiter| !waiter.is_woken && !self.is_blocked(waiter.handler, &waiter.want);
+        let is_free = |it: &Waiter| !it.is_woken && (!self.is_blocked(it.handler, &it.want) || self.must_give_way(it));
         let found = self.line.iter().inspect(|_| looks += 1).find(|(_, waiter)| is_free(waiter));
         let waiter = found.map(|(place, _)| *place).and_then(|place| self.line.get_mut(&place));
         let handler = waiter.map(|waiter| {
