@@ -43,7 +43,8 @@ taken for a later handler. The failed trade now counts as work left.
 ## What it allows
 
 - A handler with nothing ahead holds no claim, so it can get `not_found` after its last call if a rival destroys the shop.
-- Two handlers that have both begun to trade a scarce item may get `conflict`.
+- A handler may get `conflict` in a circle of up to four in which someone needs a key, a count or a computed field that is new to it after an effect.
+- In a circle over the last of an item, only a trade may get `conflict`.
 - A buyer's shortage is judged by the least that the buyer can have held, not at an exact moment.
 - `isolation` takes a handler with a helper, closure, `pcall` or computed name to clash with any other. The actors' handlers all do.
 
@@ -71,3 +72,24 @@ A sweep of some 2,000 further seeds found three more kinds, in about one seed of
 - After a second look, a store into a nested table of the value that was already there did not start the handler again, so one of two increments was lost.
 - After a second look and an effect, a write from the first look was missed if it lay two closures deep.
 - Handlers whose calls back used fields that no one foresaw waited in a circle, and one got `conflict` after its effect. Seeds 1887, 1900 and 2552 showed that at 43ffb79.
+
+## Circles, and three false alarms
+
+Of 24,000 seeds, 32 failed this check. Twenty-eight of them were circles.
+
+| Seeds | What happened | Whose fault |
+|---|---|---|
+| 19 | One handler first needed a key or a computed field after an effect. The other had foreseen all that it used, waited last, and failed | The checker's, which looked for the key only in the one that failed. It now looks for a circle through that one, with such a wait in it |
+| 8 | A handler's first trade was short of what a rival had traded, and the rival waited for its field. The trade raised `conflict` | The checker's, which wanted both to have traded. No order fits: the handler read before the rival, and would lack goods after it |
+| 1 | A short trade waited first, so the other handler was ended after its effect | The product's. A circle is now left to the short trade, whoever waits last |
+
+Most of these circles could be avoided, if a first claim waited whenever it clashed with a holder's code ahead. That was not built: a handler that calls an object
+out of reach and then restocks would stop every buyer.
+
+Small clusters with twice the visits and little other work found the false alarms about ten times as often.
+
+| False alarm | Mend |
+|---|---|
+| The search gave up on right histories. It put off stretches with no end to their window, and learnt of a wrong guess at a trade only at the last | It drops an order that has lost a value or a count that is still needed, and also tries such stretches early |
+| A call back whose call had timed out went on beside its caller, and ended between two of the caller's later turns | It goes where the book has it |
+| Of two calls back from branches, one only read and so had no note, and was put first | It must fit before or after the other. It had gone unchecked if the branches were its caller's own |

@@ -1,43 +1,119 @@
 //! Handlers of one object may wait in a circle only if one of them first needs something after an effect that its code
-//! ahead could not name: a store's key, count or list, a computed field, or the last of an item. The last to wait fails,
-//! and that may be any of them.
+//! ahead could not name. If that is a store's key, count or list, or a computed field, the last to wait fails, and that
+//! may be any of them. If it is the last of an item, only the trade that is short of it fails.
 
 use super::runs::Run;
-use super::stretches::{callers, cause_of};
-use super::waits::{clash, share_scarce_item};
+use super::stretches::{callers, is_answered_up_to};
+use super::waits::{is_opaque, share_scarce_item, spoils};
 use crate::lines::{Act, Line, SCORES, Style, flatten, is_in_store, root_of};
 use crate::market::Market;
 
-/// Whether the run can have been in such a circle.
-pub fn may_be_in_one(market: &Market, runs: &[Run], index: usize) -> bool {
-    let members = entangled(market, runs, index);
-    let waits_for = |waiter: &Run, holder: &Run| {
-        needs_last_item(market, runs, waiter, holder) || after_effect(waiter).any(|it| needs_key(waiter, it, holder))
-    };
-    let others = |one: usize| members.iter().filter(move |other| **other != one);
-    runs[index].has_effect() && members.iter().any(|one| others(*one).any(|it| waits_for(&runs[*one], &runs[*it])))
+/// The most members that a circle is looked for with.
+const LONGEST: usize = 4;
+
+/// What one of its members must wait for.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Key,
+    /// That member is the one that failed.
+    LastItem,
 }
 
-/// The run, and the holders of claims at its time that a chain of clashes and calls links it to.
-fn entangled(market: &Market, runs: &[Run], index: usize) -> Vec<usize> {
-    // What a call back uses joins its caller's claim.
-    let may_hold = |at: &usize| runs[*at].has_effect() || cause_of(runs, *at).is_some();
-    let is_near = |at: &usize| *at != index && runs[*at].shop == runs[index].shop && runs[*at].overlaps(&runs[index]);
-    let is_caused_by = |run: usize, cause: usize| callers(runs, run).any(|(caller, _)| caller == cause);
-    let is_linked = |one: usize, other: usize| {
-        let is_kin = is_caused_by(one, other) || is_caused_by(other, one);
-        is_kin || clash(&runs[one], &runs[other]) || share_scarce_item(market, runs, &runs[one], &runs[other])
+/// A handler that has had an effect, so that it may both hold a claim and wait.
+struct Member<'a> {
+    index: usize,
+    run: &'a Run<'a>,
+    /// The lines that it may have been about to run.
+    ahead: Vec<&'a Line>,
+    /// The code ahead of its callers on its shop, which must be free too.
+    above: Vec<(&'a Run<'a>, &'a Act)>,
+    /// What it has done, and all that its calls back may have.
+    held: Vec<(&'a Run<'a>, &'a Act)>,
+}
+
+struct Search<'a> {
+    market: &'a Market,
+    runs: &'a [Run<'a>],
+    /// The one that failed is the first.
+    members: Vec<Member<'a>>,
+    cause: Cause,
+}
+
+/// Whether a run that had these lines left can have been in a circle.
+pub fn may_have_closed<'a>(
+    market: &'a Market,
+    runs: &'a [Run<'a>],
+    index: usize,
+    left: &[&Line],
+    cause: Cause,
+) -> bool {
+    let run = &runs[index];
+    let is_rival = |(at, other): &(usize, &Run)| {
+        *at != index && other.shop == run.shop && other.has_effect() && other.overlaps(run)
     };
-    let (mut members, mut rest) = (vec![index], Vec::from_iter((0..runs.len()).filter(is_near).filter(may_hold)));
-    for at in 0.. {
-        let Some(&member) = members.get(at) else { break };
-        members.extend(rest.extract_if(.., |other| is_linked(member, *other)));
+    let rivals = runs.iter().enumerate().filter(is_rival).map(|(at, _)| at);
+    let mut members = Vec::from_iter([index].into_iter().chain(rivals).map(|at| Member::new(runs, at)));
+    members[0].ahead.retain(|line| left.first().is_some_and(|first| first.id <= line.id));
+    run.has_effect() && Search { market, runs, members, cause }.closes(&[0], false)
+}
+
+impl<'a> Member<'a> {
+    fn new(runs: &'a [Run<'a>], index: usize) -> Member<'a> {
+        let run = &runs[index];
+        let acts = |run: &'a Run<'a>, lines: Vec<&'a Line>| lines.into_iter().map(move |line| (run, &line.act));
+        let above = callers(runs, index).map(|(at, _)| &runs[at]).filter(|it| it.shop == run.shop);
+        let is_inside = |at: &usize| runs[*at].shop == run.shop && callers(runs, *at).any(|it| it.0 == index);
+        let inside = (index..runs.len()).filter(is_inside).flat_map(|at| acts(&runs[at], runs[at].lines.clone()));
+        let held = (0..run.standing).map(|at| (run, run.act(at))).chain(inside);
+        Member {
+            index,
+            run,
+            ahead: after_effect(run),
+            above: above.flat_map(|caller| acts(caller, after_effect(caller))).collect(),
+            held: held.filter(|(_, act)| !matches!(act, Act::Invoke { .. })).collect(),
+        }
     }
-    members
+
+    fn may_foresee_use_of(&self, holder: &Member) -> bool {
+        let mut wants = self.ahead.iter().map(|line| (self.run, &line.act)).chain(self.above.iter().copied());
+        wants.any(|want @ (run, act)| {
+            let may_be_anything = is_opaque(run) || matches!(act, Act::Destroy | Act::Invoke { .. });
+            may_be_anything || holder.held.iter().any(|held| spoils(want, *held) || spoils(*held, want))
+        })
+    }
+}
+
+impl Search<'_> {
+    /// Whether a chain of members, each waiting for the next, can lead back to its first.
+    fn closes(&self, chain: &[usize], has_cause: bool) -> bool {
+        let last = chain[chain.len() - 1];
+        let step = |next: usize| {
+            let (waiter, holder) = (&self.members[last], &self.members[next]);
+            if self.is_inside(waiter, holder) || self.is_inside(holder, waiter) {
+                return None;
+            }
+            let for_key = waiter.ahead.iter().any(|line| needs_key(waiter.run, line, holder));
+            let for_item = needs_last_item(self.market, self.runs, waiter, holder);
+            let is_cause = match self.cause {
+                Cause::Key => for_key,
+                Cause::LastItem => for_item && last == 0,
+            };
+            (for_key || for_item || waiter.may_foresee_use_of(holder)).then_some(has_cause || is_cause)
+        };
+        let goes_on = |next: usize| step(next).is_some_and(|it| self.closes(&[chain, &[next]].concat(), it));
+        (last != 0 && step(0) == Some(true))
+            || chain.len() < LONGEST && (1..self.members.len()).filter(|it| !chain.contains(it)).any(goes_on)
+    }
+
+    /// Whether it is a call back that the other waited for to its end.
+    fn is_inside(&self, one: &Member, other: &Member) -> bool {
+        callers(self.runs, one.index).any(|it| it.0 == other.index)
+            && is_answered_up_to(self.runs, one.index, other.index)
+    }
 }
 
 /// The lines that a run may have reached after its first effect.
-fn after_effect<'a>(run: &Run<'a>) -> impl Iterator<Item = &'a Line> {
+fn after_effect<'a>(run: &Run<'a>) -> Vec<&'a Line> {
     let is_effect =
         |act: &Act| act.lets_others_in() || matches!(act, Act::Trade(..) | Act::Tell(_) | Act::Invoke { .. });
     // A loop's first lines come again, and a branch's may come after a later one's.
@@ -45,32 +121,33 @@ fn after_effect<'a>(run: &Run<'a>) -> impl Iterator<Item = &'a Line> {
         Act::Twice(lines) | Act::All(lines) => flatten(lines).iter().any(|line| is_effect(&line.act)),
         act => is_effect(act),
     };
-    let first = run.lines.iter().position(has_effect).filter(|_| run.has_effect());
-    run.lines[first.unwrap_or(run.lines.len())..].iter().copied()
+    run.lines.iter().copied().skip_while(|line| !has_effect(line)).skip(1).collect()
 }
 
 /// Whether the line uses a key or a computed field that is new to its run, and that the holder may keep from it.
-fn needs_key(waiter: &Run, line: &Line, holder: &Run) -> bool {
+fn needs_key(waiter: &Run, line: &Line, holder: &Member) -> bool {
     let Some(place) = line.act.place().filter(|it| is_in_store(it) || line.style == Style::Computed) else {
         return false;
     };
     let part = |run: &Run, place| if is_in_store(place) { run.path(place) } else { root_of(place).into() };
     let is_it = |run: &Run, act: &Act| act.place().is_some_and(|it| part(run, it) == part(waiter, place));
-    let has = |run: &Run, is: &dyn Fn(&Act) -> bool| run.lines.iter().any(|line| is(&line.act));
-    let either_has = |is: &dyn Fn(&Act) -> bool| has(waiter, is) || has(holder, is);
-    let was_claimed = !has(waiter, &Act::lets_others_in)
+    let has = |is: &dyn Fn(&Act) -> bool| waiter.lines.iter().any(|line| is(&line.act));
+    let was_claimed = !has(&Act::lets_others_in)
         && waiter.notes.first().is_some_and(|note| (0..note.events).any(|at| is_it(waiter, waiter.act(at))));
-    let shares_list = root_of(place) == SCORES
-        && either_has(&|act| act.place() == Some(SCORES))
-        && has(holder, &|act| act.place().is_some_and(|it| root_of(it) == SCORES));
-    // A change ahead may be of any key or computed field that its handler has used.
-    let is_changed = either_has(&|act| act.is_change() && act.place().map(is_in_store) == Some(is_in_store(place)));
-    !was_claimed && is_changed && (shares_list || has(holder, &|act| is_it(holder, act)))
+    // Once it has used the place, any change ahead may be of that, and any listing of its store.
+    let may_change = has(&|act| act.is_change() && act.place().map(is_in_store) == Some(is_in_store(place)));
+    let may_list = is_in_store(place) && has(&|act| act.place() == Some(SCORES));
+    let keeps = |(run, act): &(&Run, &Act)| {
+        let shares_store = act.place().is_some_and(|it| is_in_store(it) && root_of(it) == root_of(place));
+        (is_it(run, act) && (may_change || act.is_change()))
+            || shares_store && (may_change && act.place() == Some(SCORES) || may_list && act.is_change())
+    };
+    !was_claimed && holder.held.iter().any(keeps)
 }
 
-/// Whether the waiter trades after an effect what the holder has begun to trade, and the shop may run short of that.
-fn needs_last_item(market: &Market, runs: &[Run], waiter: &Run, holder: &Run) -> bool {
+/// Whether the waiter is to trade what the holder has begun to trade, and the shop may run short of that.
+fn needs_last_item(market: &Market, runs: &[Run], waiter: &Member, holder: &Member) -> bool {
     let is_trade = |act: &Act| matches!(act, Act::Trade(..));
-    let has_traded = !holder.has_effect() || (0..holder.standing).any(|at| is_trade(holder.act(at)));
-    has_traded && after_effect(waiter).any(|it| is_trade(&it.act)) && share_scarce_item(market, runs, waiter, holder)
+    waiter.ahead.iter().any(|line| is_trade(&line.act))
+        && holder.held.iter().any(|(run, act)| is_trade(act) && share_scarce_item(market, runs, waiter.run, run))
 }

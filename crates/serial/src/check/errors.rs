@@ -1,11 +1,12 @@
 //! Every error must have its cause. `conflict` has three: an update would be lost across a sleep, a lock or a call back;
 //! a called handler waited too long for a claim; or handlers waited for each other in a circle.
 
+use super::Verdict;
+use super::circles::{self, Cause};
 use super::model::{Use, place_of};
 use super::runs::Run;
 use super::stretches::callers;
 use super::trail::What;
-use super::{Verdict, circles};
 use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten};
 use crate::market::Market;
 use lanternfall_model::{Code, Error};
@@ -131,7 +132,7 @@ impl<'a> Judge<'a> {
     fn is_explained(&self, error: &Error, lines: &[&Line], price: i64, events: usize) -> bool {
         let has = |lines: &[&Line], is: fn(&Act) -> bool| lines.iter().any(|line| is(&line.act));
         let destroys = |act: &Act| matches!(act, Act::Destroy);
-        let is_in_circle = || circles::may_be_in_one(self.market, self.runs, self.index);
+        let closed_circle = |cause| circles::may_have_closed(self.market, self.runs, self.index, lines, cause);
         match error.code {
             Code::Timeout | Code::Expired | Code::Overloaded | Code::Refused | Code::Stale | Code::Partial => true,
             Code::Denied => {
@@ -147,9 +148,9 @@ impl<'a> Judge<'a> {
                 let trades = |run: &Run| has(&run.lines, |act| matches!(act, Act::Trade(..)));
                 has(lines, destroys) && (trades(self.run) || self.rivals().any(|(_, rival)| trades(rival)))
             }
-            Code::Conflict if error.message.contains(IN_CIRCLE) => is_in_circle(),
+            Code::Conflict if error.message.contains(IN_CIRCLE) => closed_circle(Cause::Key),
             Code::Conflict if error.message.contains(IS_DISPUTED) => {
-                has(lines, |act| matches!(act, Act::Trade(..))) && is_in_circle()
+                has(lines, |act| matches!(act, Act::Trade(..))) && closed_circle(Cause::LastItem)
             }
             Code::Conflict if self.run.has_effect() => lines.iter().any(|it| self.would_lose_update(&it.act, events)),
             _ => false,

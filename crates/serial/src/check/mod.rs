@@ -13,6 +13,7 @@ mod circles;
 mod errors;
 mod model;
 mod order;
+mod reach;
 mod runs;
 mod stretches;
 mod trail;

@@ -5,7 +5,7 @@ use crate::lines::{GOODS, PEARLS, QUEUE};
 use crate::market::{Shop, WHO, opening_state};
 use lanternfall_model::{Name, format_name};
 use serde_json::Value as Json;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// What a line did or found.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,8 +40,8 @@ pub enum Use {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct State {
     /// The fields and stores, by path. None is 0.
-    numbers: BTreeMap<Name, i64>,
-    queue: VecDeque<i64>,
+    pub numbers: BTreeMap<Name, i64>,
+    pub queue: VecDeque<i64>,
     pub stock: [i64; 3],
     pub purses: [[i64; 3]; 3],
     pub is_gone: bool,
@@ -90,24 +90,7 @@ impl State {
         self.numbers.iter().filter(move |(path, _)| path.starts_with(&*prefix)).map(|(_, value)| *value)
     }
 
-    /// False only if no order of these stretches can lead from here to `last`.
-    pub fn may_reach(&self, last: &State, stretches: &[&[Use]]) -> bool {
-        let uses = || stretches.iter().copied().flatten();
-        let written = BTreeSet::from_iter(uses().filter_map(|it| match it {
-            Use::Write(path, value) => Some((path, *value)),
-            _ => None,
-        }));
-        let may_find = |path: &Name, value: i64| self.number(path) == value || written.contains(&(path, value));
-        let may_read = |it: &Use| if let Use::Read(path, seen) = it { may_find(path, *seen) } else { true };
-        let may_end = || {
-            let pops = uses().filter(|it| matches!(it, Use::Pop(_))).count().min(self.queue.len());
-            let is_front = |popped| self.queue.iter().skip(popped).zip(&last.queue).all(|(it, kept)| it == kept);
-            (0..=pops).any(is_front) && last.numbers.iter().all(|(path, value)| may_find(path, *value))
-        };
-        uses().all(may_read) && (last.is_gone || may_end())
-    }
-
-    fn number(&self, path: &Name) -> i64 {
+    pub fn number(&self, path: &Name) -> i64 {
         self.numbers.get(path).copied().unwrap_or(0)
     }
 

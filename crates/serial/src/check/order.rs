@@ -5,6 +5,7 @@
 //! could be put off until the very last, so an order is dropped as soon as it has lost a value that is still needed.
 
 use super::model::{State, Use};
+use super::reach;
 use super::runs::Run;
 use super::stretches::{EVER, Stretch};
 use std::collections::BTreeSet;
@@ -88,8 +89,8 @@ impl<'a> Search<'a> {
         if order.len() == stretches.len() && state.remains() == *self.last {
             return true;
         }
-        let left = Vec::from_iter(stretches.iter().zip(&is_placed).filter(|it| !it.1).map(|it| &it.0.uses[..]));
-        if self.manner != Manner::Explaining && !state.may_reach(self.last, &left) {
+        let left = stretches.iter().zip(&is_placed).filter(|it| !it.1).flat_map(|it| &it.0.uses);
+        if self.manner != Manner::Explaining && !reach::is_possible(&state, self.last, left) {
             return false;
         }
         if self.tried.len() > PATIENCE || !self.tried.insert((is_placed, state.clone())) {

@@ -212,7 +212,7 @@ pub fn callers(runs: &[Run], run: usize) -> impl Iterator<Item = (usize, usize)>
     std::iter::successors(runs[run].caller, |(caller, _)| runs[*caller].caller)
 }
 
-fn is_answered_up_to(runs: &[Run], run: usize, cause: usize) -> bool {
+pub fn is_answered_up_to(runs: &[Run], run: usize, cause: usize) -> bool {
     let between = callers(runs, run).map(|(caller, _)| caller).take_while(|caller| *caller != cause);
     between.chain([run]).all(|run| runs[run].answer.is_some())
 }

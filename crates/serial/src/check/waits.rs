@@ -57,7 +57,7 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
 }
 
 /// Whether the compiler may be unsure what the handler's code uses.
-fn is_opaque(run: &Run) -> bool {
+pub fn is_opaque(run: &Run) -> bool {
     let captures_self = |act: &Act| matches!(act, Act::Try(_) | Act::Closure(_) | Act::All(_));
     let calls_functions = |act: &Act| matches!(act, Act::Look(call) if call.contains("function"));
     run.lines.iter().any(|line| line.style != Style::Direct || captures_self(&line.act) || calls_functions(&line.act))
@@ -73,9 +73,15 @@ fn may_claim(run: &Run) -> bool {
         || from_first_wait.any(Act::is_touch)
 }
 
-pub fn clash(one: &Run, other: &Run) -> bool {
+fn clash(one: &Run, other: &Run) -> bool {
+    let mut pairs = one.lines.iter().flat_map(|a| other.lines.iter().map(move |b| ((one, &a.act), (other, &b.act))));
+    is_opaque(one) || is_opaque(other) || pairs.any(|(a, b)| spoils(a, b) || spoils(b, a))
+}
+
+/// Whether the first may change what the second uses.
+pub fn spoils((changer, act): (&Run, &Act), (user, used): (&Run, &Act)) -> bool {
     let part = |run: &Run, place| if is_in_store(place) { run.path(place) } else { root_of(place).into() };
-    let spoils = |(changer, act): (&Run, &Act), (user, used): (&Run, &Act)| match (act, used) {
+    match (act, used) {
         // A handler's own waits stand for anything.
         (Act::Destroy | Act::Invoke { .. }, _) if act.is_touch() => true,
         (Act::Trade(..), Act::CountItems(..)) => true,
@@ -83,9 +89,7 @@ pub fn clash(one: &Run, other: &Run) -> bool {
         // A `set` ahead may change any key that its handler has read.
         _ if act.is_change() && [act, used].iter().all(|it| it.place().is_some_and(is_in_store)) => true,
         _ => act.is_change() && act.place().zip(used.place()).is_some_and(|(a, b)| part(changer, a) == part(user, b)),
-    };
-    let mut pairs = one.lines.iter().flat_map(|a| other.lines.iter().map(move |b| ((one, &a.act), (other, &b.act))));
-    is_opaque(one) || is_opaque(other) || pairs.any(|(a, b)| spoils(a, b) || spoils(b, a))
+    }
 }
 
 /// A trade waits for others' only if the shop may run short.

@@ -1,0 +1,60 @@
+//! Tells early that no order of the stretches that are left can fit. It may miss that, but never says so wrongly.
+
+use super::model::{State, Use, place_of};
+use crate::lines::PEARLS;
+use lanternfall_model::Name;
+use std::collections::BTreeSet;
+
+/// Whether these uses might lead from `state` to `last`.
+pub fn is_possible<'a>(state: &State, last: &State, uses: impl Iterator<Item = &'a Use>) -> bool {
+    let uses = Vec::from_iter(uses);
+    may_see_all(state, &uses) && may_move_goods(state, last, &uses) && (last.is_gone || may_end(state, last, &uses))
+}
+
+fn written<'a>(uses: &[&'a Use]) -> BTreeSet<(&'a Name, i64)> {
+    uses.iter().filter_map(|it| if let Use::Write(path, value) = it { Some((path, *value)) } else { None }).collect()
+}
+
+/// What the shop would gain of an item from each trade with a buyer, and whether that is sure to stand.
+fn gains<'a>(uses: &'a [&Use], item: usize) -> impl Iterator<Item = (usize, i64, bool)> + 'a {
+    uses.iter().filter_map(move |it| match it {
+        Use::Trade(buyer, gains) => Some((*buyer, gains[item], true)),
+        Use::MayTrade(buyer, gains) => Some((*buyer, gains[item], false)),
+        _ => None,
+    })
+}
+
+fn is_sum_of_some(sum: i64, gains: impl Iterator<Item = i64>) -> bool {
+    let (least, most) = gains.fold((0, 0), |(least, most), gain| (least + gain.min(0), most + gain.max(0)));
+    (least..=most).contains(&sum)
+}
+
+fn may_see_all(state: &State, uses: &[&Use]) -> bool {
+    let undone = uses.iter().flat_map(|it| if let Use::Undone(uses) = it { &uses[..] } else { &[] });
+    let uses = Vec::from_iter(uses.iter().copied().chain(undone));
+    let written = written(&uses);
+    uses.iter().all(|it| match **it {
+        Use::Read(ref path, seen) => state.number(path) == seen || written.contains(&(path, seen)),
+        Use::Holds(item, seen) => {
+            is_sum_of_some(seen - state.stock[place_of(item)], gains(&uses, place_of(item)).map(|(_, gain, _)| gain))
+        }
+        Use::Audit(buyer, seen) => state.purses[buyer][place_of(PEARLS)] <= seen,
+        Use::Exists(exists) => !(exists && state.is_gone),
+        _ => true,
+    })
+}
+
+fn may_move_goods(state: &State, last: &State, uses: &[&Use]) -> bool {
+    let may_move = |buyer: usize, item: usize| {
+        let moves = |is_sure| gains(uses, item).filter(move |it| it.0 == buyer && it.2 == is_sure).map(|it| it.1);
+        is_sum_of_some(state.purses[buyer][item] - last.purses[buyer][item] - moves(true).sum::<i64>(), moves(false))
+    };
+    (0..state.purses.len()).all(|buyer| (0..state.stock.len()).all(|item| may_move(buyer, item)))
+}
+
+fn may_end(state: &State, last: &State, uses: &[&Use]) -> bool {
+    let (written, pops) = (written(uses), uses.iter().filter(|it| matches!(it, Use::Pop(_))).count());
+    let is_front = |popped| state.queue.iter().skip(popped).zip(&last.queue).all(|(it, kept)| it == kept);
+    let may_leave = |(path, value): (&Name, &i64)| state.number(path) == *value || written.contains(&(path, *value));
+    (0..=pops).any(is_front) && last.numbers.iter().all(may_leave)
+}
