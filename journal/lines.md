@@ -83,3 +83,7 @@ A call from before a split of its own shard still goes alone, and holds up its c
 
 The room for unheard answers has the same shape, and is not mended. A client or a channel reports only its oldest open request, so one
 that waits for a claim pins every later answer, and at 200,000 answers or 64 MiB the later requests wait for it (seed 62103).
+
+The same client showed an avatar's second event passing a first that had paused with no changes. Holding the line there too would put each of a hot stall's
+repeat buyers a round trip behind, and cost every purchase a line. So those turns run side by side, and `precedents.rs` undoes only one that would end early.
+That does not suit sends, since the earlier one may fail and come again.

@@ -64,7 +64,7 @@ end
 
 -- A sent or timed handler may refuse to run for a while after this moment, and must then be tried again.
 local function stamped(handler: Step): Step
-    local copy = table.clone(handler)
+    local copy: Step = (table :: any).clone(handler)
     copy.set_at = world.now()
     return copy
 end
