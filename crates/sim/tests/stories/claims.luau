@@ -142,6 +142,12 @@ function shop.tip(self: any)
     world.trade({ with = self.state.far, give = { coins = 10 } })
 end
 
+function shop.treat_and_tip(self: any)
+    local far = self.state.far
+    world.trade({ with = far, give = { pearl = 1 } })
+    world.trade({ with = far, give = { coins = 10 } })
+end
+
 function shop.round_trip(self: any)
     self.state.n += 1
     world.call(self.state.far, "call_back", self.id, PATIENT)

@@ -181,6 +181,21 @@ fn goods_in_escrow_are_neither_counted_nor_spent_by_others() {
 }
 
 #[test]
+fn two_trades_under_way_do_not_both_count_on_the_goods_beside_an_escrow() {
+    for rivals in [["treat_and_tip", "treat_and_tip"], ["treat_and_tip", "tip"], ["tip", "treat_and_tip"]] {
+        let mut shop = Shop::new(&[("coins", 10), ("pearl", 9)]);
+        let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+        let holder = shop.begin_holder(event_op("escrow", json!(null), Some(&buyer), Some(offer)));
+        let sent = rivals.map(|name| shop.begin(event(name, json!(null))));
+        shop.cluster.run_for(500 * MS);
+        shop.cluster.let_go();
+        assert_eq!(shop.cluster.wait_for_result(holder), Ok(json!(null)), "{rivals:?}");
+        let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
+        assert_eq!((codes, shop.cluster.count(&buyer, "coins")), (vec![Code::Insufficient], 10), "{rivals:?}");
+    }
+}
+
+#[test]
 fn of_two_handlers_that_split_the_last_goods_one_hears_of_the_other() {
     let mut shop = Shop::new(&[("pearl", 2)]);
     let sent = shop.crowd("pair", vec![json!(null); 2]);

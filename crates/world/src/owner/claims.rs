@@ -246,7 +246,8 @@ impl Owner {
         let (id, mut gained) = (&handler.start.event.object, gained);
         let reserved = self.trades.reserved.get(id).map(|reserved| &reserved.debit);
         let promised = self.store.holds_on(id).iter().map(|hold| &hold.debit).chain(reserved);
-        let (mut sure, mut free) = (items.minus(&others), promised.fold(items.clone(), |free, out| free.minus(out)));
+        let unpromised = promised.fold(items.clone(), |free, out| free.minus(out));
+        let (mut sure, mut free) = (items.minus(&others), unpromised.minus(&others));
         // Whether a trade goes through that needs another's gains, or goods that another has reserved, depends on that
         // handler, as a count would.
         let mut add = |have: &Items, give: &Items, take: &Items| {
@@ -254,7 +255,8 @@ impl Owner {
             uses::shortfall(have, give).for_each(|part| used.add(part, Mode::Reads));
         };
         if let Some(Awaited::Trade { give, take, .. }) = handler.recall.trade.map(|it| self.trades.awaited(it)) {
-            add(&sure, &give, &take);
+            // It has made one of the promises itself.
+            add(&unpromised.plus(&give).minus(&others), &give, &take);
             (sure, free, gained) = (sure.minus(&give).plus(&take), free.plus(&take), gained.plus(&take).minus(&give));
         }
         handler.open_trades(actions).for_each(|(give, take)| add(&sure, give, take));
