@@ -94,7 +94,7 @@ impl<'h> Course<'h> {
         self.history.asks.get(&handler).into_iter().flat_map(|nodes| nodes.values().flatten().copied())
     }
 
-    fn undoings(&self, handler: Tag) -> impl Iterator<Item = Micros> {
+    pub fn undoings(&self, handler: Tag) -> impl Iterator<Item = Micros> {
         self.witnessed(handler).filter(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms))
     }
 

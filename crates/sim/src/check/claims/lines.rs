@@ -35,8 +35,15 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let mut spans = behind_unheard(history, request);
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
-        spans.extend(course.handlers_of(host).flat_map(|handler| course.activity(handler)));
-        spans.extend(shops::trails(history, host).iter().flat_map(shops::Trail::activity));
+        let trails = shops::trails(history, host);
+        let (own, others): (Vec<_>, Vec<_>) = trails.iter().partition(|it| it.began_at(request.tag).is_some());
+        let rivals = course.handlers_of(host).filter(|it| *it != request.tag).flat_map(|rival| course.activity(rival));
+        let rivals = Vec::from_iter(rivals.chain(others.into_iter().flat_map(|trail| trail.activity(false))));
+        // A run that was undone with no rival about excuses nothing, or a livelock would excuse itself.
+        let undone_at = course.undoings(request.tag).chain(own.iter().filter_map(|trail| trail.undone_at())).max();
+        let counts = |run: &Span| Some(run.0) >= undone_at || rivals.iter().any(|it| it.0 <= run.1 && run.0 <= it.1);
+        let runs = course.pauses(request.tag).into_iter().chain(own.iter().flat_map(|trail| trail.activity(true)));
+        spans.extend(runs.filter(counts).chain(rivals.iter().copied()));
     }
     covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
 }
@@ -60,11 +67,12 @@ pub fn explain_giving_up(history: &History, event: &Attempt) -> bool {
         && first_ended.is_some_and(|it| explain_timeout(history, it))
 }
 
-/// Whether other handlers' claims kept a script from hearing of its step between `due` and when it did.
+/// Whether the turn that heard of a step was undone, and rivals then kept it waiting from `due` until it counted.
 pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
-    let (course, plan) = (Course::of(history), history.plan);
-    let rivals = course.handlers_of(&plan.steps[step.tag].host).filter(|it| Some(*it) != plan.handler_of(step.tag));
-    covers(history, rivals.flat_map(|rival| course.activity(rival)), (due, step.ended))
+    let (course, own) = (Course::of(history), history.plan.handler_of(step.tag));
+    let rivals = course.handlers_of(&history.plan.steps[step.tag].host).filter(|it| Some(*it) != own);
+    own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)))
+        && covers(history, rivals.flat_map(|rival| course.activity(rival)), (due, step.ended))
 }
 
 fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): Span) -> bool {
@@ -164,7 +172,7 @@ fn line_at_shop(history: &History, visit: &Attempt, now: Micros) -> Line {
     Line {
         // The visit itself stands in for one that runs again at the line's head.
         ahead: trails.iter().filter(|trail| trail.is_in_line((now.saturating_sub(lag), now))).count(),
-        busy: trails.iter().flat_map(shops::Trail::activity).collect(),
+        busy: trails.iter().flat_map(|trail| trail.activity(false)).collect(),
         served: trails.iter().filter_map(|trail| trail.served_at(lag)).collect(),
     }
 }

@@ -35,20 +35,20 @@ impl Trail<'_> {
         (self.0[0].args.to_json()["run"].as_str() == Some(&visit.to_string())).then(|| time(self.0[0]))
     }
 
-    /// When it ran, or waited for anything but a lock or its turn.
-    pub fn activity(&self) -> impl Iterator<Item = Span> {
-        self.0.iter().enumerate().map(|(index, made)| {
+    pub fn undone_at(&self) -> Option<Micros> {
+        self.0.iter().rfind(|it| it.call.is_none()).map(|it| time(it))
+    }
+
+    /// When it ran, or waited for an answer. A sleep holds up only its own visit, unless it has taken a lock.
+    pub fn activity(&self, is_own: bool) -> impl Iterator<Item = Span> {
+        let sleep_counts = is_own || self.0.iter().any(|it| matches!(it.call, Some(Call::Lock { .. })));
+        self.0.iter().enumerate().map(move |(index, made)| {
             let at = time(made);
-            let waits = matches!(
-                made.call,
-                Some(
-                    Call::Read { .. }
-                        | Call::Write { .. }
-                        | Call::Call { .. }
-                        | Call::Trade { .. }
-                        | Call::Sleep { .. }
-                )
-            );
+            let waits = match made.call {
+                Some(Call::Read { .. } | Call::Write { .. } | Call::Call { .. } | Call::Trade { .. }) => true,
+                Some(Call::Sleep { .. }) => sleep_counts,
+                _ => false,
+            };
             let next = self.0[index..].iter().find(|it| it.call.is_none() || time(it) > at);
             let until = next.map_or(Micros::MAX, |it| time(it)).min(at + LONGEST_CALL);
             (at, if waits { until } else { at } + SCRIPT_TICK)
