@@ -31,8 +31,9 @@ use stretches::{Cutter, Stretch};
 
 type Verdict = Result<(), String>;
 
-/// How many calls back with no answer are tried both inside their cause and after it.
+/// How many calls back with no answer are tried both inside their cause and after it, in each round.
 const DOUBTS: usize = 6;
+const ROUNDS: usize = 4;
 
 /// A visit, and what came of each time that it was sent.
 pub struct Sent {
@@ -95,16 +96,32 @@ fn gather<'a>(market: &'a Market, visits: &[Sent], remains: &Remains) -> Result<
 
 fn check_shop(market: &Market, runs: &[Run], shop: usize, remains: &Remains) -> Result<usize, String> {
     let (first, last) = (State::opening(&market.shops[shop]), remains.state_of(&market.shops[shop])?);
-    let Cutter { stretches, doubtful, .. } = Cutter::cut(runs, shop, &[]);
-    let mut guesses: Vec<usize> = (0..1 << doubtful.len().min(DOUBTS)).collect();
-    guesses.sort_by_key(|guess| guess.count_ones());
-    let fits = |guess: usize| {
-        let flipped: Vec<_> = (0..DOUBTS).filter(|bit| guess >> bit & 1 == 1).map(|bit| doubtful[bit]).collect();
-        order::exists(runs, &Cutter::cut(runs, shop, &flipped).stretches, &first, &last)
-    };
-    let dead_end = || order::dead_end(runs, &stretches, &first, &last);
-    require!(guesses.into_iter().any(fits), "{}", explain(market, runs, &stretches, &dead_end(), &last));
-    Ok(stretches.len())
+    let fits = |flipped: &[usize]| order::exists(runs, &Cutter::cut(runs, shop, flipped).stretches, &first, &last);
+    let (mut flipped, mut fault) = (Vec::new(), None);
+    for _ in 0..ROUNDS {
+        let Cutter { stretches, mut doubtful, .. } = Cutter::cut(runs, shop, &flipped);
+        if order::exists(runs, &stretches, &first, &last) {
+            return Ok(stretches.len());
+        }
+        let dead_end = order::dead_end(runs, &stretches, &first, &last);
+        fault.get_or_insert_with(|| explain(market, runs, &stretches, &dead_end, &last));
+        // Those at the dead end are the likeliest to have been guessed wrongly.
+        let is_misfit = |run: usize| dead_end.misfits.iter().any(|(at, _)| stretches[*at].run == run);
+        let is_suspect = |run: &usize| is_misfit(*run) || stretches::callers(runs, *run).any(|it| is_misfit(it.0));
+        doubtful.retain(|run| !flipped.contains(run));
+        doubtful.sort_by_key(|run| !is_suspect(run));
+        let mut guesses: Vec<usize> = (1..1 << doubtful.len().min(DOUBTS)).collect();
+        guesses.sort_by_key(|guess| guess.count_ones());
+        let more = |guess: usize| (0..DOUBTS).filter(move |bit| guess >> bit & 1 == 1).map(|bit| doubtful[bit]);
+        if guesses.into_iter().any(|guess| fits(&Vec::from_iter(more(guess).chain(flipped.clone())))) {
+            return Ok(stretches.len());
+        }
+        if !doubtful.iter().any(is_suspect) {
+            break;
+        }
+        flipped.extend(doubtful.into_iter().filter(is_suspect));
+    }
+    Err(fault.expect("there was a round"))
 }
 
 /// Tells what could not come next, what came just before, and the source of both.
