@@ -93,3 +93,7 @@ Small clusters with twice the visits and little other work found the false alarm
 | The search gave up on right histories. It put off stretches with no end to their window, and learnt of a wrong guess at a trade only at the last | It drops an order that has lost a value or a count that is still needed, and also tries such stretches early |
 | A call back whose call had timed out went on beside its caller, and ended between two of the caller's later turns | It goes where the book has it |
 | Of two calls back from branches, one only read and so had no note, and was put first | It must fit before or after the other. It had gone unchecked if the branches were its caller's own |
+| Only the first six unanswered calls back were tried both inside their cause and after it | Those at the dead end are tried first |
+
+A first mend excused a circle by an unforeseen key between any two rivals, and review found that too loose. With the key required on the circle itself, a build
+that ignores the code ahead fails 68 of 300 of those dense seeds.
