@@ -415,7 +415,10 @@ impl Group {
                 return Some(entry.data);
             }
             EntryKind::Membership => self.adopt(cx, entry.membership()),
-            EntryKind::Opening => self.owner.iter_mut().for_each(|owner| owner.is_opened = owner.term == entry.term),
+            EntryKind::Opening => {
+                self.owner.iter_mut().for_each(|owner| owner.is_opened = owner.term == entry.term);
+                self.pass_to_heir(cx);
+            }
         }
         None
     }
