@@ -53,8 +53,6 @@ pub const OWNERLESS_COMPACTION: Micros = 500 * MS;
 
 /// How long an owner waits for its successor to take over.
 pub const HANDOVER: Micros = 300 * MS;
-/// Passing a shard to its heir takes about three round trips. Over links slower than this, the winner keeps it.
-pub const HEIR_ROUND_TRIP_MAX: Micros = 35 * MS;
 /// How long the preferred member must have answered without a gap before it gets the shard back.
 pub const RETURN_AFTER: Micros = 2 * SECOND;
 /// A node rests this long after each shard that it takes so, and waits a random part of `RETURN_SPREAD` before each.

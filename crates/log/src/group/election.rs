@@ -2,9 +2,6 @@
 //!
 //! With the owner gone, an election needs all three survivors, so a split vote costs a whole round. Members therefore
 //! campaign in order of preference, and one that sees a better candidate stands back for a while.
-//!
-//! Only the longest log can win, and a machine that is cut off has seldom reached all of its partners equally. The one
-//! that heard it last would get all of its shards, and twice the work. So such a winner passes the shard to the *heir*.
 
 use super::{Group, owner::DEPOSED};
 use crate::{
@@ -43,8 +40,6 @@ pub struct Election {
     yields: u32,
     /// Another member has lost patience with the owner too.
     is_seconded: bool,
-    /// The first in line, if it has stood since the owner fell silent, and lacks entries that this member has.
-    pub heir: Option<Replica>,
     /// A new group's first owner retries quickly until then, while the other members get their copies.
     eager_until: Micros,
     /// The term and last index of an owner that has asked this member to take over.
@@ -85,21 +80,10 @@ impl Group {
 
     /// This member's place in the line of succession, from 0.
     fn rank(&self) -> u64 {
-        self.rank_of(self.me)
-    }
-
-    fn rank_of(&self, member: Replica) -> u64 {
-        let theirs = self.membership.preference(member);
+        let mine = self.membership.preference(self.me);
         let last_owner = self.election.last_owner.map(|(owner, _)| owner);
         let voters = self.membership.voters.iter().map(|member| member.replica);
-        voters.filter(|&voter| Some(voter) != last_owner && self.membership.preference(voter) < theirs).count() as u64
-    }
-
-    fn is_first_after_silence(&self, member: Replica) -> bool {
-        self.owner.is_none()
-            && self.election.vacancy.is_none()
-            && self.election.last_owner.is_some_and(|(owner, _)| owner != member)
-            && self.rank_of(member) == 0
+        voters.filter(|&voter| Some(voter) != last_owner && self.membership.preference(voter) < mine).count() as u64
     }
 
     pub(super) fn await_owner(&mut self, cx: &Context) {
@@ -107,7 +91,7 @@ impl Group {
         self.election.due_at = cx.now + ELECTION + rank * STAGGER;
         self.loading.due_at = if rank == 0 { cx.now + PRELOAD } else { Micros::MAX };
         (self.election.trials, self.election.elections, self.election.yields) = (0, 0, 0);
-        (self.election.is_seconded, self.election.heir) = (false, None);
+        self.election.is_seconded = false;
     }
 
     /// How much longer than usual the owner may be silent, since it or this node is behind with its work.
@@ -219,12 +203,8 @@ impl Group {
 
     pub(super) fn on_canvass(&mut self, cx: &mut Context, from: Replica, canvass: Canvass) {
         let Canvass { round, term, last, commit } = canvass;
-        let their_log = (last.term, last.index).cmp(&(self.raft.raft_log.last_term(), self.last_index()));
         if round == Round::Trial {
             self.hear_out(cx, from, term.saturating_sub(1), false);
-            if their_log.is_lt() && self.is_first_after_silence(from) {
-                self.election.heir = Some(from);
-            }
         }
         // Guard 3. A handover is exempt, as the owner has given up its lease.
         let is_promised = self.owner.is_some() || cx.now < self.promised_until(cx);
@@ -238,6 +218,7 @@ impl Group {
             return;
         }
         self.election.is_seconded = true;
+        let their_log = (last.term, last.index).cmp(&(self.raft.raft_log.last_term(), self.last_index()));
         let is_better = their_log.is_gt() || self.membership.preference(from) < self.membership.preference(self.me);
         let message = eraftpb::Message {
             term,

@@ -9,9 +9,9 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Body, Health},
-    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, HEIR_ROUND_TRIP_MAX, RETIRING, RETURN_AFTER},
+    timing::{DISK_STALLED, DISK_STUCK, HANDOVER, RETIRING, RETURN_AFTER},
 };
-use lanternfall_model::{MS, Micros};
+use lanternfall_model::Micros;
 use raft::{
     StateRole,
     eraftpb::{self, MessageType},
@@ -101,25 +101,6 @@ impl Group {
             && !self.is_reconfiguring()
         {
             self.hand_over(cx, from, "the map prefers that node");
-        }
-    }
-
-    /// Once the term is open, the heir has the entries that it lacked. It has also been loading the shard since before then.
-    pub(super) fn pass_to_heir(&mut self, cx: &mut Context) {
-        let Some(owner) = self.owner.as_ref().filter(|owner| owner.is_opened) else { return };
-        if let Some(heir) = self.election.heir.take()
-            && let Vacancy::Silence { owner: silent, span } = self.vacancy()
-            && owner.handover.is_none()
-            && cx.since(owner.since) <= HEIR_ROUND_TRIP_MAX
-            && self.successor(cx, owner, Health::Steady) == Some(heir)
-        {
-            cx.incidents.note(cx.now, "passed on", || {
-                let (shard, heir, ms) = (self.shard, heir.node, span / MS);
-                format!(
-                    "shard {shard} goes to node {heir}, the next in line, because node {silent} was silent for {ms} ms"
-                )
-            });
-            self.hand_over(cx, heir, "it is the next in line");
         }
     }
 

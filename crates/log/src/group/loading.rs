@@ -54,11 +54,10 @@ impl Group {
     #[inline]
     pub fn need_for_machine(&self, cx: &Context) -> Option<Need> {
         if let Some(owner) = &self.owner {
-            let will_reign = owner.handover.is_none() && self.election.heir.is_none();
-            return (!owner.is_reigning && will_reign).then_some(Need::Urgent);
+            return (!owner.is_reigning && owner.handover.is_none()).then_some(Need::Urgent);
         }
         let is_asked = self.loading.asked.is_some_and(|(_, at)| cx.since(at) < PREPARED);
-        let need = if is_asked || (self.raft.state == StateRole::Candidate && self.election.heir.is_none()) {
+        let need = if is_asked || self.raft.state == StateRole::Candidate {
             Need::Urgent
         } else if cx.now >= self.loading.due_at && cx.since(self.loading.due_at) >= self.patience_with_owner(cx) {
             Need::Ahead

@@ -415,10 +415,7 @@ impl Group {
                 return Some(entry.data);
             }
             EntryKind::Membership => self.adopt(cx, entry.membership()),
-            EntryKind::Opening => {
-                self.owner.iter_mut().for_each(|owner| owner.is_opened = owner.term == entry.term);
-                self.pass_to_heir(cx);
-            }
+            EntryKind::Opening => self.owner.iter_mut().for_each(|owner| owner.is_opened = owner.term == entry.term),
         }
         None
     }

@@ -33,19 +33,6 @@ fn the_next_in_line_takes_over_quickly() {
 }
 
 #[test]
-fn the_next_in_line_takes_over_even_if_another_heard_the_owner_for_longer() {
-    for (seed, last_to_hear) in (0..40).zip([2, 3].into_iter().cycle()) {
-        let mut sim = Sim::settled(seed, Setup { jitter: MS, ..Setup::default() });
-        sim.run_for(seed * 2 * MS);
-        (1..=3).filter(|&node| node != last_to_hear).for_each(|node| sim.cut_both_ways(0, node));
-        sim.run_for(40 * MS);
-        sim.kill(0);
-        sim.wait(500 * MS, MS, |sim| sim.owner(0).is_some());
-        assert_eq!((sim.owner(0), reigns(&sim)), (Some(1), 2), "seed {seed}");
-    }
-}
-
-#[test]
 fn a_new_cluster_elects_its_preferred_owners_at_once() {
     let mut sim = Sim::new(1, Setup { shards: 20, ..Setup::default() });
     sim.wait(500 * MS, MS, Sim::is_settled);
