@@ -17,7 +17,7 @@ paused for 4 s, cut off for 5 s, and loses power for 5 s. Each row is one run on
 
 The last fleet refused 0.3% at 5,000,000. Its 28,440 came from one machine whose frames were 90 ms late just after the failover, and whose shards then held their clients
 back for 3 s. The 10,053 before had that shape too. On the last fleet the director's machine also lost power a second after a drain, and three machines restarted in turn,
-with no error and no wait over 444 ms. Two later changes were tried only in the simulator: a stall now throttles less, and a ration no longer ends in a burst.
+with no error and no wait over 444 ms. Two changes came later: a stall now throttles less, and a ration no longer ends in a burst. [The last section](#three-runs-of-each-fault) measures them.
 
 **The grid.** Each channel kept up to 5 s of frames, and sent them all at once on two or three paths, through machines that had nothing to do with it.
 
@@ -51,3 +51,34 @@ as a rule, 220 ms on a return with no ration, and 42 to 57 with it. Twice the li
   lost touch with a quarter of their peers for 100 to 500 ms at a time. Such stalls then caused 18,000 refusals for one driver, six seconds after a return. The peak within the limits is about 1,300,000.
 - To rule out the hosts' first touch of memory, one run touched 12 GB on each machine beforehand, and also had rows of four. Two machines' networks all but stopped, before any fault,
   and 3.4 million requests were refused in 16 s. The cause was not found.
+
+## Three runs of each fault
+
+Two more fleets of 64 ran each fault three times at 3,500,000 a second, but for one rolling restart on the first. [Performance](../docs/performance.md#a-machine-fails-and-returns)
+has every run. Both were slower than the fleet above, with a usual p99 near 110 ms against 60. Eleven of the 28 runs met the whole goal. Six had failed requests, 16 had a wait
+over 700 ms, and in two the bystanders' p99 more than doubled. No answer was wrong.
+
+The throttle's 28,440 refusals did not recur in six pauses. What still misses:
+
+| Miss | What the logs show |
+|---|---|
+| 160 and 9,544 failures after a cut | One partner took 27 shards, where a power loss gave each 10 or 11. Its nodes had twice their work and all of the backlog, which waited up to 489 ms, and their queues refused. |
+| Waits of 700 to 830 ms with an even spread | The elections were won after 320 to 510 ms of silence. The rest is loading and the backlog, which were not timed apart. |
+| 31 to 1,572 refusals, four times on the second fleet | Each time one machine that was no partner of the failed one found its frames 48 to 84 ms late, and throttled. One case came before any fault. Its host may have stalled it, but that was not sampled. |
+| 128 failures 2 s after a pause began | A partner's queue was full. Shards were also being lent near it. |
+| A wait of 1,114 ms, and a bystanders' p99 of 510 | It came 4 s after the director's machine returned, as the drain ended and seven switches closed links that the map no longer called for. The cause was not found. |
+
+**Why one partner would get everything.** Only the longest log can win. A cut does not reach all links at one instant, so the partner that heard the machine last has the longest log of
+every shard. The log's simulator shows this with links that fail 40 ms apart. The fleets' logs fit it, but do not record the logs' lengths.
+
+| Option | Outcome |
+|---|---|
+| The winner hands the shard to the first in line as soon as its term is open | It takes about three round trips, and at 40 ms it broke the test that a failover takes under 600 ms. |
+| The same, only if the term opened within 35 ms (`22f84d8`) | It passed the log's tests and 600 seeds. On the second fleet it passed on three shards in all, and one partner still took 31 of 37. Perhaps terms opened more slowly than that. Removed. |
+| A voter sends the first in line the entries that it lacks, before the election | Not built. It would cost no further election, but it changes who may append to a log. |
+
+On three cores, with four machines at 40,000 a second, a pause of 4 s ended in no error in two runs. `76422ca` took turns with them, and failed 91,047 and 26,657 requests.
+At 80,000, which those cores barely carry, 146,387 failed from the pause until the run's end 9 s after the return.
+
+An operator could name the machine each time: all 735 takeovers for silence in the collected logs named the failed one, and `status` listed it as down and named the
+machines that had lent shards. But a machine that loses power loses its latest log lines, and the director's `slow machine` lines went that way.
