@@ -257,6 +257,20 @@ fn a_draft_starts_again_on_the_new_code() {
 }
 
 #[test]
+fn an_avatars_drafts_start_again_in_order() {
+    let mut cluster = first_version();
+    create(&mut cluster, GIVER);
+    let node = cluster.owner_of(GIVER).unwrap() % 5 + 1;
+    let taker = cluster.object_on(node, "taker", &[]);
+    cluster.hold(|message| matches!(message, PeerMessage::Prepare(_)));
+    let events = ["give", "go"].map(|name| cluster.begin(GIVER, event_op(name, json!(taker), Some("ada"), None)));
+    deploy(&mut cluster, 2, "");
+    assert_eq!(go(&mut cluster, GIVER), "1>2 2 ");
+    cluster.let_go();
+    assert_eq!(events.map(|event| cluster.wait_for_result(event).unwrap()), ["1>2 2 2 ", "1>2 2 2 2 "]);
+}
+
+#[test]
 fn a_timers_draft_waits_out_an_upgrade_through_a_failover_and_a_restore() {
     let source = |version| {
         format!(

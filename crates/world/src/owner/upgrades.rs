@@ -230,6 +230,10 @@ impl Owner {
         if is_outdated && let Some(script) = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone()) {
             (handler.start.kind, handler.start.script, handler.script) = (kind, script.hash, script);
         }
-        self.restart(handler, engine, cx)
+        // Shelved handlers wake in order, and each takes its place among its avatar's events as a new one would.
+        self.wind_back(handler, cx);
+        handler.runs = 0;
+        self.handlers.precedents.begin(handler);
+        self.first_turn_again(handler, engine, cx)
     }
 }
