@@ -58,7 +58,7 @@ A trade that is short, or is covered only by what other holders have gained, cou
 | A caller's computed field was one that only its call back had read (seed 1887) | A claim keeps the code ahead itself, and what it may use is worked out anew |
 | A refused `world.destroy` told a handler that there were items, which a rival then gave away (seed 1002820) | The refusal is a count |
 | A second trade waited for goods that paused drafts had reserved, and lost them to those later handlers (seed 1022544) | Such a trade is a count too, so the drafts give way |
-| A short trade waited first in a circle, so the other handler was ended after its effect (seed 1020910) | A circle is left to the short trade, whoever waits last |
+| A short trade waited first in a circle, so the other handler was ended after its effect (seed 1020910) | A circle over an item is left to the trade that waits, whoever waits last. That may also be a restock, behind a handler that found none |
 | With one apple sure and one gained by a holder, two trades under way each counted on the sure one | Others' gains and promises are taken off together, and not one or the other |
 | At ten times its capacity, a shop answered no one in time: a full line served each buyer just as it gave up | Newcomers are refused at half their deadline, and so is a waiter with less than two turns left |
 

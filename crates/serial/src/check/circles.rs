@@ -1,6 +1,6 @@
 //! Handlers of one object may wait in a circle only if one of them first needs something after an effect that its code
 //! ahead could not name. If that is a store's key, count or list, or a computed field, the last to wait fails, and that
-//! may be any of them. If it is the last of an item, only the trade that is short of it fails.
+//! may be any of them. If it is the last of an item, only a trade of it fails.
 
 use super::runs::Run;
 use super::stretches::{callers, is_answered_up_to};

@@ -134,6 +134,23 @@ function shop.promise(self: any)
     return { left, problem.code }
 end
 
+function shop.apologise(self: any)
+    local far = self.state.far
+    local has_paid = pcall(world.trade, { with = far, give = { coins = 10 } })
+    for _ = 1, 4 do
+        ask(far)
+    end
+    self.state.left -= 1
+    return has_paid
+end
+
+function shop.collect(self: any, event: any)
+    local far, left = self.state.far, self.state.left
+    ask(far)
+    local _, problem = pcall(world.trade, { with = event.avatar, take = { coins = 10 } })
+    return { left, problem and problem.code }
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

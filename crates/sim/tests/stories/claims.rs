@@ -215,6 +215,18 @@ fn in_a_circle_over_the_last_goods_only_the_short_trade_fails_whoever_waits_last
 }
 
 #[test]
+fn a_restock_in_a_circle_with_a_handler_that_found_no_goods_ends_neither_handler() {
+    let mut shop = Shop::new(&[]);
+    let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
+    let payer = shop.begin_holder(event("apologise", json!(null)));
+    let rival = shop.begin(event_op("collect", json!(null), Some(&buyer), Some(offer)));
+    shop.assert_waits(rival);
+    shop.cluster.let_go();
+    assert_eq!(shop.results(vec![payer, rival]), [json!(false), json!([3, "conflict"])]);
+    assert_eq!((shop.cluster.field(&shop.id, "left"), shop.cluster.count(&buyer, "coins")), (json!(2), 10));
+}
+
+#[test]
 fn a_refused_destroy_has_counted_the_items() {
     let mut shop = Shop::new(&[("coins", 10)]);
     shop.begin_holder(event("close", json!(null)));

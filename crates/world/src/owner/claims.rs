@@ -6,7 +6,7 @@
 //!
 //! A turn that adds to a claim also waits for what its code ahead may use. It can then only be held up by claims that
 //! came later, so no circle forms, except over keys that could not be foreseen. The last to wait in one fails,
-//! or only its trade does, if the circle is over items that both are short of.
+//! or only its trade does, if the circle is over an item that one of them is short of.
 //!
 //! A call carries the claims of the handlers that wait for it, and ignores them. Circles that span objects cannot be seen
 //! here, so such a call gives up early. A draft that keeps being outdated takes a claim too, which *lapses*.
@@ -146,8 +146,9 @@ impl Actions {
 }
 
 /// Refuses a trade that would have to wait for a handler that waits for this one.
-pub fn check_undisputed(disputed: &[Name], start: &Start, give: &Items) -> Result<(), Error> {
-    let Some(item) = disputed.iter().find(|item| give.count(item.as_bytes()) > 0) else { return Ok(()) };
+pub fn check_undisputed(disputed: &[Name], start: &Start, sides: [&Items; 2]) -> Result<(), Error> {
+    let is_traded = |item: &&Name| sides.iter().any(|side| side.count(item.as_bytes()) > 0);
+    let Some(item) = disputed.iter().find(is_traded) else { return Ok(()) };
     let id = &start.event.object;
     Err(Code::Conflict.because(format!("two handlers of {id} are part way through trading its last {item}")))
 }
@@ -328,10 +329,11 @@ impl Owner {
     /// Puts a handler whose turn is undone in its object's line, or fails it.
     pub(super) fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
         self.let_lapse(handler);
-        if self.is_in_circle(handler, &want) && handler.recall.dispute(&want.uses) {
+        let contest = self.contest(handler).filter(|_| self.is_in_circle(handler, &want));
+        if contest.is_some_and(|contest| handler.recall.dispute(contest.items_in_the_way(&want))) {
             if let Some(Opening { wait, .. }) = handler.recall.opening.as_deref_mut()
-                && let Awaited::Trade { give, .. } = &wait.on
-                && let Err(error) = check_undisputed(&handler.recall.disputed, &handler.start, give)
+                && let Awaited::Trade { give, take, .. } = &wait.on
+                && let Err(error) = check_undisputed(&handler.recall.disputed, &handler.start, [give, take])
             {
                 wait.on = Awaited::Turn(Err(error));
             }

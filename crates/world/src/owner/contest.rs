@@ -3,7 +3,7 @@
 use super::pace::Pace;
 use crate::ledger::{Mode, Part, Uses};
 use lanternfall_model::backup::Callers;
-use lanternfall_model::{Items, Map, Micros, Set};
+use lanternfall_model::{Items, Map, Micros, Name, Set};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -29,10 +29,11 @@ impl Index {
     }
 
     fn rivals<'a>(&'a self, uses: &'a Uses) -> impl Iterator<Item = &'a BTreeSet<u64>> {
-        let of_use = |(part, mode): &'a (Part, Mode)| {
-            self.0.get(part).into_iter().flat_map(|users| mode.rivals().iter().map(|rival| &users[*rival as usize]))
-        };
-        uses.0.iter().flat_map(of_use)
+        uses.0.iter().flat_map(|used| self.rivals_of(used))
+    }
+
+    fn rivals_of<'a>(&'a self, (part, mode): &'a (Part, Mode)) -> impl Iterator<Item = &'a BTreeSet<u64>> {
+        self.0.get(part).into_iter().flat_map(|users| mode.rivals().iter().map(|rival| &users[*rival as usize]))
     }
 }
 
@@ -48,8 +49,8 @@ pub struct Want {
 }
 
 impl Want {
-    fn shortages(&self) -> impl Iterator<Item = &(Part, Mode)> {
-        self.uses.0.iter().filter(|used| matches!(used, (Part::Item(_), Mode::Reads)))
+    fn items(&self) -> impl Iterator<Item = (&Name, &(Part, Mode))> {
+        self.uses.0.iter().filter_map(|used| if let Part::Item(item) = &used.0 { Some((item, used)) } else { None })
     }
 }
 
@@ -129,16 +130,21 @@ impl Contest {
         false
     }
 
-    /// Whether it waits since a trade is short of what another has traded. That trade can fail, and its handler go on.
+    /// The items that it is short of and another has traded, or the other way round. No code ahead tells of a shortage.
+    pub fn items_in_the_way<'a>(&'a self, want: &'a Want) -> impl Iterator<Item = &'a Name> {
+        let is_held = |used| self.held.rivals_of(used).flatten().any(|holder| !want.friends.contains(holder));
+        want.items().filter(move |(_, used)| is_held(used)).map(|(item, _)| item)
+    }
+
+    /// Whether it waits for a trade's sake. That trade can fail, and its handler go on.
     fn can_give_way(&self, want: &Want) -> bool {
-        let shortages = Uses(want.shortages().cloned().collect());
-        self.held.rivals(&shortages).flatten().any(|holder| !want.friends.contains(holder))
+        self.items_in_the_way(want).next().is_some()
     }
 
     /// Whether a circle has been left to it. It must run to end that, even if it can no longer give way.
     fn must_give_way(&self, Waiter { handler, want, .. }: &Waiter) -> bool {
         let is_holder = |users: &[BTreeSet<u64>; 4]| users.iter().any(|users| users.contains(handler));
-        want.shortages().next().is_some()
+        want.items().next().is_some()
             && self.held.0.get(&Part::Object).is_some_and(is_holder)
             && self.would_deadlock(*handler, want)
     }

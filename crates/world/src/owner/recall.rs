@@ -8,7 +8,7 @@ use super::handlers::{Frame, Handler, Lived};
 use super::turn::{Actions, TurnHost, Waiting};
 use super::waits::NO_TICKET;
 use crate::context::Context;
-use crate::ledger::{Awaited, Mode, Part, Uses, Wait};
+use crate::ledger::{Awaited, Wait};
 use lanternfall_model::{Code, Error, Name, limits};
 use lanternfall_script::{Call, Engine, Query, Ticket};
 
@@ -103,13 +103,11 @@ impl Recall {
         self.opening.iter_mut().for_each(|opening| opening.is_old |= is_old(&opening.wait.on));
     }
 
-    /// Gives up the items that the turn was short of, and says whether there were any more.
-    pub fn dispute(&mut self, wanted: &Uses) -> bool {
+    /// Gives up these items, and says whether any of them is new.
+    pub fn dispute<'a>(&mut self, items: impl Iterator<Item = &'a Name>) -> bool {
         let before = self.disputed.len();
-        for (part, mode) in &wanted.0 {
-            if let (Part::Item(item), Mode::Reads) = (part, mode)
-                && !self.disputed.contains(item)
-            {
+        for item in items {
+            if !self.disputed.contains(item) {
                 self.disputed.push(item.clone());
             }
         }
