@@ -151,6 +151,19 @@ function shop.collect(self: any, event: any)
     return { left, problem and problem.code }
 end
 
+function shop.rehearse_tip(self: any)
+    world.trade({ with = self.state.far, give = { coins = 10 } })
+    error({ code = "exists", message = "it would go through" })
+end
+
+function shop.careful_tip(self: any)
+    local far = self.state.far
+    local _, problem = pcall(world.call, self.id, "rehearse_tip")
+    ask(far)
+    world.trade({ with = far, give = { coins = 10 } })
+    return problem.code
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

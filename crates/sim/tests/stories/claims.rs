@@ -227,6 +227,17 @@ fn a_restock_in_a_circle_with_a_handler_that_found_no_goods_ends_neither_handler
 }
 
 #[test]
+fn goods_that_a_call_back_has_found_by_an_undone_trade_stay_for_its_caller() {
+    let mut shop = Shop::new(&[("coins", 10)]);
+    let holder = shop.begin_holder(event("careful_tip", json!(null)));
+    let tip = shop.begin(event("tip", json!(null)));
+    shop.assert_waits(tip);
+    shop.cluster.let_go();
+    assert_eq!(shop.results(vec![holder]), [json!("exists")]);
+    assert_eq!(code(shop.cluster.wait(tip)), Some(Code::Insufficient));
+}
+
+#[test]
 fn a_refused_destroy_has_counted_the_items() {
     let mut shop = Shop::new(&[("coins", 10)]);
     shop.begin_holder(event("close", json!(null)));

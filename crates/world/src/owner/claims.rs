@@ -210,8 +210,13 @@ impl Owner {
         if let Some(patch) = patch {
             uses::add_changes(&mut used, patch, actions);
             gained = self.add_trades(&mut used, handler, actions, &object.items, gained);
+        } else if let Some(Awaited::Trade { give, .. }) = handler.recall.trade.map(|it| self.trades.awaited(it)) {
+            // The trade is undone, but has shown that its goods are there. They stay there while a caller lasts.
+            self.add_trades(&mut used, handler, actions, &object.items, gained.clone());
+            gained = gained.plus(&give);
         }
         let (callers, mut wanted) = (self.enclosing(handler), used.clone());
+        let mut left = if ahead.is_none() { gained.clone() } else { Items::NONE };
         let claim = ahead.map(|ahead| {
             let mut all = held.as_ref().map_or_else(Uses::default, |claim| claim.uses.clone());
             let is_more = !used.0.is_subset(&all.0);
@@ -235,7 +240,8 @@ impl Owner {
             return Ruling::Waits(Box::new(want));
         }
         for caller in callers {
-            self.bequeath(caller, &used, cx);
+            // The first is the outermost, which lasts longest.
+            self.bequeath(caller, &used, &std::mem::replace(&mut left, Items::NONE), cx);
             handler.needs = self.store.revision;
         }
         Ruling::Stands(claim)
@@ -288,12 +294,13 @@ impl Owner {
         enclosing
     }
 
-    /// A call back runs inside its caller, so what it has used stays claimed for as long as the caller's own uses.
-    fn bequeath(&mut self, caller: u64, used: &Uses, cx: &Context) {
+    /// A call back runs inside its caller, so what it has used or gained stays claimed for as long as the caller's own.
+    fn bequeath(&mut self, caller: u64, used: &Uses, gained: &Items, cx: &Context) {
         let handler = self.handlers.by_id.get_mut(&caller).expect("it waits");
         let mut claim = Claim::clone(handler.progress.claim.as_ref().expect("it holds a claim"));
-        if !used.0.is_subset(&claim.uses.0) {
+        if !used.0.is_subset(&claim.uses.0) || !gained.is_empty() {
             claim.uses.join(used);
+            claim.gained.add(gained);
             let claim = Some(Arc::new(claim));
             self.handlers.claims.replace(handler, claim.clone());
             // If its own turn waits meanwhile, this may have closed a circle.
