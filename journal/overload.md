@@ -185,6 +185,17 @@ Writes of 60 KB to 8 nodes on three cores, which can take about 1,700 a second:
 The rest had waited in the client's own links, where no node sees them. The client's rule leaves small requests alone, as
 thousands of handlers that sleep would look the same.
 
+## Sixteen nodes on one core, again
+
+Sixteen nodes and four switches on one core of a busy host were offered 180,000 a second for 8 s, without warning. They answer about 38,000 at best.
+
+| Build | Answered a second | Replica hit rate | Timed out | Owners deposed |
+|---|---|---|---|---|
+| `76422ca`, one run | 1,200 | 7% | 691,909 | 157 |
+| `013f19e` to `6c2f749`, five runs | 23,600 to 35,100 | 46 to 73% | 1,089 to 6,964 | 0 |
+
+The collapse is gone, but the hit rate does not hold. In each run, the worst second answered only 7,000 to 16,000.
+
 ## Not done
 
 - Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.
