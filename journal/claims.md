@@ -61,6 +61,7 @@ A trade that is short, or is covered only by what other holders have gained, cou
 | A short trade waited first in a circle, so the other handler was ended after its effect (seed 1020910) | A circle over an item is left to the trade that waits, whoever waits last. That may also be a restock, behind a handler that found none |
 | With one apple sure and one gained by a holder, two trades under way each counted on the sure one | Others' gains and promises are taken off together, and not one or the other |
 | A call back's trade returned and was then undone. A rival took the goods, and the caller found none | Those goods, and what a call back has gained, count as its caller's gains |
+| A field that was read after an effect only then counted as one that a computed name might change, which closed a circle | It counts from the start |
 | At ten times its capacity, a shop answered no one in time: a full line served each buyer just as it gave up | Newcomers are refused at half their deadline, and so is a waiter with less than two turns left |
 
 ## Measured

@@ -164,6 +164,14 @@ function shop.careful_tip(self: any)
     return problem.code
 end
 
+function shop.note_takings(self: any, event: any)
+    local far, takings = self.state.far, self.state.n
+    ask(far)
+    local price = self.state.price
+    ask(far)
+    self.state[event.args] = takings + price
+end
+
 function shop.till(self: any)
     return (world.count(self.id, "coins"))
 end

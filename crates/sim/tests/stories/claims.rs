@@ -238,6 +238,17 @@ fn goods_that_a_call_back_has_found_by_an_undone_trade_stay_for_its_caller() {
 }
 
 #[test]
+fn a_computed_field_may_be_one_that_is_yet_to_be_read() {
+    let mut shop = Shop::new(&[]);
+    let toll = shop.begin_holder(event("toll", json!(null)));
+    let note = shop.begin(event("note_takings", json!("noted")));
+    shop.assert_waits(note);
+    shop.cluster.let_go();
+    shop.results(vec![toll, note]);
+    assert_eq!(shop.cluster.field(&shop.id, "noted"), json!(2));
+}
+
+#[test]
 fn a_refused_destroy_has_counted_the_items() {
     let mut shop = Shop::new(&[("coins", 10)]);
     shop.begin_holder(event("close", json!(null)));

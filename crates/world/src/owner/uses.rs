@@ -65,7 +65,9 @@ pub fn add_own_waits<'a>(ahead: &mut Ahead, handler: &Handler, mut letters: impl
 pub fn foreseen(ahead: &Ahead, used: &Uses) -> Uses {
     let mut uses = Uses::default();
     ahead.read.iter().for_each(|field| uses.add(Part::Field(field.clone()), Mode::Reads));
-    ahead.changed.iter().for_each(|field| uses.add(Part::Field(field.clone()), Mode::Changes));
+    // A field that it will read would count as changed from then on, when it may be too late to wait.
+    let changed = ahead.changed.iter().chain(ahead.read.iter().filter(|_| ahead.changes_computed_field));
+    changed.for_each(|field| uses.add(Part::Field(field.clone()), Mode::Changes));
     let wholes = [
         (ahead.reads_any_field, Part::State, Mode::Reads),
         (ahead.changes_computed_field, Part::State, Mode::ChangesSome),
