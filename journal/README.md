@@ -107,6 +107,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Its blind spots](simulator-blind-spots.md) | Generated scripts, required service and small capacities |
 | [The grid in the simulator](grid-in-the-simulator.md) | Real switches, and a second layer that spoils single frames |
 | [The serial check](serial-check.md) | Generated handlers must agree with a model that runs whole stretches one at a time |
+| [Open seeds](open-seeds.md) | 35 of about 190,000 seeds fail, and are not yet traced |
 | [The fault harness](fault-harness.md) | Separate checkers on real processes, which see only what clients see |
 | [The check of the first version](final-check.md) | No run within the assumptions lost or repeated a change |
 | [Dependencies](dependencies.md) | Reading the code against its libraries found three mismatches |

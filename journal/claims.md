@@ -79,5 +79,7 @@ A sale holds the claim for two round trips and three commits, so distance sets t
 With a stock of 200, 10,000 buyers at 40 ms, and the shop's owner paused for 3 s and later killed, three runs each sold exactly 200. About 16,000 of the 28,000
 requests were refused while the stock lasted, and 18 to 28 timed out.
 
+A fourth run, of 5ae4323, also sold 200, and that build served 153, 5 and 5,000 a second in the table's overloaded and last rows.
+
 Instructions for each request in `crates/sim/examples/cost.rs`, against 76422ca, with the deadlines, retries and guards of the same week: purchases +1.5%,
-doors +2.7%, writes +0.4% and key checks +4.6%. No function accounts for more than a sixth of that.
+doors +2.7%, writes +0.4% and key checks +4.6%. No function accounts for more than a third of that. [On real processes](cost-of-small-pages.md) the rise is larger.
