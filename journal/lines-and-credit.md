@@ -34,6 +34,12 @@ Twenty clients followed 36 MB/s each, and were paused. The four switches peaked 
 budgets of their own, 80 MiB in channels and 40 MiB on links, and the switches peaked at 166 to 202 MB, all else included. A limit for each client would have to be tiny to bound 16,000, and would
 reset one that reads a large answer. So those that have stopped acknowledging go first, and the largest of them first.
 
+## A client that waits for credit
+
+Seed 3128032 left a follower two versions behind. Its client had used all its credit for one node, the switch had acknowledged all of it, and then that machine lost power.
+Every later frame waited for credit, so the channel sent nothing, and a switch tells of its restart only when it is contacted. The client could not reach that node until its next
+heartbeat, up to 10 s later. While frames wait for credit, it now sends that machine an empty bundle every 100 ms. Letting small frames pass the credit would have broken their order.
+
 ## Ways in
 
 The HTTP gateway links only to its own machine, so its bundles had one path, and waited a second for a paused hop. A second link would double the connections between machines for little traffic.

@@ -9,13 +9,15 @@ use crate::station::{Inbox, Station};
 use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires};
-use lanternfall_model::{Error, Map, Micros, NodeId, SECOND, Set, ShardMap};
-use std::collections::{BTreeMap, VecDeque};
+use lanternfall_model::{Error, MS, Map, Micros, NodeId, SECOND, Set, ShardMap};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What may wait for one node's credit. Past it, that node is reset.
 const WAITING_BYTES_MAX: usize = 256 << 20;
 /// So it is once a frame has waited this long. Its requests have since ended, or been sent again behind it.
 const WAITING_TIME_MAX: Micros = 10 * SECOND;
+/// How often a machine is asked for a sign of life while frames wait for its credit.
+const KNOCK_INTERVAL: Micros = 100 * MS;
 
 #[derive(Debug, PartialEq)]
 pub enum Arrival {
@@ -60,6 +62,7 @@ pub struct Uplink {
     pinned_address: Option<String>,
     talks: Talks,
     next_heartbeat: Micros,
+    next_knock: Micros,
 }
 
 impl Uplink {
@@ -84,6 +87,7 @@ impl Uplink {
             pinned_address: None,
             talks: Talks::default(),
             next_heartbeat: 0,
+            next_knock: Micros::MAX,
         }
     }
 
@@ -197,6 +201,7 @@ impl Uplink {
         } else if talk.waiting_bytes < WAITING_BYTES_MAX {
             talk.waiting_bytes += frame.len();
             talk.waiting.push_back((now, frame.to_vec()));
+            self.next_knock = self.next_knock.min(now + KNOCK_INTERVAL);
         } else {
             self.talks.reset(node);
         }
@@ -232,6 +237,20 @@ impl Uplink {
         }
     }
 
+    /// A switch that has restarted will never return the credit, and says so only when it hears from this client.
+    fn knock(&mut self, now: Micros) {
+        self.next_knock = Micros::MAX;
+        let waiting = self.talks.by_node.values().filter(|talk| !talk.waiting.is_empty());
+        let machines = waiting.map(|talk| talk.machine).filter(|machine| self.topology.machine(*machine).is_some());
+        for machine in machines.collect::<BTreeSet<_>>() {
+            self.next_knock = now + KNOCK_INTERVAL;
+            let channel = self.station.channel(now, machine, Class::Requests);
+            if channel.is_drained() {
+                channel.put_empty();
+            }
+        }
+    }
+
     fn machines_in_use(&self) -> Vec<StationId> {
         self.station.channels().map(|channel| channel.peer).collect()
     }
@@ -258,6 +277,9 @@ impl Uplink {
         while let Some(node) = self.talks.credited.pop() {
             self.send_waiting(now, node);
         }
+        if now >= self.next_knock {
+            self.knock(now);
+        }
         self.leave_slow_way(now);
         // It goes on both paths, so each machine also learns the ways back.
         if now >= self.next_heartbeat {
@@ -274,7 +296,7 @@ impl Uplink {
     /// When `step` is next needed if nothing arrives or is sent.
     pub fn deadline(&self) -> Micros {
         let is_settled = self.talks.credited.is_empty() && self.talks.untold.is_empty();
-        if is_settled { self.station.deadline().min(self.next_heartbeat) } else { 0 }
+        if is_settled { self.station.deadline().min(self.next_heartbeat).min(self.next_knock) } else { 0 }
     }
 }
 

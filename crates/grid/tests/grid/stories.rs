@@ -187,6 +187,24 @@ fn a_node_is_told_of_frames_that_a_client_drops_at_a_reset() {
 }
 
 #[test]
+fn a_client_that_waits_for_credit_soon_learns_that_the_switch_has_restarted() {
+    for seed in 0..8 {
+        let mut net = Net::new(seed, 4, 4, 1, Settings::default());
+        net.paused_nodes.insert(1);
+        // The switch acknowledges all that the credit covers, so the channel falls idle.
+        (0..30).for_each(|_| net.send(Client(4), &[Node(1)], Class::Requests, 100_000));
+        net.run(SECOND, |_| {});
+        net.restart(0);
+        net.paused_nodes.clear();
+        net.run(500 * MS, |_| {});
+        net.ends.assert_settled();
+        net.send(Client(4), &[Node(1)], Class::Requests, 100);
+        net.run(10 * MS, |_| {});
+        assert_eq!(net.ends.delays.len(), 1);
+    }
+}
+
+#[test]
 fn a_node_that_falls_far_behind_is_reset_and_its_neighbour_is_not() {
     let mut net = Net::new(7, 4, 4, 0, Settings::default());
     net.paused_nodes.insert(1);
