@@ -24,6 +24,7 @@ use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
 use crate::{Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const FREEZE_MS: u32 = 1_000;
 
@@ -194,6 +195,14 @@ pub struct Callers {
     pub claims: Vec<(u64, u32)>,
     /// Of the innermost call.
     pub timeout_ms: u32,
+}
+
+impl Callers {
+    /// Which of a handler's calls this is. Tries under one key are one call, since the later ones join the first.
+    pub fn call(ticket: u32, to: &str, key: Option<&str>) -> u32 {
+        let hash = |key: &str| xxh3_64_with_seed(key.as_bytes(), xxh3_64(to.as_bytes())) as u32;
+        key.map_or(ticket, |key| hash(key) | 1 << 31)
+    }
 }
 
 /// A script's send, write or call that was on its way.

@@ -208,6 +208,17 @@ function shop.impatient(self: any)
     return self.state.n
 end
 
+function shop.insistent(self: any, event: any)
+    self.state.n += 1
+    pcall(world.call, self.state.far, "call_back", self.id, { key = "once", timeout_ms = 5 })
+    if event.args then
+        ask(self.state.far)
+        ask(self.state.far)
+    end
+    world.call(self.state.far, "call_back", self.id, { key = "once" })
+    return self.state.n
+end
+
 function shop.dawdle(self: any)
     self.state.n += 5
     ask(self.state.far)

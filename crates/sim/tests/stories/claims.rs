@@ -303,6 +303,14 @@ fn a_call_back_that_outlasts_its_call_still_ends_inside_its_caller() {
 }
 
 #[test]
+fn a_call_back_runs_inside_a_caller_that_tries_again_under_the_same_key() {
+    for comes_between_tries in [false, true] {
+        let mut shop = Shop::new(&[]);
+        assert_eq!(shop.cluster.event(&shop.id, "insistent", json!(comes_between_tries)), Ok(json!(11)));
+    }
+}
+
+#[test]
 fn two_calls_back_do_not_wait_for_each_other_over_what_their_caller_will_do() {
     let mut shop = Shop::new(&[]);
     assert_eq!(shop.cluster.event(&shop.id, "survey", json!(null)), Ok(json!([101, 4])));

@@ -12,6 +12,7 @@ use super::turn::{Actions, TurnHost, spawn_id};
 use crate::context::Context;
 use crate::ledger::{Awaited, WATCH_BYTES, Wait, object_bytes};
 use crate::{Letter, Sender};
+use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, Error, Items, Name, Packed, check_id, limits};
 use lanternfall_script::{Answered, Call, Ticket};
@@ -236,7 +237,11 @@ impl Owner {
             let creator = self.store.kinds[kind].creator.clone();
             let depth = timeout_ms.map_or(0, |_| handler.start.depth + 1);
             let is_call = matches!(op, Op::Event { .. });
-            let callers = timeout_ms.filter(|_| is_call).and_then(|timeout_ms| handler.callers_of(ticket, timeout_ms));
+            let call = Callers::call(ticket, &to, key.as_deref());
+            let callers = timeout_ms.filter(|_| is_call).and_then(|timeout_ms| handler.callers_of(call, timeout_ms));
+            if callers.is_some() && key.is_some() {
+                self.await_again(handler, call);
+            }
             let (session, sender) =
                 (self.letter_session(&creator), Sender { object: own.clone(), creator, depth, callers });
             let waiter = timeout_ms.map(|_| (handler.id, ticket));

@@ -13,16 +13,16 @@
 
 use super::Owner;
 use super::contest::{Contest, Want};
-use super::handlers::{Handler, Lived};
+use super::handlers::{Handler, Handlers, Lived};
 use super::recall::Opening;
 use super::turn::Actions;
 use super::uses;
 use super::waits::{NO_TICKET, RUN_AGAIN};
 use crate::context::Context;
-use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses, Wait};
+use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Packed, limits};
-use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Ticket, TurnEnd};
+use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, TurnEnd};
 use std::sync::Arc;
 
 /// Sets a handler's claim that lapses apart from its other one.
@@ -111,9 +111,9 @@ impl Handler {
         self.draft.as_ref().is_some_and(|draft| draft.standing.is_waiting)
     }
 
-    /// What its call with this ticket carries.
-    pub fn callers_of(&self, ticket: Ticket, timeout_ms: u32) -> Option<Arc<Callers>> {
-        let own = self.progress.claim.as_ref().map(|claim| (claim.token, ticket));
+    /// What this call of its carries.
+    pub fn callers_of(&self, call: u32, timeout_ms: u32) -> Option<Arc<Callers>> {
+        let own = self.progress.claim.as_ref().map(|claim| (claim.token, call));
         let above = self.progress.callers.iter().flat_map(|callers| &callers.claims).copied();
         let claims: Vec<_> = above.chain(own).collect();
         (!claims.is_empty()).then(|| Arc::new(Callers { claims, timeout_ms }))
@@ -239,6 +239,7 @@ impl Owner {
         if self.contest(handler).is_some_and(|contest| contest.is_blocked(handler.id, &want)) {
             return Ruling::Waits(Box::new(want));
         }
+        self.forget_other_callers(handler, &callers);
         for caller in callers {
             // The first is the outermost, which lasts longest.
             self.bequeath(caller, &used, &std::mem::replace(&mut left, Items::NONE), cx);
@@ -278,20 +279,48 @@ impl Owner {
         self.handlers.claims.contests.get(&key(&handler.start))
     }
 
-    /// The handlers of its own object that it runs inside. A caller that has stopped waiting is forgotten, unless this
+    /// The handler of the same object whose claim has this token.
+    fn holder(&self, token: u64, start: &Start) -> Option<&Handler> {
+        let holder = self.handlers.by_id.get(self.handlers.claims.holders.get(&token)?)?;
+        (key(&holder.start) == key(start)).then_some(holder)
+    }
+
+    fn awaits(&self, caller: &Handler, call: u32) -> bool {
+        let mut open = caller.progress.waits.iter().filter(|wait| matches!(wait.on, Awaited::Receipt));
+        open.any(|wait| {
+            let letter = wait.letter.and_then(|letter| self.store.outbox.get(&letter));
+            letter.map_or(wait.ticket, |it| Callers::call(wait.ticket, &it.to, it.key.as_deref())) == call
+        })
+    }
+
+    /// The handlers of its own object that it runs inside. A caller that has stopped waiting is none, unless this
     /// handler has a claim by then: the caller must then wait for it to finish, and not the other way round.
-    fn enclosing(&self, handler: &mut Handler) -> Vec<u64> {
-        let (mut enclosing, has_claim) = (Vec::new(), handler.progress.claim.is_some());
-        let Some(callers) = &mut handler.progress.callers else { return enclosing };
-        Arc::make_mut(callers).claims.retain(|(token, ticket)| {
-            let caller = self.handlers.claims.holders.get(token).and_then(|id| self.handlers.by_id.get(id));
-            let Some(caller) = caller.filter(|caller| key(&caller.start) == key(&handler.start)) else { return true };
-            let is_open = |wait: &Wait| wait.ticket == *ticket && matches!(wait.on, Awaited::Receipt);
-            let encloses = has_claim || caller.progress.waits.iter().any(is_open);
-            enclosing.extend(encloses.then_some(caller.id));
-            encloses
-        });
-        enclosing
+    fn enclosing(&self, handler: &Handler) -> Vec<u64> {
+        let encloses = |(token, call): &(u64, u32)| {
+            let caller = self.holder(*token, &handler.start)?;
+            (handler.progress.claim.is_some() || self.awaits(caller, *call)).then_some(caller.id)
+        };
+        handler.progress.callers.iter().flat_map(|callers| &callers.claims).filter_map(encloses).collect()
+    }
+
+    /// A turn has counted as a rival's of the callers that had stopped waiting, so later ones must too.
+    fn forget_other_callers(&self, handler: &mut Handler, enclosing: &[u64]) {
+        let Some(callers) = &mut handler.progress.callers else { return };
+        let stays = |token| self.holder(token, &handler.start).is_none_or(|caller| enclosing.contains(&caller.id));
+        Arc::make_mut(callers).claims.retain(|(token, _)| stays(*token));
+    }
+
+    /// A handler tries a call again. Calls back that came since it gave up on the last try need not wait for it.
+    pub(super) fn await_again(&mut self, caller: &Handler, call: u32) {
+        let Some(claim) = &caller.progress.claim else { return };
+        let Handlers { claims, by_id, .. } = &mut self.handlers;
+        let is_inside = |waiter: u64| {
+            let callers = by_id.get(&waiter).and_then(|waiter| waiter.progress.callers.as_ref());
+            callers.is_some_and(|callers| callers.claims.contains(&(claim.token, call)))
+        };
+        let contest = claims.contests.get_mut(&key(&caller.start)).expect("it holds a claim");
+        self.queues.charge(LOOK_COST * contest.befriend(caller.id, is_inside));
+        self.wake_next(&caller.start);
     }
 
     /// A call back runs inside its caller, so what it has used or gained stays claimed for as long as the caller's own.

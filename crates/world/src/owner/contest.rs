@@ -176,6 +176,15 @@ impl Contest {
         self.line.insert(place, Waiter { handler, want, is_woken: false });
     }
 
+    /// Lets the waiters that run inside a holder pass it and the line. Returns how many it looked at.
+    pub fn befriend(&mut self, holder: u64, is_inside: impl Fn(u64) -> bool) -> usize {
+        for waiter in self.line.values_mut().filter(|waiter| is_inside(waiter.handler)) {
+            waiter.want.friends.push(holder);
+            waiter.want.queues = false;
+        }
+        self.line.len()
+    }
+
     /// Says whether the handler was in the line. One that gives up was not `served`.
     pub fn leave(&mut self, handler: u64, served: Option<Micros>) -> bool {
         let Some(place) = self.places.remove(&handler) else { return false };
