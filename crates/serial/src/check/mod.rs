@@ -15,6 +15,7 @@ mod model;
 mod order;
 mod reach;
 mod runs;
+mod siblings;
 mod stretches;
 mod trail;
 mod waits;

@@ -33,7 +33,7 @@ pub enum Use {
     Exists(bool),
     /// A turn that saw all this, and then left nothing.
     Undone(Vec<Use>),
-    /// The same, if it is not known which of these it saw.
+    /// The same uses in several orders, of which it is not known which was the true one.
     OneOf(Vec<Vec<Use>>),
 }
 
@@ -51,10 +51,27 @@ pub fn place_of(item: &str) -> usize {
     GOODS.iter().position(|goods| *goods == item).expect("one of the goods")
 }
 
+/// Each state that one of the ways leaves, or else why the first does not fit.
+fn any_of(ways: impl Iterator<Item = Result<Vec<State>, String>>) -> Result<Vec<State>, String> {
+    let (mut states, mut misfit) = (Vec::new(), None);
+    for way in ways {
+        match way {
+            Ok(more) => more.into_iter().for_each(|it| states.extend((!states.contains(&it)).then_some(it))),
+            Err(why) => misfit = misfit.or(Some(why)),
+        }
+    }
+    misfit.filter(|_| states.is_empty()).map_or(Ok(states), Err)
+}
+
 impl Use {
     pub fn is_change(&self) -> bool {
         use Use::*;
-        matches!(self, Write(..) | Push(_) | Pop(_) | Trade(..) | MayTrade(..) | Destroy)
+        self.unfolded().iter().any(|it| matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | MayTrade(..) | Destroy))
+    }
+
+    /// The uses that it stands for, in no sure order.
+    pub fn unfolded(&self) -> Vec<&Use> {
+        if let Use::OneOf(orders) = self { orders[0].iter().flat_map(Use::unfolded).collect() } else { vec![self] }
     }
 }
 
@@ -98,14 +115,16 @@ impl State {
     pub fn after(&self, uses: &[Use]) -> Result<Vec<State>, String> {
         let mut state = self.clone();
         for (at, step) in uses.iter().enumerate() {
-            if let Use::MayTrade(buyer, gains) = *step {
-                let (without, rest) = (state.after(&uses[at + 1..]), &uses[at + 1..]);
-                return match (without, state.apply(&Use::Trade(buyer, gains)).and_then(|()| state.after(rest))) {
-                    (Ok(some), Ok(more)) => Ok([some, more].concat()),
-                    (without, with) => with.or(without),
-                };
-            }
-            state.apply(step)?;
+            let ways = match *step {
+                Use::MayTrade(buyer, gains) => &vec![Vec::new(), vec![Use::Trade(buyer, gains)]],
+                Use::OneOf(ref orders) => orders,
+                _ => {
+                    state.apply(step)?;
+                    continue;
+                }
+            };
+            let states = any_of(ways.iter().map(|way| state.after(way)))?;
+            return any_of(states.iter().map(|state| state.after(&uses[at + 1..])));
         }
         Ok(vec![state])
     }
@@ -145,8 +164,7 @@ impl State {
             Use::HoldsSome => found(self.stock != [0; 3], &self.stock)?,
             Use::Exists(exists) => found(exists != self.is_gone, &!self.is_gone)?,
             Use::Undone(ref uses) => drop(self.after(uses)?),
-            Use::OneOf(ref ways) => found(ways.iter().any(|uses| self.after(uses).is_ok()), &self)?,
-            Use::MayTrade(..) => unreachable!("`after` tries both ways"),
+            Use::MayTrade(..) | Use::OneOf(_) => unreachable!("`after` tries each way"),
         }
         Ok(())
     }

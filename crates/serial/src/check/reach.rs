@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 /// Whether these uses might lead from `state` to `last`.
 pub fn is_possible<'a>(state: &State, last: &State, uses: impl Iterator<Item = &'a Use>) -> bool {
-    let uses = Vec::from_iter(uses);
+    let uses = Vec::from_iter(uses.flat_map(Use::unfolded));
     may_see_all(state, &uses) && may_move_goods(state, last, &uses) && (last.is_gone || may_end(state, last, &uses))
 }
 
@@ -31,7 +31,7 @@ fn is_sum_of_some(sum: i64, gains: impl Iterator<Item = i64>) -> bool {
 
 fn may_see_all(state: &State, uses: &[&Use]) -> bool {
     let undone = uses.iter().flat_map(|it| if let Use::Undone(uses) = it { &uses[..] } else { &[] });
-    let uses = Vec::from_iter(uses.iter().copied().chain(undone));
+    let uses = Vec::from_iter(uses.iter().copied().chain(undone.flat_map(Use::unfolded)));
     let written = written(&uses);
     uses.iter().all(|it| match **it {
         Use::Read(ref path, seen) => state.number(path) == seen || written.contains(&(path, seen)),

@@ -4,10 +4,10 @@
 //! the book. A call back is part of the stretch that caused it, if that has work left. Otherwise it is a later handler.
 //! One that outlasts its call goes between two of its cause's later turns, where the book has it.
 
-use super::errors;
 use super::model::Use;
 use super::runs::Run;
 use super::trail::What;
+use super::{errors, siblings};
 use crate::lines::{Act, CARDS, Deal, LOCALS, PEARLS, SCORES, Sum, root_of};
 use lanternfall_model::{Map, Name};
 
@@ -124,10 +124,11 @@ impl<'a> Cutter<'a> {
                 // A call lets in all that comes before the turn that follows it.
                 let is_call = is_start && matches!(act, Act::Invoke { .. });
                 let next_turn = window_of(run, at + usize::from(is_call), events.end).1;
-                let done = Vec::from_iter(inside.extract_if(.., |it| it.window.is_none_or(|it| it.0 < next_turn)));
-                let (more, windows) = self.join(done);
-                uses.extend(more);
-                windows.into_iter().for_each(&mut touch);
+                let done = inside.extract_if(.., |it| it.window.is_none_or(|it| it.0 < next_turn));
+                if let Some((more, window)) = siblings::join(done.filter_map(|it| Some((it.uses, it.window?)))) {
+                    uses.extend(more);
+                    touch(window);
+                }
             }
             let own = uses_of(run, at, beliefs);
             if own.is_empty() {
@@ -155,23 +156,6 @@ impl<'a> Cutter<'a> {
         (Part { run: index, uses, window }, later)
     }
 
-    /// Puts calls back in the book's order. One that had no effect has no note, and may have come after any of the others.
-    fn join(&self, mut parts: Vec<Part>) -> (Vec<Use>, Vec<Window>) {
-        parts.sort_by_key(|part| part.window);
-        let (windows, mut uses) = (parts.iter().filter_map(|part| part.window).collect(), Vec::new());
-        for (at, part) in parts.iter().enumerate() {
-            let after = |end: usize| {
-                let before = parts[at + 1..end].iter().filter(|it| self.runs[it.run].has_effect());
-                before.chain([part]).flat_map(|it| it.uses.clone()).collect()
-            };
-            match self.runs[part.run].has_effect() || at + 1 == parts.len() {
-                true => uses.extend(part.uses.clone()),
-                false => uses.push(Use::OneOf((at + 1..=parts.len()).map(after).collect())),
-            }
-        }
-        (uses, windows)
-    }
-
     /// Those calls back, caused by one call, that ran inside their cause. The others are set loose.
     fn calls_back(&mut self, index: usize, call: usize, is_held: bool) -> Vec<Part> {
         let (runs, mut inside) = (self.runs, Vec::new());
@@ -180,13 +164,18 @@ impl<'a> Cutter<'a> {
             let (run, is_direct) =
                 (&runs[back], runs[back].caller == Some((index, call)) && cause.act(call).is_touch());
             let is_sure = is_held || is_direct;
+            let heard = |call: usize| cause.outcome_of(call).map_or(EVER, |at| window_of(cause, at, EVER).1);
             // Another branch's call to the shop itself is work left only until it returns.
-            let mut is_inside =
-                is_sure || (0..cause.events.len()).any(|at| cause.act(at).is_touch() && is_beside(cause, call, at));
-            // If a caller gave up waiting, it may have run before that or after.
-            if is_inside && !(is_sure && is_answered_up_to(runs, back, index)) && !run.events.is_empty() {
-                let resumed = cause.outcome_of(call).map_or(EVER, |at| window_of(cause, at, EVER).1);
-                let seems_inside = run.notes.first().is_none_or(|note| note.at < resumed);
+            let is_work =
+                |at: &usize| is_start_of(cause, *at) && cause.act(*at).is_touch() && is_beside(cause, call, *at);
+            let work_ends = (0..cause.events.len()).filter(is_work).map(heard).max();
+            let (mut is_inside, resumed) = (is_sure || work_ends.is_some(), heard(call));
+            let is_answered = is_answered_up_to(runs, back, index);
+            let has_seen = !run.events.is_empty() || !errors::last_uses(run).is_empty();
+            // If its cause gave up waiting or ran out of work, it may have run before that or after.
+            if is_inside && !(is_sure && is_answered) && has_seen {
+                let until = work_ends.filter(|_| !is_sure).map_or(resumed, |ends| ends.min(resumed));
+                let seems_inside = run.notes.first().map_or(is_sure || !run.events.is_empty(), |note| note.at < until);
                 is_inside = seems_inside != self.flipped.contains(&back);
                 self.doubtful.push(back);
             }
@@ -195,7 +184,8 @@ impl<'a> Cutter<'a> {
             } else {
                 let (part, later) = self.walk(back, 0..run.events.len(), &mut Beliefs::default(), is_held);
                 let called = window_of(cause, call, EVER).0;
-                let window = part.window.map(|(first, last)| (first.max(called), last));
+                let ended = if is_answered && !run.has_effect() { resumed } else { EVER };
+                let window = part.window.map(|(first, last)| (first.max(called), last.min(ended)));
                 inside.extend([Part { window, ..part }].into_iter().chain(later));
             }
         }
