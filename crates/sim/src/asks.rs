@@ -6,7 +6,7 @@ use crate::workload::{Action, Bound, Part, Plan, Tag};
 use lanternfall_model::{Map, Micros, NodeId};
 use lanternfall_script::{Call, Query};
 use lanternfall_world::WitnessedCall;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 /// The calls of each actor's handler on each node, in order.
 pub type Asks<'a> = Map<Tag, BTreeMap<NodeId, Vec<&'a WitnessedCall>>>;
@@ -42,6 +42,20 @@ fn is_made_by(call: &Call, step: &Action) -> bool {
     }
 }
 
+/// The first ask within `earlier` by an undone run, on the node whose run reports a step that began as `earlier` ends.
+///
+/// That node is the next to ask. Others may ask later, as an owner does that has yet to learn that it is deposed.
+fn first_undone_ask(
+    nodes: &BTreeMap<NodeId, Vec<&WitnessedCall>>,
+    earlier: Range<Micros>,
+    asked_at: impl Fn(&WitnessedCall) -> Option<Micros>,
+) -> Option<Micros> {
+    let next_ask = |asks: &[&WitnessedCall]| asks.iter().filter_map(|ask| asked_at(ask)).find(|at| *at >= earlier.end);
+    let (_, asks) = nodes.values().filter_map(|asks| Some((next_ask(asks)?, asks))).min_by_key(|(at, _)| *at)?;
+    let is_undone = |at: &usize| asks[at + 1..].iter().any(|later| later.ticket <= asks[*at].ticket);
+    (0..asks.len()).filter(is_undone).filter_map(|at| asked_at(asks[at])).find(|at| earlier.contains(at))
+}
+
 impl History<'_> {
     /// `began`, unless an undone run of the same turn, on the same node, is on record as having asked earlier.
     pub fn first_asked_at(&self, tag: Tag, began: Micros) -> Micros {
@@ -51,14 +65,8 @@ impl History<'_> {
         let asked_at = |ask: &WitnessedCall| {
             is_made_by(ask.call.as_ref()?, self.plan.action(tag)).then(|| true_time_of(ask.unix_ms))
         };
-        let has_last_run = |asks: &&Vec<&WitnessedCall>| asks.iter().any(|ask| asked_at(ask) >= Some(began));
-        let Some(asks) = self.asks.get(&handler).and_then(|nodes| nodes.values().find(has_last_run)) else {
-            return began;
-        };
-        let is_undone = |at: &usize| asks[at + 1..].iter().any(|later| later.ticket <= asks[*at].ticket);
         let earlier = self.reusable_since(handler, tag, began)..began;
-        let mut undone = (0..asks.len()).filter(is_undone).filter_map(|at| asked_at(asks[at]));
-        undone.find(|at| earlier.contains(at)).unwrap_or(began)
+        self.asks.get(&handler).and_then(|nodes| first_undone_ask(nodes, earlier, asked_at)).unwrap_or(began)
     }
 
     /// Nothing that was asked before a sleep or a lock will do after it, and no read will once there has been an effect.
@@ -77,5 +85,30 @@ impl History<'_> {
             _ => None,
         });
         limits.max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::Packed;
+
+    /// Takes the times at which each node's runs made the same call, and when the reported step began.
+    fn excuse(nodes: [&[Micros]; 2], began: Micros) -> Option<Micros> {
+        let ask =
+            |at: &Micros| WitnessedCall { object: "a".into(), args: Packed::NIL, ticket: 0, unix_ms: *at, call: None };
+        let asks = nodes.map(|times| times.iter().map(ask).collect::<Vec<_>>());
+        let nodes = (1..).zip(&asks).map(|(node, asks)| (node, asks.iter().collect())).collect();
+        first_undone_ask(&nodes, 0..began, |ask| Some(ask.unix_ms))
+    }
+
+    #[test]
+    fn a_deposed_owners_later_run_does_not_hide_the_run_that_reports() {
+        assert_eq!(excuse([&[90], &[2, 5]], 5), Some(2));
+    }
+
+    #[test]
+    fn another_nodes_undone_run_excuses_nothing() {
+        assert_eq!(excuse([&[2, 90], &[5]], 5), None);
     }
 }
