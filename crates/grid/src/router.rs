@@ -1,8 +1,7 @@
-//! A station's links: keeping the wanted ones open, choosing one for a bundle, and writing to them at their pace.
+//! A station's links: keeping the wanted ones open, choosing one for a bundle, and writing to them.
 
 use crate::bundle::{Bundle, Head, Target};
 use crate::link::Link;
-use crate::pacer::Pacer;
 use crate::topology::Neighbours;
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires, is_client};
 use lanternfall_model::{Incidents, MS, Map, Micros, SECOND};
@@ -49,7 +48,6 @@ pub struct Router {
     /// Peers whose links have closed, perhaps with bundles on them.
     pub lost_peers: Vec<StationId>,
     next_check: Micros,
-    pacers: [Pacer; 3],
     listed: [Vec<usize>; 3],
     queued_bytes: usize,
     packet: Vec<u8>,
@@ -60,7 +58,6 @@ pub struct Router {
 
 impl Router {
     pub fn new(me: StationId, seed: u64, settings: &Settings) -> Router {
-        let to_machines = if is_client(me) { settings.uplink_packets_per_s } else { settings.machine_packets_per_s };
         Router {
             me,
             link_silence: settings.link_silence,
@@ -74,7 +71,6 @@ impl Router {
             closed: Vec::new(),
             lost_peers: Vec::new(),
             next_check: Micros::MAX,
-            pacers: [to_machines, settings.client_packets_per_s, u64::MAX].map(|rate| Pacer::new(settings.gap, rate)),
             listed: Default::default(),
             queued_bytes: 0,
             packet: Vec::new(),
@@ -338,16 +334,12 @@ impl Router {
         self.next_check = next.max(now + 5 * MS);
     }
 
-    pub fn next_round(&self, group: Group) -> Micros {
-        self.pacers[group as usize].next_round()
-    }
-
     pub fn has_listed(&self, group: Group) -> bool {
         !self.listed[group as usize].is_empty()
     }
 
-    /// Gives each link of the group that has something to say one packet.
-    pub fn write_round(&mut self, now: Micros, group: Group, wires: &mut impl Wires) {
+    /// Gives each link of the group that has something to say one packet. Returns the packets and their bytes.
+    pub fn write_round(&mut self, now: Micros, group: Group, wires: &mut impl Wires) -> (u64, usize) {
         let (mut packets, mut bytes) = (0, 0);
         self.listed[group as usize].retain(|key| {
             let link = &mut self.links[*key];
@@ -363,11 +355,6 @@ impl Router {
             self.next_check = self.next_check.min(link.dead_at(self.link_silence));
             link.is_listed
         });
-        let pacer = &mut self.pacers[group as usize];
-        pacer.pay(now, packets, bytes);
-        if packets == 0 && !self.listed[group as usize].is_empty() {
-            pacer.back_off(now);
-        }
         if group != Group::Local {
             self.counters.packets_sent += packets;
             self.counters.bytes_sent += bytes as u64;
@@ -376,6 +363,7 @@ impl Router {
             self.shed_clients(now, group);
             self.closed.drain(..).for_each(|link| wires.close(link));
         }
+        (packets, bytes)
     }
 
     /// After a round, only links that are behind are still listed.

@@ -369,7 +369,8 @@ impl Station {
         !self.dirty[group as usize].is_empty() || self.router.has_listed(group)
     }
 
-    pub fn step(&mut self, now: Micros, wires: &mut impl Wires, inbox: &mut impl Inbox) {
+    /// Does what is due. Packets leave only in `send_round`, whose timing is the caller's.
+    pub fn tend(&mut self, now: Micros, wires: &mut impl Wires, inbox: &mut impl Inbox) {
         self.router.check(now, wires);
         while let Some(peer) = self.router.lost_peers.pop() {
             for key in self.keys_of(peer) {
@@ -380,22 +381,30 @@ impl Station {
         if now >= self.next_check && !self.watched.is_empty() {
             self.check_channels(now, inbox);
         }
-        for group in Group::ALL {
-            if self.has_output(group) && now >= self.router.next_round(group) {
-                let mut dirty = std::mem::take(&mut self.dirty[group as usize]);
-                dirty.drain(..).for_each(|key| self.send_from(now, key, inbox));
-                self.dirty[group as usize] = dirty;
-                self.send_shared();
-                self.router.write_round(now, group, wires);
-            }
-        }
     }
 
+    /// Sends at most one packet on each of the group's links. Returns the packets and their bytes.
+    pub fn send_round(
+        &mut self,
+        now: Micros,
+        group: Group,
+        wires: &mut impl Wires,
+        inbox: &mut impl Inbox,
+    ) -> (u64, usize) {
+        if !self.has_output(group) {
+            return (0, 0);
+        }
+        let mut dirty = std::mem::take(&mut self.dirty[group as usize]);
+        dirty.drain(..).for_each(|key| self.send_from(now, key, inbox));
+        self.dirty[group as usize] = dirty;
+        self.send_shared();
+        self.router.write_round(now, group, wires)
+    }
+
+    /// When `tend` is next needed.
     pub fn deadline(&self) -> Micros {
-        let rounds =
-            Group::ALL.into_iter().filter(|group| self.has_output(*group)).map(|it| self.router.next_round(it));
         let check = if self.watched.is_empty() { Micros::MAX } else { self.next_check };
-        rounds.fold(check.min(self.router.next_check()), Micros::min)
+        check.min(self.router.next_check())
     }
 }
 

@@ -1,5 +1,6 @@
 //! A machine's station. It takes its nodes' frames to other stations, hands them theirs, and forwards for everyone.
 
+use crate::pacer::Pacer;
 use crate::port::{Command, Delivery, read_all};
 use crate::ports::{Notice, Ports};
 use crate::record::Record;
@@ -19,6 +20,7 @@ const SHARED_BYTES_MIN: usize = 512;
 pub struct Switch {
     station: Station,
     ports: Ports,
+    pacers: [Pacer; 3],
     map: Arc<ShardMap>,
     revoked: Vec<u64>,
     next_client_check: Micros,
@@ -33,6 +35,8 @@ impl Switch {
         Switch {
             station: Station::new(machine_id(address), seed, &settings),
             ports: Ports::new(settings.gather),
+            pacers: [settings.machine_packets_per_s, settings.client_packets_per_s, u64::MAX]
+                .map(|rate| Pacer::new(settings.gap, rate)),
             map: Arc::default(),
             revoked: Vec::new(),
             next_client_check: 0,
@@ -227,7 +231,16 @@ impl Switch {
         }
         self.ports.write_round(now, wires);
         self.send_notices(now);
-        self.station.step(now, wires, &mut self.ports);
+        self.station.tend(now, wires, &mut self.ports);
+        for (group, pacer) in Group::ALL.into_iter().zip(&mut self.pacers) {
+            if self.station.has_output(group) && now >= pacer.next_round() {
+                let (packets, bytes) = self.station.send_round(now, group, wires, &mut self.ports);
+                pacer.pay(now, packets, bytes);
+                if packets == 0 && self.station.router.has_listed(group) {
+                    pacer.back_off(now);
+                }
+            }
+        }
     }
 
     /// When `step` is next needed if nothing arrives.
@@ -235,12 +248,14 @@ impl Switch {
         if !self.ports.notices.is_empty() {
             return 0;
         }
-        self.station.deadline().min(self.ports.deadline()).min(self.next_client_check)
+        let waiting = Group::ALL.into_iter().filter(|group| self.station.has_output(*group));
+        let rounds = waiting.map(|group| self.pacers[group as usize].next_round());
+        rounds.fold(self.station.deadline().min(self.ports.deadline()).min(self.next_client_check), Micros::min)
     }
 
     /// Nothing that arrives before this time can leave for a node or a machine before it, so a driver may sleep until
     /// then, or until the deadline if that is sooner, and spare itself a wake-up for each packet.
     pub fn resting_until(&self) -> Micros {
-        self.ports.next_round().min(self.station.router.next_round(Group::Machines))
+        self.ports.next_round().min(self.pacers[Group::Machines as usize].next_round())
     }
 }

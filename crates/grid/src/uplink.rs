@@ -1,5 +1,6 @@
 //! A client's station. It keeps links to two machines, and reaches every node through them.
 
+use crate::pacer::Pacer;
 use crate::port::read_all;
 use crate::ports::credit_for;
 use crate::record::{CREDIT_BYTES, Record};
@@ -51,6 +52,7 @@ struct Talks {
 
 pub struct Uplink {
     station: Station,
+    pacer: Pacer,
     credentials: Vec<u8>,
     topology: Topology,
     homes: Map<NodeId, StationId>,
@@ -78,6 +80,7 @@ impl Uplink {
     ) -> Uplink {
         Uplink {
             station: Station::new(id, seed, &settings),
+            pacer: Pacer::new(settings.gap, settings.uplink_packets_per_s),
             credentials,
             topology: Topology::of(&ShardMap::default()),
             homes: Map::default(),
@@ -269,7 +272,7 @@ impl Uplink {
 
     /// When the next packets may leave. Frames that are made just then travel as soon as any made earlier.
     pub fn next_round(&self) -> Micros {
-        self.station.router.next_round(Group::Machines)
+        self.pacer.next_round()
     }
 
     pub fn step(&mut self, now: Micros, wires: &mut impl Wires) {
@@ -290,13 +293,21 @@ impl Uplink {
                 channel.put_empty();
             }
         }
-        self.station.step(now, wires, &mut self.talks);
+        self.station.tend(now, wires, &mut self.talks);
+        if self.has_output() && now >= self.next_round() {
+            let (packets, bytes) = self.station.send_round(now, Group::Machines, wires, &mut self.talks);
+            self.pacer.pay(now, packets, bytes);
+            if packets == 0 && self.station.router.has_listed(Group::Machines) {
+                self.pacer.back_off(now);
+            }
+        }
     }
 
     /// When `step` is next needed if nothing arrives or is sent.
     pub fn deadline(&self) -> Micros {
+        let round = if self.has_output() { self.next_round() } else { Micros::MAX };
         let is_settled = self.talks.credited.is_empty() && self.talks.untold.is_empty();
-        if is_settled { self.station.deadline().min(self.next_heartbeat).min(self.next_knock) } else { 0 }
+        if is_settled { self.station.deadline().min(round).min(self.next_heartbeat).min(self.next_knock) } else { 0 }
     }
 }
 
