@@ -80,6 +80,11 @@ fn diary_of_host<'h>(history: &'h History, step: Tag) -> impl Iterator<Item = &'
     history.diaries.get(&history.plan.steps[step].host).into_iter().flatten()
 }
 
+/// `_init` sleeps. It signs the diary in its last turn.
+fn may_have_met_init(history: &History, attempt: &Attempt) -> bool {
+    diary_of_host(history, attempt.tag).any(|mark| mark.tag == 0 && attempt.began <= mark.at + SCRIPT_TICK)
+}
+
 /// The `_upgrade` that a deploy brings sleeps. It is over once a mark has been signed by code of that shape.
 fn may_have_met_upgrade(history: &History, attempt: &Attempt) -> bool {
     let earlier = diary_of_host(history, attempt.tag).filter(|mark| mark.at + SCRIPT_TICK < attempt.began);
@@ -97,7 +102,7 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
         return false;
     }
     let [attempt] = &history.attempts[request][..] else { return true };
-    if may_have_met_upgrade(history, attempt) {
+    if may_have_met_init(history, attempt) || may_have_met_upgrade(history, attempt) {
         return true;
     }
     let waits = plan.tags().filter(|tag| {
