@@ -114,3 +114,28 @@ fn an_event_that_waits_with_no_changes_is_passed_only_by_other_avatars() {
     cluster.let_go();
     assert_eq!(cluster.field(&diary, "trail"), "312");
 }
+
+#[test]
+fn a_write_that_has_passed_a_start_does_not_fall_behind_its_clients_later_requests() {
+    let source = |version: u32| {
+        format!(
+            "return {{ state_version = {version}, _upgrade = function() world.sleep(500) end, poke = function() end }}"
+        )
+    };
+    let mut cluster = world();
+    cluster.deploy("purse", &source(1)).unwrap();
+    let (stall, buyer) = (cluster.object_on(1, "stall", &[("apple", 1)]), cluster.id_on(3, "buyer"));
+    cluster.create(&buyer, Some("purse"), json!({}), &[("coins", 10)]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.deploy("purse", &source(2)).unwrap();
+
+    // The burn and the write pass the upgrade, and then wait for the verdict. The delete waits for the upgrade.
+    let burn = Supply { burn: Items::of([("apple", 1)]), ..Supply::default() };
+    let poke = cluster.begin_event(&buyer, "poke", json!(null));
+    let sent = [Op::Supply(Box::new(burn)), Op::Write(set_n(1)), Op::Delete].map(|op| cluster.begin(&buyer, op));
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    assert_eq!(sent.map(|request| code(cluster.wait(request))), [None; 3]);
+    assert_eq!(code(cluster.wait(poke)), None);
+}

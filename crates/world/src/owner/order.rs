@@ -196,10 +196,17 @@ impl Owner {
         let has_code =
             self.store.objects.get(&job.object).is_some_and(|it| self.scripts.kinds[it.kind as usize].script.is_some());
         let has_begun = has_code && self.start_timer(&job.object).is_none_or(|timer| timer.due_ms > self.clock_ms);
-        let is_ahead =
-            |it: &Job| it.origin.session == job.origin.session && (it.is_firm() || !has_begun || !job.is_plain());
-        job.is_ordered
-            && self.queues.parked[&job.object].iter().any(|work| matches!(work, Work::Request(it) if is_ahead(it)))
+        let mut is_behind = false;
+        for work in self.queues.parked[&job.object].iter().filter(|_| job.is_ordered) {
+            match work {
+                Work::Request(it) if it.origin.session != job.origin.session => {}
+                // A later one is only there if this one has been let pass. Parking it again would put it behind that.
+                Work::Request(it) if it.origin.seq > job.origin.seq => return false,
+                Work::Request(it) => is_behind |= it.is_firm() || !has_begun || !job.is_plain(),
+                _ => {}
+            }
+        }
+        is_behind
     }
 
     /// The object's start has to wait, so the plain requests that stood behind its events go on.
