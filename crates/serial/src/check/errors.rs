@@ -82,6 +82,22 @@ pub fn found_shop_gone(run: &Run) -> bool {
     run.failure().is_some_and(|error| error.code == Code::NotFound) && !may_destroy
 }
 
+/// Whether a run had work left on its shop for as long as it waited after its `last` event that stands. A branch that
+/// fails leaves no note, so any one of those that had not ended may be the only one that still waited.
+fn had_work_left(run: &Run, last: usize) -> bool {
+    let line = run.events[last].line;
+    let end_of = |block: &Line| block.id + flatten(std::slice::from_ref(block)).len();
+    let touches = |lines: &[&Line]| lines.iter().any(|line| line.act.is_touch());
+    let is_around = |block: &&&Line| matches!(block.act, Act::All(_)) && (block.id..end_of(block)).contains(&line);
+    let Some(all) = run.lines.iter().find(is_around) else { return touches(&run.lines[line + 1..]) };
+    let rest_if_waiting = |branch: &Line| {
+        let event = run.events[..=last].iter().rfind(|event| (branch.id..end_of(branch)).contains(&event.line))?;
+        matches!(event.what, What::Began(_)).then(|| &run.lines[event.line + 1..end_of(branch)])
+    };
+    let rests: Vec<_> = all.act.inner().iter().filter_map(rest_if_waiting).collect();
+    touches(&run.lines[end_of(all)..]) || !rests.is_empty() && rests.into_iter().all(touches)
+}
+
 pub fn check(market: &Market, runs: &[Run], index: usize) -> Verdict {
     let run = &runs[index];
     let judge = Judge { market, runs, index, run };
@@ -208,13 +224,12 @@ impl<'a> Judge<'a> {
     fn was_cut_short(&self) -> bool {
         let run = self.run;
         let Some(last) = run.standing.checked_sub(1).filter(|at| !run.act(*at).lets_others_in()) else { return false };
-        let mut left = run.lines[run.events[last].line + 1..].iter();
         let destroyed = |run: &Run| {
             (0..run.standing).any(|at| matches!((run.act(at), &run.events[at].what), (Act::Destroy, What::Got(_))))
         };
         let is_kin = |at: usize| self.is_caused_by(at, self.index) || self.is_caused_by(self.index, at);
         let is_by_rival = self.rivals().any(|(at, rival)| destroyed(rival) && !is_kin(at));
         let may_sleep = lines_left(run).iter().any(|line| line.act.lets_others_in());
-        is_by_rival && !may_sleep && left.any(|line| line.act.is_touch())
+        is_by_rival && !may_sleep && had_work_left(run, last)
     }
 }
