@@ -176,7 +176,10 @@ impl<'a> Cutter<'a> {
             if is_inside && !(is_sure && is_answered) && has_seen {
                 let until = work_ends.filter(|_| !is_sure).map_or(resumed, |ends| ends.min(resumed));
                 let seems_inside = run.notes.first().map_or(is_sure || !run.events.is_empty(), |note| note.at < until);
-                is_inside = seems_inside != self.flipped.contains(&back);
+                // The cause's last turn may have left no note, but it did not wait for a call that it had given up.
+                let last_note = |run: &Run| run.notes.last().map(|note| note.at);
+                let outlasts = !is_answered && resumed < EVER && last_note(run) > last_note(cause);
+                is_inside = (seems_inside && !outlasts) != self.flipped.contains(&back);
                 self.doubtful.push(back);
             }
             if !is_inside || errors::found_shop_gone(run) && !run.has_effect() {
@@ -300,5 +303,44 @@ impl Beliefs {
     fn write(&mut self, path: &Name, value: i64) {
         self.known.entry(path.clone()).and_modify(|known| *known = value);
         self.sources.iter_mut().for_each(|source| drop(source.take_if(|(from, _)| from == path)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::{Sent, Try, runs};
+    use crate::lines::{APPLES, Line, Style, Way};
+    use crate::market::{Market, Route, Shop, Visit};
+
+    /// A handler gives up on its call back, and counts its apples in a turn that leaves no note. The call back's last
+    /// note has this place in the book. Returns the runs that have stretches of their own.
+    fn stretches_with_last_note_at(place: usize) -> Vec<usize> {
+        let lines =
+            |acts: [Act; 2]| acts.into_iter().enumerate().map(|(id, act)| Line { id, act, style: Style::Direct });
+        let cause = [Act::Invoke { handler: 1, way: Way::Back, local: 0 }, Act::CountItems(0, APPLES)];
+        let back = [Act::Tell(""), Act::Store { place: "stock", value: Sum(None, 1), replaces: false }];
+        let market = Market {
+            handlers: vec![lines(cause).collect(), lines(back).collect()],
+            shops: vec![Shop::new(|name, _| name.into(), 0, [0; 3], [[0; 3]; 3])],
+            ..Market::default()
+        };
+        let mut book = vec!["<7 0 4:0?0;>", "<7/0 0 4:0?0;>", "<7 4 17:0!9:timeout x1?0;>"];
+        book.insert(place, "<7/0 4 8:0=0;1=1;>");
+        let visit = Visit { shop: 0, handler: 0, buyer: 0, route: Route::Event, raises: "", bound_ms: 0 };
+        let answer = Ok("<7 0 25:0?0;0!9:timeout x1?0;1=0;>".into());
+        let sent = Sent { tag: 7, visit, tries: vec![Try { began: 0, ended: 1, answer }], place_in_line: None };
+        let runs = runs::gather(&market, &[sent], &[book.concat()]).unwrap();
+        Cutter::cut(&runs, 0, &[]).stretches.iter().map(|stretch| stretch.run).collect()
+    }
+
+    #[test]
+    fn a_call_back_that_outlasts_all_of_its_cause_s_notes_is_first_taken_for_a_later_handler() {
+        assert_eq!(stretches_with_last_note_at(3), [0, 1]);
+    }
+
+    #[test]
+    fn one_that_ends_before_its_cause_goes_on_is_inside_it() {
+        assert_eq!(stretches_with_last_note_at(2), [0]);
     }
 }
