@@ -32,6 +32,10 @@ fn deploy(cluster: &mut Cluster, version: u32, in_upgrade: &str) {
             doze = function(self, event) world.lock('bed'); world.sleep(event.args); return note(self) end,
             poll = function(self) note(self); repeat world.sleep(500) until self.state.is_up; note(self) end,
             await_trail = function(self) while self.state.trail == '' do world.sleep(500) end; return note(self) end,
+            breed = function(self)
+                note(self); world.sleep(500)
+                return world.spawn({{ name = 'child', script = 'aged', state = {{ trail = 'born{version} ' }} }})
+            end,
             rouse = function(self) self.state.is_up = true end,
             recur = function(self) note(self); world.sleep(500); world.call(self.id, 'go'); return note(self) end,
             give = function(self, event) world.trade({{ with = event.args, give = {{ gem = 1 }} }}); return note(self) end,
@@ -80,6 +84,16 @@ fn an_upgrade_runs_once_before_the_next_event_and_never_for_a_new_object() {
     create(&mut cluster, ID);
     deploy(&mut cluster, 2, "");
     assert_eq!(go(&mut cluster, ID), "1>2 2 ");
+}
+
+#[test]
+fn what_old_code_spawns_of_its_own_script_is_upgraded_too() {
+    let mut cluster = first_version();
+    let breeding = cluster.begin_event(ID, "breed", json!(null));
+    cluster.run_for(100 * MS);
+    deploy(&mut cluster, 2, "");
+    let child = cluster.wait_for_result(breeding).unwrap();
+    assert_eq!(go(&mut cluster, child.as_str().unwrap()), "born1 1>2 2 ");
 }
 
 #[test]

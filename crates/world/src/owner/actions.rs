@@ -221,7 +221,12 @@ impl Owner {
                 }
                 Call::Spawn { name, script, state } => {
                     let kind = self.kind(&self.store.kinds[kind].creator.clone(), &script, cx);
-                    self.create(&spawn_id(&own, &name), kind, &Create { script, state, ..Create::default() }, cx);
+                    let child = spawn_id(&own, &name);
+                    self.create(&child, kind, &Create { script, state, ..Create::default() }, cx);
+                    // The state has the shape that this handler's code knows, whatever has been deployed since.
+                    if kind == handler.start.kind {
+                        self.set_state_version(&child, handler.script.state_version(), cx);
+                    }
                     continue;
                 }
                 Call::Set { store, key, value } if exists => {
