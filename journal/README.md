@@ -83,6 +83,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Sharing a node](fair-shares.md) | A queue for each creator in each shard, and quotas |
 | [Overload](overload.md) | Queues refuse by waiting time, and a busy shard tells its clients a rate |
 | [Load is not failure](load-is-not-failure.md) | A node says how late its input is, and its peers wait longer for it |
+| [The wrong answers of the inline trial](inline-wrong-answers.md) | They were `limit` errors from 100,000 paused handlers. That refusal is now `overloaded` |
 | [What small pages cost](cost-of-small-pages.md) | 3 to 7% of the CPU, which is most of the rise since `76422ca` |
 | [The core's speed](core-speed.md) | The cost was mostly instructions, not cache misses, and the gain was small |
 | [The engine's speed](engine-speed.md) | Six steps halved an event's instructions |

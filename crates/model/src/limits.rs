@@ -33,8 +33,6 @@ pub const ACTIONS_PER_TURN: usize = 1_000;
 pub const ACTION_BYTES_PER_TURN: usize = 1 << 20;
 pub const LOG_LINES_PER_TURN: usize = 100;
 pub const LOG_LINE_BYTES: usize = 2_000;
-/// Suspended handlers of one creator in one shard.
-pub const SUSPENDED_HANDLERS: usize = 100_000;
 /// One creator's objects, timers, watches and scripts in one shard.
 pub const CREATOR_BYTES: usize = 64 << 20;
 /// And the keys and values of their stores.
@@ -104,6 +102,8 @@ pub struct Capacities {
     /// Checking a trade reads all of its object's holds, so more than this wait their turn. Gifts wait from half as
     /// many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
+    /// Suspended handlers of one creator in one shard.
+    pub suspended_handlers: usize,
     /// Requests that wait for undecided trades in a shard.
     pub settling_requests: usize,
     /// Messages that a backup's freeze puts off. Further ones are dropped, and their senders repeat them.
@@ -134,6 +134,7 @@ impl Default for Capacities {
             letter_window: 4_096,
             undelivered_bytes: 32 << 20,
             holds_per_object: 1_024,
+            suspended_handlers: 100_000,
             settling_requests: 100_000,
             deferred_messages: 200_000,
             keys_per_holder: 1_000_000,

@@ -3,10 +3,12 @@
 use crate::strangers::{Plaza, code, event};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Micros, Name, Packed, SECOND, format_name};
-use lanternfall_sim::cluster::{Crash, RequestId};
+use lanternfall_sim::cluster::{Crash, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 const TICK: Micros = 10 * MS;
@@ -267,4 +269,30 @@ fn a_burst_on_a_quiet_cluster_is_served_whole_while_its_frames_are_late() {
         slow.cluster.begin(&slow.ids[n % 5], Op::Get { items: false })
     }));
     assert_eq!(slow.tally(&reads), (5_000, Vec::new()));
+}
+
+#[test]
+fn handlers_that_pile_up_behind_a_stalled_owner_cause_only_refusals_that_are_tried_again() {
+    let capacities = Capacities { suspended_handlers: 8, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let source = "return {
+        touch = function(_, event) return (world.count(event.args, 'key')) end,
+        nap = function() world.sleep(1) end,
+        later = function(_, event) world.after(0.01, 'note', event.args) end,
+        note = function(self, event) self.state.n = world.count(event.args, 'key') end,
+    }";
+    cluster.deploy("gate", source).unwrap();
+    let (gate, avatar) = (cluster.id_on(1, "gate"), cluster.object_on(2, "avatar", &[("key", 1)]));
+    cluster.create(&gate, Some("gate"), json!({}), &[]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+    let touch = |number| event_op("touch", json!(avatar), Some(&format!("player{number}")), None);
+    let touches: Vec<_> = (0..12).map(|number| cluster.begin(&gate, touch(number))).collect();
+    assert_eq!(cluster.event(&gate, "nap", json!(null)).unwrap_err().code, Code::Limit);
+    cluster.event(&gate, "later", json!(avatar)).unwrap();
+    cluster.run_for(50 * MS);
+    cluster.let_go();
+    let codes: Vec<_> = touches.into_iter().map(|touch| code(cluster.wait(touch))).collect();
+    assert_eq!(codes, [[None; 8].as_slice(), &[Some(Code::Overloaded); 4]].concat());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.field(&gate, "n"), 1, "the timer was not tried again");
 }

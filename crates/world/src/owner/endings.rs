@@ -13,10 +13,11 @@ use lanternfall_script::{self as script, Engine, Turn, TurnEnd};
 use std::sync::Arc;
 
 impl Owner {
+    /// A stalled server can fill the room in a second, so the refusal must be one that callers try again.
     pub(super) fn may_suspend(&self, handler: &Handler) -> Result<(), Error> {
-        let most = limits::SUSPENDED_HANDLERS;
+        let most = self.capacities.suspended_handlers;
         if self.queues.all[self.queue_of_handler(handler)].suspended >= most {
-            return Err(Code::Limit.because(format!("a creator may have {most} suspended handlers in a shard")));
+            return Err(Code::Overloaded.because(format!("a creator may have {most} suspended handlers in a shard")));
         }
         Ok(())
     }
@@ -86,6 +87,9 @@ impl Owner {
                 if let Err(error) = self.may_suspend(handler) =>
             {
                 engine.discard(frame);
+                // A sleep or a lock is the script's own choice.
+                let rests = handler.progress.waits.iter().any(|it| matches!(it.on, Awaited::Sleep | Awaited::Lock(_)));
+                let error = if rests { Code::Limit.because(error.message) } else { error };
                 TurnEnd::Failed { error, place: None, is_from_world: false }
             }
             end => end,
