@@ -6,8 +6,9 @@
 
 use futures_util::FutureExt;
 use lanternfall_client::{Call, Client, ClusterFile, Options};
-use lanternfall_model::protocol::{Key, Outcome};
+use lanternfall_model::protocol::{Key, Outcome, Relay};
 use lanternfall_model::{Code, Error, Role};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 /// Longer than a failover, so that those cost no second try.
@@ -21,6 +22,8 @@ pub struct Sessions {
     main: Client,
     creators: Client,
     slow: Client,
+    /// The number of the next request's copies.
+    relay: AtomicU32,
 }
 
 async fn connect(cluster: &ClusterFile, options: &Options) -> Result<Client, Error> {
@@ -43,7 +46,8 @@ fn given_up(outcome: &Outcome, sent: Instant, timeout_ms: u32) -> Option<Code> {
 impl Sessions {
     pub async fn open(cluster: &ClusterFile, options: &Options) -> Result<Sessions, Error> {
         let main = connect(cluster, options).await?;
-        Ok(Sessions { main, creators: connect(cluster, options).await?, slow: connect(cluster, options).await? })
+        let relay = getrandom::u32().expect("the system has randomness").into();
+        Ok(Sessions { main, creators: connect(cluster, options).await?, slow: connect(cluster, options).await?, relay })
     }
 
     pub fn shared(&self, role: Role) -> &Client {
@@ -53,13 +57,17 @@ impl Sessions {
     /// With `needs_key`, a key is made for the call, and returned if the call was sent. Any other must be safe to repeat.
     pub async fn ask(&self, role: Role, call: Call, needs_key: bool) -> (Outcome, Option<Key>) {
         let (sent, first_ms) = (Instant::now(), call.timeout_ms.min(SHARED_MS));
-        let mut first_try = call.clone().timeout_ms(first_ms);
-        first_try.extra.get_or_insert_default().later_ms = call.timeout_ms - first_ms;
+        let (mut first_try, number) = (call.clone().timeout_ms(first_ms), self.relay.fetch_add(1, Ordering::Relaxed));
+        let extra = first_try.extra.get_or_insert_default();
+        (extra.later_ms, extra.relay) = (call.timeout_ms - first_ms, Relay::First(number));
         let (outcome, made_key) = send(self.shared(role), first_try, needs_key).await;
         let Some(first) = given_up(&outcome, sent, first_ms).filter(|_| call.timeout_ms > first_ms) else {
             return (outcome, made_key);
         };
-        let call = made_key.iter().cloned().fold(call, Call::key);
+        let mut call = made_key.iter().cloned().fold(call, Call::key);
+        if first == Code::Timeout {
+            call.extra.get_or_insert_default().relay = Relay::Second(number);
+        }
         // Boxed, so that the common case moves a small future about.
         let (outcome, later_key) = Box::pin(self.ask_again(call, first, needs_key && made_key.is_none())).await;
         (outcome, made_key.or(later_key))

@@ -161,6 +161,16 @@ pub struct Extra {
     /// No other request has carried this key, and none will if this one is answered. An event that changes nothing then
     /// leaves no key and waits for no commit, and is answered with `Reply::Unchanged`.
     pub is_first_try: bool,
+    pub relay: Relay,
+}
+
+/// A caller may hand a keyed request on to another session, whose copy can overtake the first. Both bear one number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Relay {
+    #[default]
+    None,
+    First(u32),
+    Second(u32),
 }
 
 /// Makes requests from any session with the same key, holder and object apply once.

@@ -121,6 +121,7 @@ impl Chaos {
                     timeout_ms: Some(timeout_ms),
                     later_ms: timeout_ms / 2,
                     is_first_try: timeout_ms % 2 == 0,
+                    relay: [Relay::None, Relay::First(1), Relay::Second(1)][timeout_ms as usize % 3],
                 };
                 let [seq, heard] = [0, 20].map(|behind| (head.after + rng.u64(..4)).saturating_sub(behind));
                 let (seq, born_ms, extra) = (number(rng, seq), number(rng, clock_ms), Some(Box::new(extra)));

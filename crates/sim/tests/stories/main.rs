@@ -9,6 +9,7 @@ mod failover;
 mod fuzz;
 mod grid;
 mod growth;
+mod keys;
 mod lines;
 mod order;
 mod overload;

@@ -11,7 +11,7 @@ use super::sessions::{Address, Mark, NEVER, Taken, was_shed};
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::{ClientId, Letters, PeerMessage};
-use lanternfall_model::protocol::{Batch, Key, Op, Request, ToClient};
+use lanternfall_model::protocol::{Batch, Key, Op, Relay, Request, ToClient};
 use lanternfall_model::{Code, Error, Name, NodeId, Principal, Role, limits};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -84,7 +84,12 @@ impl Owner {
                     extra.acting_for.filter(|_| holder.role == Role::Operator).unwrap_or_else(|| holder.clone());
                 let caller = Caller::Client(holder, extra.timeout_ms);
                 let due_ms = Some(self.deadline_in(left_ms.saturating_add(extra.later_ms)));
-                self.begin(Job { origin, object, op, caller, is_ordered, due_ms }, extra.key, extra.is_first_try, cx);
+                self.begin(
+                    Job { origin, object, op, caller, is_ordered, due_ms },
+                    extra.key,
+                    (extra.is_first_try, extra.relay),
+                    cx,
+                );
             }
         }
         Ok(())
@@ -117,7 +122,7 @@ impl Owner {
                 let letter = std::sync::Arc::unwrap_or_clone(letter);
                 let caller = Caller::Script { sender: Box::new(letter.sender), is_send };
                 let job = Job { origin, object: letter.to, op: letter.op, caller, is_ordered: false, due_ms: None };
-                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), false, cx);
+                self.begin(job, letter.key.map(|key| Key::Caller(key.into())), (false, Relay::None), cx);
             }
         }
         if let Some(up_to) = window_end {

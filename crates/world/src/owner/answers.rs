@@ -11,8 +11,8 @@ use super::sessions::{Address, Mark, NEVER, was_shed};
 use crate::PeerMessage;
 use crate::context::Context;
 use crate::ledger::{Effect, Origin, outcome_bytes};
-use lanternfall_model::Code;
 use lanternfall_model::protocol::{Outcome, Reply, ToClient};
+use lanternfall_model::{Code, Error};
 
 const OUTCOMES_PER_UPDATE: u32 = 32;
 
@@ -35,12 +35,16 @@ impl Owner {
     /// A logged outcome waits for its own record, unless revision `enough` is already saved.
     fn answer_after(
         &mut self,
-        origin: Origin,
+        mut origin: Origin,
         mut outcome: Outcome,
         unlogged: Option<u64>,
         enough: u64,
         cx: &mut Context,
     ) {
+        // However far it got, `overloaded` asks for another try.
+        if let Err(error @ Error { code: Code::Overloaded, .. }) = &mut outcome {
+            *error = self.free_key(&mut origin, error.clone(), cx);
+        }
         let Origin { session: id, seq, key, place } = origin;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.code != Code::Overloaded) {
             cx.link.counters.errors[error.code as usize] += 1;

@@ -445,9 +445,9 @@ impl Owner {
 
     /// Nothing was wrong with a script that is only refused, so its log gets no line.
     fn end_waiter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
-        match &mut handler.start.origin {
-            Some(origin) if error.code == Code::Overloaded => {
-                self.free_key(origin, &error, cx);
+        match handler.start.origin {
+            Some(_) if error.code == Code::Overloaded => {
+                self.count_refusal(&error, cx);
                 self.end(handler, Err(error), cx);
             }
             _ => self.fail(handler, error, None, cx),

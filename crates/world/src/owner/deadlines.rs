@@ -39,7 +39,7 @@ impl Owner {
         if !self.is_overdue(job.due_ms, &job.origin) {
             return Some(job);
         }
-        self.turn_away(job.origin, too_late(), cx);
+        self.refuse(job, too_late(), 0, cx);
         None
     }
 
@@ -63,11 +63,11 @@ impl Owner {
         else {
             return false;
         };
-        self.free_key(origin, &too_late(), cx);
+        let error = self.free_key(origin, too_late(), cx);
         if let Frame::Suspended(frame) = std::mem::replace(&mut handler.frame, Frame::Dropped) {
             cx.abandoned.push(frame);
         }
-        self.end(handler, Err(too_late()), cx);
+        self.end(handler, Err(error), cx);
         true
     }
 
@@ -100,7 +100,7 @@ impl Owner {
                 match work {
                     Work::Request(job) if self.is_overdue(job.due_ms, &job.origin) => {
                         self.queues.uncount_parked(&name, &job);
-                        self.turn_away(job.origin, too_late(), cx);
+                        self.refuse(job, too_late(), 0, cx);
                     }
                     work => self.queues.park(&name).push(work),
                 }

@@ -4,7 +4,7 @@ use super::Owner;
 use super::queue::{Caller, Job};
 use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, Origin, SavedKey};
-use lanternfall_model::protocol::{Key, Outcome, Reply};
+use lanternfall_model::protocol::{Key, Outcome, Relay, Reply};
 use lanternfall_model::{Code, Error, Map, limits, slot_of, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -27,12 +27,19 @@ struct Running {
     /// When the last of them gives up.
     awaited_until_ms: u64,
     is_first_try: bool,
+    /// It is `Second` if some first copy may still be on its way.
+    relay: Relay,
 }
 
 impl Keys {
     /// Returns the resends that were waiting.
     pub fn abandon(&mut self, claim: &KeyClaim) -> Vec<Origin> {
         self.running.remove(&claim.hash).map(|running| running.repeats).unwrap_or_default()
+    }
+
+    /// Whether a copy that its caller has given up on could yet find the key free, and run.
+    pub fn has_stray_copy(&self, claim: &KeyClaim) -> bool {
+        self.running.get(&claim.hash).is_some_and(|running| matches!(running.relay, Relay::Second(_)))
     }
 
     /// Drops the claim, if it is for an event that changed nothing and that no one else can ask about.
@@ -46,10 +53,15 @@ impl Keys {
         true
     }
 
-    pub fn mark_running(&mut self, origin: &Origin, is_first_try: bool) {
+    pub fn mark_running(&mut self, origin: &Origin, is_first_try: bool, relay: Relay) {
         if let Some(claim) = &origin.key {
-            let running =
-                Running { fingerprint: claim.fingerprint, repeats: Vec::new(), awaited_until_ms: 0, is_first_try };
+            let running = Running {
+                fingerprint: claim.fingerprint,
+                repeats: Vec::new(),
+                awaited_until_ms: 0,
+                is_first_try,
+                relay,
+            };
             self.running.insert(claim.hash, running);
         }
     }
@@ -72,7 +84,7 @@ fn reused() -> Error {
 }
 
 impl Owner {
-    pub(super) fn claim_key(&mut self, job: &Job, key: Key) -> Result<Claim, Error> {
+    pub(super) fn claim_key(&mut self, job: &Job, key: Key, relay: Relay) -> Result<Claim, Error> {
         let (holder, scope) = match &job.caller {
             Caller::Client(holder, _) => (wire::encode(holder), ""),
             Caller::Script { sender, .. } => (wire::encode(&(u8::MAX, &sender.creator)), sender.object.as_str()),
@@ -93,7 +105,10 @@ impl Owner {
             Some(Running { repeats, .. }) if repeats.len() >= REPEATS => {
                 return Err(Code::Timeout.because("the request with this key is still running"));
             }
-            Some(Running { repeats, awaited_until_ms, .. }) => {
+            Some(Running { repeats, awaited_until_ms, relay: earlier, .. }) => {
+                if matches!(relay, Relay::Second(number) if *earlier != Relay::First(number)) {
+                    *earlier = relay;
+                }
                 *awaited_until_ms = job.due_ms.unwrap_or(u64::MAX).max(*awaited_until_ms);
                 repeats.push(job.origin.clone());
                 return Ok(Claim::Joined);

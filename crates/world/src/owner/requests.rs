@@ -7,7 +7,7 @@ use super::scripts::no_such_script;
 use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Origin, Start};
-use lanternfall_model::protocol::{Create, Key, Op, Outcome, Reply, Revision, Supply, Write};
+use lanternfall_model::protocol::{Create, Key, Op, Outcome, Relay, Reply, Revision, Supply, Write};
 use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
 use lanternfall_script::{Invocation, Script};
 use std::sync::Arc;
@@ -53,13 +53,19 @@ fn patch_of(object: &Object, write: &Write) -> Result<Packed, Error> {
 impl Owner {
     /// Takes a request that its session has not seen before.
     #[inline]
-    pub(super) fn begin(&mut self, mut job: Job, key: Option<Key>, is_first_try: bool, cx: &mut Context) {
+    pub(super) fn begin(
+        &mut self,
+        mut job: Job,
+        key: Option<Key>,
+        (is_first_try, relay): (bool, Relay),
+        cx: &mut Context,
+    ) {
         self.requests += 1;
         cx.link.counters.requests += 1;
         if let Err(error) = access::check_request(&job.caller, &job.object, &job.op) {
             return self.refuse(job, error, 0, cx);
         }
-        let claim = match key.filter(|_| !job.op.is_read()).map(|key| self.claim_key(&job, key)) {
+        let claim = match key.filter(|_| !job.op.is_read()).map(|key| self.claim_key(&job, key, relay)) {
             None => None,
             Some(Ok(Claim::New(claim))) => Some(Box::new(claim)),
             Some(Ok(Claim::Joined)) => return,
@@ -76,7 +82,7 @@ impl Owner {
         }
         self.throttle.count_taken(load, cx.link.now);
         job.origin.key = claim;
-        self.keys.mark_running(&job.origin, is_first_try);
+        self.keys.mark_running(&job.origin, is_first_try, relay);
         match queue {
             Some(queue) => self.queues.push_request(queue, job, cx.link.now),
             None => {
@@ -88,28 +94,29 @@ impl Owner {
     }
 
     pub(super) fn refuse_for_load(&mut self, job: Job, why: &str, cx: &mut Context) {
-        self.turn_away(job.origin, Code::Overloaded.because(why), cx);
-    }
-
-    /// Refuses a request that was taken but not done.
-    pub(super) fn turn_away(&mut self, mut origin: Origin, error: Error, cx: &mut Context) {
-        self.free_key(&mut origin, &error, cx);
-        self.answer(origin, Err(error), Some(0), cx);
-    }
-
-    /// A request is about to be turned away. Its key stays free, so that it can be sent again.
-    pub(super) fn free_key(&mut self, origin: &mut Origin, error: &Error, cx: &mut Context) {
-        if error.code == Code::Overloaded {
-            self.count_refusal(error, cx);
-        }
-        for repeat in origin.key.take().map(|claim| self.keys.abandon(&claim)).unwrap_or_default() {
-            self.answer(repeat, Err(error.clone()), Some(0), cx);
-        }
+        let error = Code::Overloaded.because(why);
+        self.count_refusal(&error, cx);
+        self.refuse(job, error, 0, cx);
     }
 
     /// Answers a request that did nothing, because of the state at revision `needs`.
-    pub(super) fn refuse(&mut self, job: Job, error: Error, needs: u64, cx: &mut Context) {
+    pub(super) fn refuse(&mut self, mut job: Job, error: Error, needs: u64, cx: &mut Context) {
+        let error = self.free_key(&mut job.origin, error, cx);
         self.answer(job.origin, Err(error), Some(needs), cx);
+    }
+
+    /// A request is about to be turned away. If the cause may pass, its key stays free, so that it can be sent again.
+    /// Returns what to answer.
+    pub(super) fn free_key(&mut self, origin: &mut Origin, mut error: Error, cx: &mut Context) -> Error {
+        let may_pass = matches!(error.code, Code::Overloaded | Code::Refused | Code::Stale | Code::Timeout);
+        let Some(claim) = origin.key.take_if(|_| may_pass) else { return error };
+        if self.keys.has_stray_copy(&claim) {
+            error.code = Code::Timeout;
+        }
+        for repeat in self.keys.abandon(&claim) {
+            self.answer(repeat, Err(error.clone()), Some(0), cx);
+        }
+        error
     }
 
     /// Does a request, or returns the handler that will. Also returns the cost, if that is more than usual.

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::ledger::{KeyClaim, Origin};
 use crate::{Letter, Sender};
 use lanternfall_model::backup::{self, Body};
-use lanternfall_model::protocol::{Key, Op, Outcome, Reply};
+use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
 use lanternfall_model::{Code, Error, Map, Name, Set, check_id, check_name, limits};
 use lanternfall_script::Ticket;
 
@@ -49,7 +49,7 @@ impl Owner {
         let caller = Caller::Script { sender: Box::new(sender), is_send: false };
         let origin = Origin { session: 0, seq: 0, key: None, place: 0 };
         let job = Job { origin, object: letter.to.clone(), op, caller, is_ordered: false, due_ms: None };
-        match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()))? {
+        match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
             Claim::New(claim) => Ok(claim),
             Claim::Joined | Claim::Known(_) => Err(Code::Exists.because("this letter already has its answer")),
         }

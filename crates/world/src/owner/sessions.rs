@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, PeerMessage};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::Outcome;
+use lanternfall_model::protocol::{Outcome, Relay};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, ShardId, Slot};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64;
@@ -268,7 +268,7 @@ impl Owner {
         {
             session.outcomes.insert(at, Taken { seq: origin.seq, ..Taken::default() });
         }
-        self.keys.mark_running(origin, false);
+        self.keys.mark_running(origin, false, Relay::None);
     }
 
     /// A shard's last report of what it has heard may be lost with a frame, with either owner, or in a split.

@@ -209,6 +209,7 @@ impl Owner {
         for handler in awaited.map(|handler| handler.id).collect::<Vec<_>>() {
             self.work_on(handler, |owner, handler| {
                 let error = error(handler.start.event.from.as_ref().map(|from| &from.1));
+                let error = owner.free_key(handler.start.origin.as_mut().expect("it is awaited"), error, cx);
                 owner.end(handler, Err(error), cx);
                 (false, 0)
             });

@@ -1,0 +1,79 @@
+//! Which refusals an idempotency key keeps.
+
+use crate::world::{World, world};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Key, Op, Relay};
+use lanternfall_model::{Code, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{RequestId, create_op, event_op};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+/// Sends it under one key, from a session of its own.
+fn begin(cluster: &mut Cluster, id: &str, op: &Op, relay: Relay) -> RequestId {
+    let mut call = Call::new(id, op.clone()).key(Key::Caller("order".into())).timeout_ms(20_000);
+    call.extra.get_or_insert_default().relay = relay;
+    let client = cluster.add_client(Principal::operator(), false);
+    cluster.submit(client, call)
+}
+
+fn end(cluster: &mut Cluster, request: RequestId) -> Result<(), Code> {
+    cluster.wait(request).map(drop).map_err(|error| error.code)
+}
+
+fn ask(cluster: &mut Cluster, id: &str, op: &Op) -> Result<(), Code> {
+    let request = begin(cluster, id, op, Relay::None);
+    end(cluster, request)
+}
+
+/// An id whose owner cannot fetch the script `kit`, and the request that makes it.
+fn far_from_its_script() -> (Cluster, Name, Op) {
+    let mut cluster = world();
+    let id = cluster.id_on(cluster.owner_of(&script_object_id(OPERATOR, "kit")).unwrap() % 5 + 1, "door");
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+    (cluster, id, create_op(Some("kit"), json!({}), &[]))
+}
+
+#[test]
+fn a_create_that_could_not_fetch_its_script_runs_when_it_is_sent_again() {
+    let (mut cluster, id, create) = far_from_its_script();
+    assert_eq!(ask(&mut cluster, &id, &create), Err(Code::Refused));
+    cluster.let_go();
+    assert_eq!([(); 2].map(|()| ask(&mut cluster, &id, &create)), [Ok(()); 2]);
+}
+
+#[test]
+fn a_second_copy_is_refused_only_once_the_first_can_no_longer_apply() {
+    for (first, code) in [(Some(7), Code::Refused), (Some(8), Code::Timeout), (None, Code::Timeout)] {
+        let (mut cluster, id, create) = far_from_its_script();
+        first.into_iter().for_each(|number| _ = begin(&mut cluster, &id, &create, Relay::First(number)));
+        cluster.run_for(SECOND);
+        let second = begin(&mut cluster, &id, &create, Relay::Second(7));
+        assert_eq!(end(&mut cluster, second), Err(code), "after {first:?}");
+    }
+}
+
+/// An object whose `visit` or `_init` raises this code until its `n` is 1.
+fn moody(raises_in: &str, code: Code) -> Cluster {
+    let mut cluster = world();
+    let raise = "if self.state.n ~= 1 then error({ code = self.state.code, message = 'not now' }) end";
+    let others = if raises_in == "visit" { "" } else { "visit = function() end" };
+    cluster.deploy("moody", &format!("return {{ {raises_in} = function(self) {raise} end, {others} }}")).unwrap();
+    cluster.create("moody", Some("moody"), json!({ "code": code.as_str() }), &[]).unwrap();
+    cluster.run_for(100 * MS);
+    cluster
+}
+
+#[test]
+fn a_key_keeps_only_final_refusals_and_those_of_its_own_handler() {
+    use Code::*;
+    let free = [("_init", Stale), ("_init", Refused), ("_init", Timeout), ("_init", Overloaded), ("visit", Overloaded)];
+    for (raises_in, code) in free.into_iter().chain([("_init", Denied), ("visit", Refused), ("visit", Stale)]) {
+        let (mut cluster, visit) = (moody(raises_in, code), event_op("visit", json!(null), None, None));
+        assert_eq!(ask(&mut cluster, "moody", &visit), Err(code));
+        cluster.set_n("moody", 1);
+        cluster.run_for(5 * SECOND);
+        let expected = if free.contains(&(raises_in, code)) { Ok(()) } else { Err(code) };
+        assert_eq!(ask(&mut cluster, "moody", &visit), expected, "{raises_in} raised {code:?}");
+    }
+}
