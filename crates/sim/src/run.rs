@@ -172,6 +172,7 @@ impl Run<'_> {
             self.follow_all(client);
         }
         if self.scenario.has_beat {
+            by("progress", progress::await_room_in_logs(self.cluster))?;
             by("phase", phase::start(self.cluster, &self.plan.actors[0].id))?;
         }
         if self.scenario.has_heat && !load::heat(self.cluster, &self.plan.actors[0].id) {
