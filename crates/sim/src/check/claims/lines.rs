@@ -6,11 +6,10 @@
 //! it is about to get faster.
 
 use super::course::{Course, Span, joined};
-use super::shops;
+use super::{shops, unheard};
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, CLIENT_TIMEOUT_MS, Step, Tag};
-use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Code, MS, Micros, SECOND, limits};
 use lanternfall_serial::Route;
 
@@ -32,7 +31,10 @@ struct Line {
 pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
     let Step { host, action, .. } = &history.plan.steps[request.tag];
-    let mut spans = behind_unheard(history, request);
+    let mut spans = unheard::spans_behind_full_session(history, request);
+    // A handler that has begun is past that.
+    let began_at = course.began_at(request.tag).unwrap_or(Micros::MAX);
+    spans.iter_mut().for_each(|span| span.1 = span.1.min(began_at));
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         let trails = shops::trails(history, host);
@@ -48,14 +50,21 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
 }
 
-/// A client has heard a shard's answers only up to its oldest open request. If the shard has room for few, later
-/// requests wait for that one, whose own wait is judged in its turn.
-fn behind_unheard(history: &History, request: &Attempt) -> Vec<Span> {
-    let room = |it: Capacities| (it.unheard_requests, it.unheard_bytes);
-    let is_cramped = room(history.scenario.capacities) != room(Capacities::default());
-    let shard_of = |it: &Attempt| history.cluster.map().shard_of(&history.plan.steps[it.tag].host).id;
-    let is_ahead = |it: &&Attempt| it.by == request.by && it.order < request.order && shard_of(it) == shard_of(request);
-    history.all_attempts().filter(|it| is_cramped && is_ahead(it)).map(|it| (it.began, last_seen(it))).collect()
+/// Whether a call lasted only as long as a handler further down its chain of calls could not begin, with rivals at work.
+pub fn explain_by_callees(history: &History, call: &Attempt) -> bool {
+    let (course, plan) = (Course::of(history), history.plan);
+    let Action::Call { handler } = *plan.action(call.tag) else { return false };
+    let is_awaited = |callee: &Tag| {
+        let mut chain = plan.ancestors(*callee).take_while(|above| *above != handler).map(|above| plan.action(above));
+        chain.all(|it| matches!(it, Action::Call { .. } | Action::Handler(_) | Action::All { .. }))
+    };
+    let kept_out = |callee: Tag| {
+        let (from, until) = (course.asked_at(callee)?, course.began_at(callee).unwrap_or(call.ended).min(call.ended));
+        let rivals = course.handlers_of(&plan.steps[callee].host).filter(|rival| *rival != callee);
+        covers(history, rivals.flat_map(|rival| course.activity(rival)), (from, until)).then_some((from, until))
+    };
+    let callees = plan.inside(handler).filter(|it| *it != handler && plan.handler(*it).is_some()).filter(is_awaited);
+    covers(history, callees.filter_map(kept_out), (call.began, call.ended))
 }
 
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
@@ -85,9 +94,11 @@ fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
     // It may have been outdated, and then have paused once more before it joined the line.
     let paused_until = course.pauses(event.tag).into_iter().map(|(_, until)| until).max();
-    // Or it was undone to let its avatar's earlier events go first.
+    // Or it let its avatar's earlier events go first, in the session of whichever copy the others have joined.
     let (plan, avatar) = (course.history.plan, course.history.plan.avatar_of(event.tag));
-    let earlier = companions(course.history, event, event.began)
+    let earlier = (course.history.attempts[event.tag].iter().filter(|copy| copy.began <= event.ended))
+        .flat_map(|copy| companions(course.history, copy, copy.began))
+        .filter(|it| it.tag != event.tag)
         .filter(|it| avatar.is_some() && plan.avatar_of(it.tag) == avatar);
     let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);

@@ -6,6 +6,7 @@
 mod course;
 pub mod lines;
 mod shops;
+mod unheard;
 
 use crate::history::{Attempt, History, SCRIPT_TICK};
 use crate::workload::{Action, Tag};
