@@ -62,6 +62,10 @@ function shop.buy_last(_: any, event: any)
     world.destroy()
 end
 
+function shop.collect(_: any, event: any)
+    world.trade({ with = event.avatar, take = { coins = 10 } })
+end
+
 function shop.flip_price(self: any)
     self.state.price = self.state.price % 10 + 1
 end

@@ -4,7 +4,7 @@ use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{Code, MS, Name, Packed, Principal, SECOND};
+use lanternfall_model::{Code, Items, MS, Name, Offer, Packed, Principal, SECOND};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Crash, Fate, Packet, RequestId, event_op};
 use lanternfall_world::PeerMessage;
@@ -130,6 +130,22 @@ fn a_first_trade_commits_with_its_record_or_not_at_all() {
         .call(&pickup, lanternfall_sim::cluster::event_op("buy_last", json!(null), Some(&buyer), None))
         .unwrap();
     assert_eq!((shop.cluster.count(&buyer, "apple"), shop.cluster.get(&pickup).is_err()), (1, true));
+}
+
+#[test]
+fn a_refused_destroy_counts_its_own_trade_as_done() {
+    for (apples, reason) in [(1, "part of a trade"), (2, "still holds items")] {
+        let mut shop = Shop::new(1);
+        let [payer, buyer] = shop.buyers(2).try_into().unwrap();
+        let pickup = shop.cluster.id_on(1, "pickup");
+        shop.cluster.create(&pickup, Some("shop"), json!({}), &[("apple", apples)]).unwrap();
+        shop.cluster.hold(|message| matches!(message, PeerMessage::Prepare(it) if !it.debit.is_empty()));
+        let offer = Offer { give: Items::of([("coins", 10)]), want: Items::NONE };
+        shop.cluster.begin(&pickup, event_op("collect", json!(null), Some(&payer), Some(offer)));
+        shop.cluster.await_held();
+        let error = shop.cluster.call(&pickup, event_op("buy_last", json!(null), Some(&buyer), None)).unwrap_err();
+        assert!(error.code == Code::Conflict && error.message.contains(reason), "{error}");
+    }
 }
 
 /// Changes the price every 20 ms, until the purchase is answered. Returns the slowest change's time.

@@ -105,7 +105,7 @@ impl TurnHost<'_> {
                 // A refusal tells the script that there are items.
                 let count =
                     |_: &Error| self.actions.items = self.owner.store.objects.get(own).map(|it| it.items.clone());
-                self.owner.check_destroy(own, self.recall.trade).inspect_err(count).map(|()| 0)?
+                self.owner.check_removable(own, self.recall.trade).inspect_err(count).map(|()| 0)?
             }
             Call::Unwatch { .. } | Call::Cancel { .. } => {
                 // If there turns out to be nothing to remove, that may rest on an unsaved removal.
@@ -157,16 +157,6 @@ impl TurnHost<'_> {
 }
 
 impl Owner {
-    /// `trade` is one that will commit with the turn.
-    fn check_destroy(&self, id: &Name, trade: Option<u64>) -> Result<(), Error> {
-        let is_emptied_by = |number| {
-            let object = self.store.objects.get(id);
-            object.is_some_and(|object| self.trades.empties(number, &object.items))
-                && self.store.holds_on(id).is_empty()
-        };
-        if trade.is_some_and(is_emptied_by) { Ok(()) } else { self.check_removable(id) }
-    }
-
     pub(super) fn await_trade(&mut self, handler: &mut Handler, ticket: Ticket, trade: Call, cx: &mut Context) {
         let Call::Trade { with, give, take, timeout_ms } = trade else { unreachable!("the caller matched it") };
         let number = self.begin_trade(handler, ticket, with.clone(), give.clone(), take.clone(), cx);
@@ -185,7 +175,7 @@ impl Owner {
     pub(super) fn check_actions_again(&self, own: &Name, actions: &Actions, trade: Option<u64>) -> Result<(), Error> {
         actions.calls.iter().try_for_each(|(_, call)| match call {
             Call::Spawn { name, .. } => self.check_free(&spawn_id(own, name)),
-            Call::Destroy => self.check_destroy(own, trade),
+            Call::Destroy => self.check_removable(own, trade),
             _ => Ok(()),
         })
     }

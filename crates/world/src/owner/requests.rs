@@ -220,7 +220,7 @@ impl Owner {
                 let slots = (self.store.first_slot, self.store.last_slot);
                 Ok(Reply::Scripts { ids: self.listing.scripts(&self.store, query), slots })
             }
-            Op::Delete => self.check_removable(id).map(|()| {
+            Op::Delete => self.check_removable(id, None).map(|()| {
                 self.delete(id, cx);
                 Reply::Version(self.store.revision)
             }),
@@ -363,11 +363,13 @@ impl Owner {
         version
     }
 
-    pub(super) fn check_removable(&self, id: &Name) -> Result<(), Error> {
-        if !self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.items.is_empty() {
+    /// `trade` is one that will commit with the removal.
+    pub(super) fn check_removable(&self, id: &Name, trade: Option<u64>) -> Result<(), Error> {
+        let items = &self.store.objects.get(id).ok_or_else(|| no_such_object(id))?.items;
+        if !trade.map_or(items.is_empty(), |number| self.trades.leaves(number, items).is_empty()) {
             return Err(Code::Conflict.because(format!("{id} still holds items; transfer or burn them first")));
         }
-        if !self.store.holds_on(id).is_empty() || self.trades.has_reserved(id) {
+        if !self.store.holds_on(id).is_empty() || self.trades.count_on(id) > usize::from(trade.is_some()) {
             return Err(Code::Conflict.because(format!("{id} is part of a trade that is under way")));
         }
         Ok(())

@@ -102,8 +102,9 @@ impl Trades {
         self.live.len()
     }
 
-    pub fn has_reserved(&self, id: &Name) -> bool {
-        self.reserved.contains_key(id)
+    /// How many trades have reserved items of the object.
+    pub fn count_on(&self, id: &Name) -> usize {
+        self.reserved.get(id).map_or(0, |reserved| reserved.priorities.len())
     }
 
     pub fn has_vote(&self, number: u64) -> bool {
@@ -121,10 +122,10 @@ impl Trades {
         Awaited::Trade { with: participant, give: credit, take: debit, number }
     }
 
-    /// Whether a trade that has its vote is its object's only one, and leaves nothing of these items.
-    pub fn empties(&self, number: u64, items: &Items) -> bool {
-        let Prepare { coordinator, credit, debit, .. } = &self.live[&number].prepare;
-        self.reserved[coordinator].priorities.len() == 1 && items.minus(credit).plus(debit).is_empty()
+    /// What will be left of its object's items after a trade that has its vote.
+    pub fn leaves(&self, number: u64, items: &Items) -> Items {
+        let Prepare { credit, debit, .. } = &self.live[&number].prepare;
+        items.minus(credit).plus(debit)
     }
 
     pub fn deadline(&self) -> Option<Micros> {
