@@ -41,10 +41,18 @@ have looked twice.
 | **Note where each read stood, and follow the bytecode from there** | Chosen, and the only one built |
 
 A read copies four return addresses. Only a write to a value in which the handler has seen a change starts a search, whose answer is kept.
-The write is refused if an older read can reach it and no newer one can. Fields, paths inside tables and stores' keys share this.
+Fields, paths inside tables and stores' keys share this.
 
-It follows data and not branches, on purpose: "check, wait, check again, take it" is right, and must pass. So `if before == 0 then n = 1 end`
-after a second look is missed, as is a value that a helper leaves in its caller's table. Claims keep rival handlers out of all of these, except across a sleep or a lock.
+| The search asks | Result |
+|---|---|
+| Can the older read reach the write, as data? | Built first. It missed `if before == 0 then n = 1 end`, `first = n == 0`, a table filled by a helper or under a second name, a branch's result, and one read in a loop that makes both looks. Each lost an update in silence. |
+| Is the older value in any local that is in scope? | Not built. "Check, wait, check again, take it" is right, and would fail if its first check used a local. |
+| **Is the older value used after any call, or put where the search cannot follow?** | Chosen. What a branch on the value sets counts as the value. Doubt now refuses, where it used to allow. |
+
+A write that is plainly made from the newer read passes either way, so `owed -= paid` still works. The price is false alarms: `if now ~= before then n = 9 end`
+is refused, as is a first check that comes after a `print` of the same local. Both need a rival's change to that very value, and a write that ignores it.
+
+What a handler remembers only by its place in the code is no kept value: `if n == 0 then sleep; print(n); n = 1 end` has looked again, and passes.
 
 **A wrong guess:** that only a handler which kept a table needs the trace. The `serial` checker's seed 440 read a level of 0 from a card that
 did not exist, and after a sleep wrote it into the card that a rival had made. Finding no table now counts as a read of all that is later put there.

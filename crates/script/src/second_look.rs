@@ -1,10 +1,11 @@
 //! A handler that has read a value, waited, and read it again after another changed it.
 //!
 //! If it then writes there and has had no effect, it starts again. Otherwise the second look lifts the guard against
-//! lost updates, unless the write is made from the first look and not from the second. Numbers carry no history, so
-//! that is judged on the code: each read leaves its place in the code, and `carry` follows the value from there.
+//! lost updates, unless the handler has kept the first look and the write is not made from the second. Numbers carry no
+//! history, so that is judged on the code: each read leaves its place in the code, and a search follows it from there.
 
-use crate::bytecode::carry::{Doubt, can_carry};
+use crate::bytecode::carry;
+use crate::bytecode::keep::{self, Circumstances};
 use crate::context::Context;
 use crate::luau::{Sites, Stack};
 use crate::meter::Stop;
@@ -12,17 +13,19 @@ use crate::notes::Tag;
 use lanternfall_model::{Code, Error, Map};
 use smallvec::SmallVec;
 
-/// For each step of `can_carry`.
+/// For each step of a search.
 const STEP_COST: usize = 40;
 
 #[derive(Clone, Copy)]
 pub struct Read {
     sites: Sites,
     branch: u32,
+    /// The first and the last in which this place has read the value.
+    first_turn: u32,
     turn: u32,
 }
 
-/// Where the code has read one value, and the last turn in which each place did.
+/// Where the code has read one value.
 #[derive(Default)]
 pub struct Reads(SmallVec<[Read; 1]>);
 
@@ -37,15 +40,21 @@ pub struct History {
 /// The reads that a write may be made from, and the turn that found a change.
 pub type Change = (SmallVec<[Read; 4]>, u32);
 
-/// What `can_carry` has said of a read and a write.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Question {
+    IsKept(Circumstances),
+    IsWritten,
+}
+
+/// What the searches have said of a read and a write.
 #[derive(Default)]
-pub struct Carries(Map<(Sites, Sites, Doubt), bool>);
+pub struct Carries(Map<(Sites, Sites, Question), bool>);
 
 impl Read {
     /// By the instruction that is running.
     #[inline(always)]
     pub fn here(stack: Stack, branch: u32, turn: u32) -> Read {
-        Read { sites: stack.sites(), branch, turn }
+        Read { sites: stack.sites(), branch, first_turn: turn, turn }
     }
 }
 
@@ -58,7 +67,9 @@ impl Reads {
     fn note_another(&mut self, stack: Stack, read: Read) {
         stack.meter().charge(self.0.len());
         match self.0.iter_mut().find(|known| known.branch == read.branch && known.sites == read.sites) {
-            Some(known) => known.turn = known.turn.max(read.turn),
+            Some(known) => {
+                (known.first_turn, known.turn) = (known.first_turn.min(read.turn), known.turn.max(read.turn))
+            }
             None => {
                 stack.meter().allocated_outside(size_of::<Read>());
                 self.0.push(read);
@@ -80,25 +91,30 @@ impl History {
 }
 
 impl Carries {
-    /// Whether the running write may be made from a read before the change, and is not plainly made from one since.
+    /// Whether a read from before the change may have been kept, and the running write is not plainly made from one since.
     pub fn is_write_back(&mut self, stack: Stack, (reads, changed_turn): Change) -> bool {
         let write = stack.sites();
-        let mut reaches = |read: &Read, doubt| {
+        let mut ask = |read: &Read, question| {
             stack.meter().charge(STEP_COST);
             // Each search is paid for, and a script that is out of budget is about to be stopped.
             stack.meter().work(0).is_ok()
-                && *self.0.entry((read.sites, write, doubt)).or_insert_with(|| {
-                    let [read, write] = [&read.sites, &write].map(|sites| {
-                        (sites.each_ref().map(|site| site.code()), sites.last().is_some_and(|site| site.is_frame()))
-                    });
-                    let (carries, steps) = can_carry((&read.0, read.1), (&write.0, write.1), doubt);
+                && *self.0.entry((read.sites, write, question)).or_insert_with(|| {
+                    let [from, to] = [&read.sites, &write].map(|sites| sites.each_ref().map(|site| site.code()));
+                    let (answer, steps) = match question {
+                        Question::IsKept(circumstances) => keep::is_kept(&from, circumstances, &to),
+                        Question::IsWritten => carry::is_made_from(&from, &to),
+                    };
                     stack.meter().charge(steps * STEP_COST);
                     stack.meter().allocated_outside(2 * size_of::<Sites>());
-                    carries
+                    answer
                 })
         };
-        reads.iter().filter(|read| read.turn < changed_turn).any(|read| reaches(read, Doubt::Carries))
-            && !reads.iter().filter(|read| read.turn >= changed_turn).any(|read| reaches(read, Doubt::Drops))
+        let is_kept = |read: &Read| {
+            let has_more = read.branch > 0 || read.sites.last().is_some_and(|site| site.is_frame());
+            Question::IsKept(Circumstances { has_more, is_repeated: read.turn >= changed_turn })
+        };
+        !reads.iter().filter(|read| read.turn >= changed_turn).any(|read| ask(read, Question::IsWritten))
+            && reads.iter().filter(|read| read.first_turn < changed_turn).any(|read| ask(read, is_kept(read)))
     }
 }
 

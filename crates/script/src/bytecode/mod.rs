@@ -5,7 +5,9 @@
 
 pub mod ahead;
 pub mod carry;
+mod flow;
 pub mod hazards;
+pub mod keep;
 pub mod op;
 pub mod parameters;
 pub mod rewrite;

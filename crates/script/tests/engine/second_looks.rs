@@ -60,6 +60,30 @@ fn a_second_look_does_not_let_the_first_value_be_written_back() {
         "local old, new; pcall(function() old = READ end); wait(); (function() new = READ; WRITE<old + 1> end)()",
         "local n; pcall(function() pcall(function() n = READ end) end); wait(); assert(READ); WRITE<n + 1>",
         "local both = { old = READ }; wait(); both.new = READ; WRITE<both.old + 1>",
+        // It only decides a branch.
+        "local n = READ; wait(); if READ < 9 and n == 1 then WRITE<5> end",
+        "local n = READ; wait(); if n ~= 1 then return end; assert(READ); WRITE<5>",
+        "local n = READ; wait(); if READ ~= n then WRITE<9> end",
+        "local was_first = READ == 1; wait(); assert(READ); if was_first then WRITE<5> end",
+        "local later = if READ == 1 then 5 else 6; wait(); assert(READ); WRITE<later>",
+        "local later = 6; if READ == 1 then later = 5; wait() end; assert(READ); WRITE<later>",
+        "local later = 4; for _ = 1, READ do later += 1 end; wait(); assert(READ); WRITE<later>",
+        "local kept = {}; if READ == 1 then kept.later = 5 end; wait(); assert(READ); WRITE<kept.later>",
+        "local n; pcall(function() if READ == 1 then n = 5 end end); wait(); assert(READ); WRITE<n>",
+        "local function later() if READ == 1 then return 5 end; return 6 end
+        local n = later(); wait(); assert(READ); WRITE<n>",
+        // One place in a loop makes both looks.
+        "local last; for _ = 1, 2 do local n = READ; if last then WRITE<last + 4> end; last = n; wait() end",
+        "local t = {}; for _ = 1, 2 do t.was = t.is; t.is = READ; if t.was then WRITE<t.was + 4> end; wait() end",
+        // It lies in a table, or comes back from elsewhere.
+        "local function note(t) t.n = READ end; local kept = {}; note(kept); wait(); assert(READ); WRITE<kept.n + 4>",
+        "local function put(t, n) t.n = n end; local t = {}; put(t, READ); wait(); assert(READ); WRITE<t.n + 4>",
+        "local kept = { inner = {} }; kept.inner.n = READ; wait(); assert(READ); WRITE<kept.inner.n + 4>",
+        "local kept = {}; local alias = kept; kept.n = READ; wait(); assert(READ); WRITE<alias.n + 4>",
+        "local kept = {}; (function() kept.n = READ end)(); wait(); assert(READ); WRITE<kept.n + 4>",
+        "local kept = {}; rawset(kept, 'n', (READ)); wait(); assert(READ); WRITE<kept.n + 4>",
+        "self.state.was = READ; wait(); assert(READ); WRITE<self.state.was + 4>",
+        "local found = world.all({ function() return READ end }); wait(); assert(READ); WRITE<found[1] + 4>",
     ] {
         for place in PLACES {
             assert!(matches!(contested(body, place, false).0, Step::Restart), "{body} on {place:?}");
@@ -77,7 +101,17 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
         ("local paid = READ; wait(); WRITE<READ - paid * 2>", 0),
         ("if READ == 7 then return end; wait(); if READ ~= 7 then WRITE<7> end", 7),
         ("local n = READ; wait(); n = READ; WRITE<n + 1>", 3),
-        ("local n = READ; wait(); if READ ~= n then WRITE<9> end", 9),
+        ("local n = READ; if n == 7 then error(`it is {n}`) end; wait(); if READ ~= 7 then WRITE<7> end", 7),
+        ("local n = READ; assert(n < 7); print(n); wait(); if READ ~= 7 then WRITE<7> end", 7),
+        ("if READ < 7 then wait(); local seven = math.max(7, #'') if READ < 7 then WRITE<seven> end end", 7),
+        ("local n = READ; wait(); if READ ~= 7 then WRITE<7> end; print(n)", 7),
+        ("for _ = 1, 2 do local n = READ; wait(n); if n == 2 then WRITE<7> end; print(n) end", 7),
+        ("local n = READ; wait(); if n == 1 then WRITE<READ + 1> end", 3),
+        (
+            "local function take() if READ == 7 then return 0 end; wait(); if READ ~= 7 then WRITE<7> end; return 1 end
+            local taken = take(); wait(); print(taken)",
+            7,
+        ),
         ("for round = 1, 2 do local n = READ; if round == 2 then WRITE<n + 1> end; wait() end", 3),
         (
             "local function get() return READ end; local function put(n) WRITE<n> end
@@ -91,6 +125,37 @@ fn a_write_that_is_made_from_the_second_look_or_from_neither_goes_through() {
             let (step, number) = contested(body, place, true);
             assert_eq!((step.outcome(), number), (Ok(Json::Null), json!(expected)), "{body} on {place:?}");
         }
+    }
+}
+
+#[test]
+fn a_value_that_was_put_back_where_it_came_from_is_not_kept() {
+    for place in &PLACES[..4] {
+        let (step, _) = contested("WRITE<READ + 5>; wait(); if READ > 1 then WRITE<0> end", *place, true);
+        assert_eq!(step.outcome(), Ok(Json::Null), "{place:?}");
+    }
+}
+
+#[test]
+fn a_function_of_the_script_keeps_a_value_only_by_returning_it_or_in_another_argument() {
+    for (body, outcome) in [
+        (
+            "if is_low(self.state.n) then world.sleep(1); if is_low(self.state.n) then self.state.n = 7 end end",
+            Ok(Json::Null),
+        ),
+        ("local n = later(self.state.n); assert(self.state.n); self.state.n = n", Err(Code::Conflict)),
+        (
+            "local t = {}; note(t, self.state.n); world.sleep(1); assert(self.state.n); self.state.n = t.n",
+            Err(Code::Conflict),
+        ),
+    ] {
+        let helpers = "local function is_low(n) return n < 5 end; local function note(t, n) t.n = n end
+            local function later(n) world.sleep(1); return n + 4 end";
+        let mut rig = Rig::module(&format!("{helpers}\n{}", handler(body)), json!({"n": 1}));
+        rig.host.had_effect = true;
+        let handler = rig.start().waits();
+        rig.set(json!({"n": 2}));
+        assert_eq!(rig.resume(handler, 0).outcome().map_err(|error| error.code), outcome, "{body}");
     }
 }
 
