@@ -85,6 +85,7 @@ pub enum ToClient {
     Gap {
         shard: ShardId,
         reign: Reign,
+        round: u64,
     },
     /// For a moment, the client should send the shard no more `Op::load` than this, and refuse the rest itself.
     Busy {
@@ -133,6 +134,8 @@ pub struct Batch {
     pub heard: u64,
     /// 0 if nothing earlier is unanswered.
     pub after: u64,
+    /// How often the client has begun again from its oldest request. A `Gap` from an earlier round is mended already.
+    pub round: u64,
     pub requests: Vec<Request>,
 }
 

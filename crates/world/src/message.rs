@@ -84,6 +84,7 @@ pub enum PeerMessage {
         shard: ShardId,
         to: ShardId,
         session: u64,
+        round: u64,
     },
     /// Asks the owner of `slot` what it has heard from shard `to`. The answer is an empty `Letters`, or `Retired`.
     Remind {
@@ -313,6 +314,8 @@ pub struct Letters {
     pub last_slot: Slot,
     pub heard: u64,
     pub after: u64,
+    /// How often the sender has begun again from its oldest letter.
+    pub round: u64,
     pub letters: Vec<(u64, Arc<Letter>)>,
     /// The sender has no room for more until it hears that these are taken.
     pub fills_window: bool,

@@ -27,7 +27,7 @@ const FOLLOW_SILENCE_PER_SHARD: Micros = MS;
 /// The oldest reading of the shard's clock that a new request may carry. It is never extrapolated: a clock that
 /// stood still through an outage would be overtaken, and a request from the future could outlive its outcome.
 const CLOCK_LIFE: Micros = 30 * SECOND;
-/// One loss draws a `Gap` for every batch behind it. This keeps them from each causing a resend.
+/// An owner with no room answers each round with a `Gap`, so rounds are at least this far apart.
 const RESTART_INTERVAL: Micros = 100 * MS;
 
 /// What a lane needs from its session.
@@ -65,6 +65,7 @@ pub struct Lane {
     /// Requests from this one on have yet to go to the present owner.
     send_from: u64,
     wants_restart: bool,
+    round: u64,
     next_restart: Micros,
     next_expiry: Micros,
 }
@@ -129,8 +130,13 @@ impl Lane {
         self.send_from > 0
     }
 
-    pub fn handle_gap(&mut self) {
+    pub fn restart(&mut self) {
         self.wants_restart = true;
+    }
+
+    /// One loss draws a `Gap` for every batch behind it, for as long as those take to arrive.
+    pub fn handle_gap(&mut self, round: u64) {
+        self.wants_restart |= round >= self.round;
     }
 
     /// The node taken for the owner says that it is not.
@@ -170,7 +176,7 @@ impl Lane {
             if now < self.next_restart {
                 return self.next_restart;
             }
-            self.next_restart = now + RESTART_INTERVAL;
+            (self.round, self.next_restart) = (self.round + 1, now + RESTART_INTERVAL);
             self.send_from = self.queue.first_seq().unwrap_or(self.send_from);
             self.follows.ask_again();
         }
@@ -208,7 +214,8 @@ impl Lane {
 
     fn batch(&self, context: &Context, after: u64) -> Batch {
         let (shard, &Route { reign, last_slot, .. }) = (self.shard, context.routes.route(self.shard));
-        Batch { session: context.session, shard, reign, last_slot, heard: context.heard, after, requests: Vec::new() }
+        let (session, heard, round) = (context.session, context.heard, self.round);
+        Batch { session, shard, reign, last_slot, heard, after, round, requests: Vec::new() }
     }
 
     fn locate(&mut self, context: &mut Context) -> Micros {

@@ -60,7 +60,9 @@ impl Session {
             ToClient::NotOwner { shard, hint, .. } if self.knows(shard) => {
                 self.handle_not_owner(now, from, shard, hint)
             }
-            ToClient::Gap { shard, reign } if self.is_current(shard, reign) => self.touch(shard).handle_gap(),
+            ToClient::Gap { shard, reign, round } if self.is_current(shard, reign) => {
+                self.touch(shard).handle_gap(round)
+            }
             ToClient::Map(news) => self.handle_map(now, news),
             ToClient::Busy { shard, reign, per_second } if self.is_current(shard, reign) => {
                 self.lanes[shard as usize].restraint.set_rate(per_second.into(), now);
@@ -164,7 +166,7 @@ impl Session {
             for (id, mut followed) in moved {
                 followed.interrupt(&id, &mut self.events);
                 // A question that named it was refused whole.
-                self.touch(shard).handle_gap();
+                self.touch(shard).restart();
                 self.touch(self.routes.shard_of(&id)).follows.insert(id, followed);
             }
         }
@@ -176,7 +178,7 @@ impl Session {
                 continue;
             }
             // A batch that held a moved request was refused whole.
-            self.touch(from).handle_gap();
+            self.touch(from).restart();
             let lane = self.touch(to);
             lane.wake(now);
             lane.push(pending);

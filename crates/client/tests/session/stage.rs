@@ -197,7 +197,7 @@ impl Stage {
     }
 
     fn take_batch(&mut self, node: NodeId, batch: Batch) -> ToClient {
-        let Batch { shard: id, reign, heard, after, requests, .. } = batch;
+        let Batch { shard: id, reign, heard, after, round, requests, .. } = batch;
         let (shard, clock_ms) = (self.shards.get_mut(&id).unwrap(), self.now / MS);
         assert_ne!(reign, 0);
         if (shard.owner, shard.reign) != (node, reign) {
@@ -209,7 +209,7 @@ impl Stage {
         shard.heard = shard.heard.max(heard);
         shard.outcomes = shard.outcomes.split_off(&shard.heard);
         if after > shard.seen {
-            return ToClient::Gap { shard: id, reign };
+            return ToClient::Gap { shard: id, reign, round };
         }
         let mut answers = Vec::new();
         for Request { seq, born_ms, object, op, .. } in requests {

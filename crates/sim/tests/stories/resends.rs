@@ -2,12 +2,14 @@
 
 use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Key, Op, Reply, Supply, Transfer};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Key, Op, Reply, Supply, ToNode, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, Principal, SECOND};
-use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId, create_op};
+use lanternfall_sim::cluster::{Address, Crash, Fate, Packet, RequestId, create_op, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
+use std::{cell::Cell, rc::Rc};
 
 /// Submits one client's requests to one object, and lets `gap` pass after each.
 fn submitter(client: usize, id: &str, gap: Micros) -> impl Fn(&mut Cluster, Op) -> RequestId {
@@ -230,4 +232,48 @@ fn a_request_stamped_by_a_restarted_owner_after_a_long_outage_is_taken_by_its_he
     cluster.stop_intercepting();
     cluster.crash(1, Crash::PowerLoss);
     cluster.get(&counter).unwrap();
+}
+
+/// An owner on node 2 has no room behind a request that takes 4 s, and its words take `LAG` to reach the sender. More
+/// requests keep coming, and each batch draws a gap. Counts how often the sender begins again.
+fn rounds_behind_a_slow_request(is_client: bool) -> u64 {
+    const LAG: Micros = 250 * MS;
+    let capacities = Capacities { unheard_requests: 4, unheard_bytes: 500, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let source = "return { nap = function(self, event) world.sleep(event.args) end,
+        call = function(self, event) pcall(world.call, self.state.far, 'nap', event.args, { timeout_ms = 9000 }) end }";
+    cluster.deploy("napper", source).unwrap();
+    let (near, far) = (cluster.id_on(1, "near"), cluster.id_on(2, "far"));
+    for id in [&near, &far] {
+        cluster.create(id, Some("napper"), json!({ "far": far }), &[]).unwrap();
+    }
+    let client = cluster.add_client(Principal::operator(), true);
+    let sender = if is_client { Address::Client(client) } else { Address::Node(1) };
+    cluster.network.slow_one_way(2, sender, LAG);
+    let rounds = Rc::new(Cell::new(0));
+    let begins_again = move |packet: &Packet| match packet.peer_message() {
+        _ if (packet.from, packet.to) != (sender, Address::Node(2)) => false,
+        Some(message) => matches!(message, PeerMessage::Letters(it) if it.after == 0),
+        None => packet.messages().iter().any(|it| matches!(it, ToNode::Batch(it) if it.after == 0)),
+    };
+    let counted = rounds.clone();
+    cluster.intercept(move |packet| {
+        counted.set(counted.get() + u64::from(begins_again(packet)));
+        Fate::Pass
+    });
+    for nap_ms in [4_000].into_iter().chain([1; 100]) {
+        let asker = if is_client { client } else { cluster.add_client(Principal::operator(), false) };
+        let (id, name) = if is_client { (&far, "nap") } else { (&near, "call") };
+        cluster.submit(asker, Call::new(id.clone(), event_op(name, json!(nap_ms), None, None)).timeout_ms(20_000));
+        cluster.run_for(30 * MS);
+    }
+    rounds.get()
+}
+
+#[test]
+fn a_run_of_gaps_causes_one_resend_in_a_round_trip() {
+    for is_client in [true, false] {
+        let rounds = rounds_behind_a_slow_request(is_client);
+        assert!((5..=13).contains(&rounds), "{rounds} rounds in 3 s, of a client: {is_client}");
+    }
 }

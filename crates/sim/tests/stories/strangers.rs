@@ -71,7 +71,10 @@ impl Plaza {
         self.cluster.run_for(20 * MS);
         let frame = heard.borrow_mut().pop().unwrap();
         let Ok(ToClient::Owner { reign, clock_ms, .. }) = wire::decode(&frame) else { panic!("node 1 is no owner") };
-        (Batch { session: 7, shard, reign, last_slot: u32::MAX, heard: 0, after: 0, requests: Vec::new() }, clock_ms)
+        (
+            Batch { session: 7, shard, reign, last_slot: u32::MAX, heard: 0, after: 0, round: 0, requests: Vec::new() },
+            clock_ms,
+        )
     }
 
     /// Each frame that is sent to Mallory from now on.

@@ -43,8 +43,11 @@ impl Owner {
         let latest = self.clock_ms + limits::RESEND_WINDOW_MS;
         let expires_ms = (newest.clamp(self.clock_ms, latest) + limits::RESEND_WINDOW_MS).next_multiple_of(60_000);
         let follows_on = self.open_batch(id, Address::Client(client), heard, expires_ms, batch.after);
-        if self.sessions.by_id.get_mut(&id).expect("the batch opened it").may_resend() || !follows_on {
-            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign });
+        let session = self.sessions.by_id.get_mut(&id).expect("the batch opened it");
+        session.round = session.round.max(batch.round);
+        if session.may_resend() || !follows_on {
+            let round = if follows_on { session.round } else { batch.round };
+            cx.link.send_to_client(client, &ToClient::Gap { shard: self.shard, reign: self.reign, round });
         }
         if !follows_on {
             return Ok(());
@@ -100,7 +103,7 @@ impl Owner {
         let id = batch.session;
         let sender = self.sessions.by_id.entry(id).or_default().sender.get_or_insert(batch.from_slots);
         *sender = (sender.0.max(batch.from_slots.0), sender.1.min(batch.from_slots.1));
-        let gap = PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id };
+        let gap = PeerMessage::LetterGap { shard: batch.from, to: self.shard, session: id, round: batch.round };
         if !self.open_batch(id, Address::Shard(from, batch.from), batch.heard, NEVER, batch.after) {
             return cx.link.send(from, gap);
         }

@@ -144,7 +144,7 @@ impl Owner {
                     cx.link.send_to_client(to, &ToClient::Answers { shard, reign, clock_ms, answers });
                     // A client resends only when it is told to, and these answers may have made room.
                     if session.answers.is_empty() && session.full_at.take().is_some() {
-                        cx.link.send_to_client(to, &ToClient::Gap { shard, reign });
+                        cx.link.send_to_client(to, &ToClient::Gap { shard, reign, round: session.round });
                     }
                 }
                 Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),

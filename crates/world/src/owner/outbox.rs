@@ -32,6 +32,7 @@ struct Channel {
     oldest: Sent,
     is_refused: bool,
     rewound: Micros,
+    round: u64,
     owes_report: bool,
     /// Whether a letter has ended since the last check for reports.
     is_active: bool,
@@ -93,7 +94,7 @@ impl Outbox {
             {
                 channel.unsent.append(&mut channel.sent);
                 (channel.on_the_way, channel.taken_up_to) = (0, 0);
-                (channel.is_refused, channel.rewound) = (false, link.now);
+                (channel.is_refused, channel.rewound, channel.round) = (false, link.now, channel.round + 1);
                 if !std::mem::replace(&mut channel.is_listed, true) {
                     self.listed.push(*key);
                 }
@@ -180,8 +181,9 @@ impl Owner {
         }
     }
 
-    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, cx: &mut Context) {
-        if let Some(channel) = self.outbox.channels.get_mut(&(session, to)) {
+    /// A gap from before the last rewind is mended already.
+    pub fn handle_letter_gap(&mut self, session: u64, to: ShardId, round: u64, cx: &mut Context) {
+        if let Some(channel) = self.outbox.channels.get_mut(&(session, to)).filter(|it| round >= it.round) {
             channel.is_refused = true;
             cx.link.resends.check_soon();
         }
@@ -275,6 +277,7 @@ impl Owner {
             last_slot,
             heard: first,
             after: 0,
+            round: channel.round,
             letters: Vec::new(),
             fills_window: false,
         };
@@ -322,6 +325,7 @@ impl Owner {
                 last_slot,
                 heard,
                 after: 0,
+                round: 0,
                 letters: Vec::new(),
                 fills_window: false,
             };

@@ -61,6 +61,8 @@ pub struct Session {
     pub is_shed_unlogged: bool,
     /// What it had heard when a request was dropped for want of room.
     pub full_at: Option<u64>,
+    /// The latest of its client's batches.
+    pub round: u64,
     /// In order of number.
     pub outcomes: VecDeque<Taken>,
     /// The last of those for each object.
