@@ -157,6 +157,14 @@ pub fn flatten(lines: &[Line]) -> Vec<&Line> {
     lines.iter().flat_map(|line| [line].into_iter().chain(flatten(line.act.inner()))).collect()
 }
 
+/// Those of a handler's flattened lines that may run from this one on. A loop's or a sibling branch's may come again.
+pub fn still_to_come<'a, 'b>(lines: &'a [&'b Line], from: usize) -> &'a [&'b Line] {
+    let repeats = |line: &&&Line| {
+        matches!(line.act, Act::Twice(_) | Act::All(_)) && flatten(line.act.inner()).iter().any(|it| it.id == from)
+    };
+    &lines[lines.iter().find(repeats).map_or(from, |line| line.id)..]
+}
+
 impl Act {
     pub fn inner(&self) -> &[Line] {
         use Act::*;

@@ -22,7 +22,7 @@ mod witness;
 
 pub use api::*;
 pub use directory::deal_rows;
-pub use ledger::{Ledger, outcome_bytes};
+pub use ledger::{Ledger, Mode, Uses, outcome_bytes};
 pub use message::*;
 pub use node::Node;
-pub use witness::WitnessedCall;
+pub use witness::{Move, WitnessedCall, WitnessedMove};

@@ -1,7 +1,8 @@
-//! The calls that scripts make, for a simulator. Nothing else tells of a run that was undone.
+//! The calls that scripts make and their moves in lines, for a simulator. Nothing else tells of a run that was undone.
 
-use lanternfall_model::{Name, Packed};
-use lanternfall_script::{Call, Invocation, Ticket};
+use crate::ledger::{Start, Uses};
+use lanternfall_model::{Name, Packed, Reign, ShardId};
+use lanternfall_script::{Ahead, Call, Invocation, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct WitnessedCall {
@@ -16,9 +17,35 @@ pub struct WitnessedCall {
     pub call: Option<Call>,
 }
 
+pub struct WitnessedMove {
+    /// A handler's id and its place in a line last for this long.
+    pub reign: (ShardId, Reign),
+    pub handler: u64,
+    pub object: Name,
+    pub life: u32,
+    pub event: Name,
+    pub args: Packed,
+    pub unix_ms: u64,
+    pub what: Move,
+}
+
+pub enum Move {
+    /// It joins its object's line, or waits there again.
+    Waits(Uses),
+    Leaves,
+    /// It has found `uses` free. A claim that lapses has no code ahead, and no turn with calls.
+    Claims {
+        uses: Uses,
+        had_claim: bool,
+        is_called_back: bool,
+        ahead: Option<Ahead>,
+        calls: Vec<Call>,
+    },
+}
+
 /// Keeps nothing until it is first asked.
 #[derive(Default)]
-pub struct Witness(Option<Vec<WitnessedCall>>);
+pub struct Witness(Option<(Vec<WitnessedCall>, Vec<WitnessedMove>)>);
 
 impl Witness {
     #[inline]
@@ -28,7 +55,7 @@ impl Witness {
 
     #[inline]
     fn keep(&mut self, event: &Invocation, ticket: Ticket, call: Option<&Call>, unix_ms: u64) {
-        let Some(calls) = &mut self.0 else { return };
+        let Some((calls, _)) = &mut self.0 else { return };
         let (object, args) = (event.object.clone(), event.args.clone());
         calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned() });
     }
@@ -37,7 +64,19 @@ impl Witness {
         self.keep(event, Ticket::MAX, None, unix_ms);
     }
 
-    pub fn take(&mut self) -> Vec<WitnessedCall> {
-        self.0.replace(Vec::new()).unwrap_or_default()
+    pub fn note_move(
+        &mut self,
+        (reign, handler): ((ShardId, Reign), u64),
+        Start { event, life, .. }: &Start,
+        unix_ms: u64,
+        what: impl FnOnce() -> Move,
+    ) {
+        let Some((_, moves)) = &mut self.0 else { return };
+        let (object, args, event) = (event.object.clone(), event.args.clone(), event.name.clone());
+        moves.push(WitnessedMove { reign, handler, object, life: *life, event, args, unix_ms, what: what() });
+    }
+
+    pub fn take(&mut self) -> (Vec<WitnessedCall>, Vec<WitnessedMove>) {
+        self.0.replace(Default::default()).unwrap_or_default()
     }
 }

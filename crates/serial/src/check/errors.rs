@@ -7,7 +7,7 @@ use super::model::{Use, place_of};
 use super::runs::Run;
 use super::stretches::callers;
 use super::trail::What;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, flatten, still_to_come};
 use crate::market::Market;
 use lanternfall_model::{Code, Error};
 
@@ -43,11 +43,7 @@ fn suspects<'a>(run: &Run<'a>, at: usize) -> (Vec<&'a Line>, i64) {
 
 /// The lines that a run may have reached after its last event.
 fn lines_left<'a>(run: &Run<'a>) -> Vec<&'a Line> {
-    let last = run.events.last().map_or(0, |event| event.line);
-    let repeats = |line: &&&Line| {
-        matches!(line.act, Act::Twice(_) | Act::All(_)) && flatten(line.act.inner()).iter().any(|it| it.id == last)
-    };
-    run.lines[run.lines.iter().find(repeats).map_or(last, |line| line.id)..].to_vec()
+    still_to_come(&run.lines, run.events.last().map_or(0, |event| event.line)).to_vec()
 }
 
 /// What a caught error says of the shop.

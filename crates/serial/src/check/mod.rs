@@ -9,6 +9,7 @@ macro_rules! require {
     };
 }
 
+mod ahead;
 mod circles;
 mod errors;
 mod model;
@@ -19,6 +20,8 @@ mod siblings;
 mod stretches;
 mod trail;
 mod waits;
+
+pub use ahead::Touch;
 
 use crate::lines::{Act, GOODS};
 use crate::market::{Market, Route, Shop, Visit};

@@ -39,7 +39,7 @@ use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
 use lanternfall_script::Script;
-use lanternfall_world::{LogLine, WitnessedCall};
+use lanternfall_world::{LogLine, WitnessedCall, WitnessedMove};
 use packet::Flow;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -67,7 +67,7 @@ pub struct Setup {
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
     pub checks_contract: bool,
-    /// Fills `Cluster::witnessed`.
+    /// Fills `Cluster::witnessed` and `witnessed_moves`.
     pub witnesses_calls: bool,
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
@@ -179,6 +179,7 @@ pub struct Cluster {
     pub logs: Vec<LogLine>,
     /// Every call that scripts have made on each node, in runs that were undone too.
     pub witnessed: BTreeMap<NodeId, Vec<WitnessedCall>>,
+    pub witnessed_moves: Vec<WitnessedMove>,
     /// Why nodes refused what `send_raw` gave them.
     pub refused_frames: Vec<Error>,
     /// Faults and changes of owner, with their true times.
@@ -210,6 +211,7 @@ impl Cluster {
             answered: Vec::new(),
             logs: Vec::new(),
             witnessed: BTreeMap::new(),
+            witnessed_moves: Vec::new(),
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),

@@ -14,7 +14,7 @@ use crate::context::{Context, Link, Usage};
 use crate::ledger::Ledger;
 use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
-use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status, WitnessedCall};
+use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status, WitnessedCall, WitnessedMove};
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
@@ -298,8 +298,8 @@ impl Node {
         self.log.retire();
     }
 
-    /// The calls that scripts have made since it was last asked. A node that is never asked keeps none.
-    pub fn take_witnessed_calls(&mut self) -> Vec<WitnessedCall> {
+    /// What handlers have done since it was last asked. A node that is never asked keeps nothing.
+    pub fn take_witnessed(&mut self) -> (Vec<WitnessedCall>, Vec<WitnessedMove>) {
         self.cx.link.witness.take()
     }
 

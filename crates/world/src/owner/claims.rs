@@ -20,9 +20,10 @@ use super::uses;
 use super::waits::{NO_TICKET, RUN_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Claim, Mode, Part, Start, Uses};
+use crate::witness::Move;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, Packed, limits};
-use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, TurnEnd};
+use lanternfall_script::{self as script, Ahead, Call, Engine, Looks, Ticket, TurnEnd};
 use std::sync::Arc;
 
 /// Sets a handler's claim that lapses apart from its other one.
@@ -239,6 +240,9 @@ impl Owner {
         if self.contest(handler).is_some_and(|contest| contest.is_blocked(handler.id, &want)) {
             return Ruling::Waits(Box::new(want));
         }
+        if let Some(claim) = &claim {
+            self.witness(handler, cx, || handler.claims(&want, &callers, Some(&claim.ahead), &actions.calls));
+        }
         self.forget_other_callers(handler, &callers);
         for caller in callers {
             // The first is the outermost, which lasts longest.
@@ -380,6 +384,7 @@ impl Owner {
             self.end_waiter(handler, error, cx);
             return (false, 0);
         }
+        self.witness(handler, cx, || Move::Waits(want.uses.clone()));
         let contest = self.handlers.claims.contests.entry(key(&handler.start)).or_default();
         // Its vote holds another's items, which must not stay held for as long as a claim may last.
         let is_brief = contest.blockers(&want).next().is_some() && contest.blockers(&want).all(|it| it & LAPSING != 0);
@@ -499,10 +504,12 @@ impl Owner {
                 self.drop_spare_trades(&mut handler.recall, cx);
                 return self.wait_in_line(handler, want, cx);
             }
-            let draft = handler.draft.as_mut().expect("just seen");
-            let lapses_ms = self.clock_ms + (2 * draft.waited_ms + MARGIN_MS).min(limits::DEFAULT_TIMEOUT_MS.into());
             contest.hold(handler.id | LAPSING, &want.uses);
             contest.leave(handler.id, Some(cx.link.now));
+            self.witness(handler, cx, || handler.claims(&want, &callers, None, &[]));
+            self.witness(handler, cx, || Move::Leaves);
+            let draft = handler.draft.as_mut().expect("just seen");
+            let lapses_ms = self.clock_ms + (2 * draft.waited_ms + MARGIN_MS).min(limits::DEFAULT_TIMEOUT_MS.into());
             self.handlers.deadlines.insert((lapses_ms, handler.id, NO_TICKET));
             (draft.standing.precedence, draft.standing.lapsing) = (None, Some((want.uses, lapses_ms)));
         }
@@ -522,25 +529,38 @@ impl Owner {
     }
 
     /// A draft is over.
-    pub(super) fn leave_contest(&mut self, handler: &mut Handler, cx: &Context) {
+    pub(super) fn leave_contest(&mut self, handler: &mut Handler, cx: &mut Context) {
         if let Some(gives_up_ms) = handler.draft.as_ref().and_then(|draft| draft.standing.gives_up_ms) {
             self.handlers.deadlines.remove(&(gives_up_ms, handler.id, RUN_AGAIN));
         }
         if self.handlers.claims.are_on(&handler.start) {
             let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("just seen");
             if contest.leave(handler.id, (!handler.is_waiting()).then_some(cx.link.now)) {
+                self.witness(handler, cx, || Move::Leaves);
                 self.wake_next(&handler.start);
             }
             self.let_lapse(handler);
         }
     }
+
+    fn witness(&self, handler: &Handler, cx: &mut Context, what: impl FnOnce() -> Move) {
+        cx.link.witness.note_move(((self.shard, self.reign), handler.id), &handler.start, cx.link.unix_ms, what);
+    }
 }
 
 impl Handler {
+    fn has_claim(&self) -> bool {
+        self.progress.claim.is_some() || self.draft.as_ref().is_some_and(|draft| draft.standing.lapsing.is_some())
+    }
+
+    fn claims(&self, want: &Want, callers: &[u64], ahead: Option<&Ahead>, calls: &[(Ticket, Call)]) -> Move {
+        let (uses, calls) = (want.uses.clone(), calls.iter().map(|(_, call)| call.clone()).collect());
+        let (had_claim, is_called_back) = (self.has_claim(), !callers.is_empty());
+        Move::Claims { uses, had_claim, is_called_back, ahead: ahead.cloned(), calls }
+    }
+
     fn want(&self, uses: Uses, would_claim: bool, callers: &[u64]) -> Want {
         let friends = [self.id].iter().chain(callers).flat_map(|id| [*id, id | LAPSING]).collect();
-        let has_precedence = self.draft.as_ref().is_some_and(|draft| draft.standing.lapsing.is_some());
-        let is_first = self.progress.claim.is_none() && callers.is_empty() && !has_precedence;
-        Want { uses, enclosing: Vec::new(), friends, queues: would_claim && is_first }
+        Want { uses, enclosing: Vec::new(), friends, queues: would_claim && !self.has_claim() && callers.is_empty() }
     }
 }

@@ -3,6 +3,7 @@
 //! An actor's claim clashes with each handler that claims too or changes something. Shops' handlers have exact code,
 //! and `lanternfall-serial` judges their waits.
 
+pub mod contests;
 mod course;
 pub mod lines;
 mod shops;

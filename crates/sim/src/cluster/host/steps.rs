@@ -169,7 +169,9 @@ impl Cluster {
             process.node.step()
         }
         if self.setup.witnesses_calls {
-            self.witnessed.entry(id).or_default().extend(process.node.take_witnessed_calls());
+            let (calls, moves) = process.node.take_witnessed();
+            self.witnessed.entry(id).or_default().extend(calls);
+            self.witnessed_moves.extend(moves);
         }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
