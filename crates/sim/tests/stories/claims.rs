@@ -1,7 +1,9 @@
 //! An object's handlers act as if they ran one at a time, though they call, write, read and trade meanwhile.
 
+use crate::restore::{back_up, restore};
 use crate::strangers::{code, event};
 use crate::world::{World, buy, world};
+use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, Offer, Packed, Principal, SECOND};
@@ -308,6 +310,20 @@ fn a_call_back_runs_inside_a_caller_that_tries_again_under_the_same_key() {
         let mut shop = Shop::new(&[]);
         assert_eq!(shop.cluster.event(&shop.id, "insistent", json!(comes_between_tries)), Ok(json!(11)));
     }
+}
+
+#[test]
+fn a_call_back_runs_inside_its_caller_after_a_restore() {
+    let mut shop = Shop::new(&[]);
+    shop.cluster.steer(|message| match message {
+        PeerMessage::Letters(it) if format!("{:?}", it.letters).contains("call_back") => Fate::Hold,
+        _ => Fate::Pass,
+    });
+    shop.begin(event("round_trip", json!(null)));
+    shop.cluster.await_held();
+    let mut restored = restore(&back_up(&mut shop.cluster, &mut Rng::with_seed(1)), &mut Rng::with_seed(1));
+    restored.run_for(3 * SECOND);
+    assert_eq!(restored.field(&shop.id, "n"), json!(11));
 }
 
 #[test]

@@ -291,9 +291,11 @@ impl Owner {
 
     fn awaits(&self, caller: &Handler, call: u32) -> bool {
         let mut open = caller.progress.waits.iter().filter(|wait| matches!(wait.on, Awaited::Receipt));
+        // A backup gives a key to a letter that had none, so the ticket counts either way.
         open.any(|wait| {
             let letter = wait.letter.and_then(|letter| self.store.outbox.get(&letter));
-            letter.map_or(wait.ticket, |it| Callers::call(wait.ticket, &it.to, it.key.as_deref())) == call
+            wait.ticket == call
+                || letter.is_some_and(|it| Callers::call(wait.ticket, &it.to, it.key.as_deref()) == call)
         })
     }
 
