@@ -1,54 +1,48 @@
-//! The bytes on a link. A packet is a [`PacketHead`] and bundles; a bundle is a [`Head`], its [`Target`]s and a payload.
-//! The layouts are fixed, so that forwarding is a copy.
+//! What a link carries. A packet is a [`PacketHead`] and bundles; a bundle is a [`Head`], its [`Target`]s and a payload.
+//! `shorthand` turns bundles into bytes.
 
 use crate::{Class, StationId, is_client};
-use lanternfall_model::{Code, Error};
-use zerocopy::little_endian::{U16, U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use lanternfall_model::Micros;
+use serde::{Deserialize, Serialize};
 
 /// Three dimensions, a client's link at one end, a detour, and two to spare for machines that are missing.
 pub const HOPS_MAX: u8 = 7;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PacketHead {
     /// The sender's clock.
-    pub sent: U64,
+    pub sent: Micros,
     /// `sent` of the last packet that the sender had from the receiver, or 0; and how long ago that came.
-    pub echo: U64,
-    pub echo_age: U64,
+    pub echo: Micros,
+    pub echo_age: Micros,
 }
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Head {
-    pub payload_bytes: U32,
-    pub targets: U16,
-    pub class: u8,
+    pub class: Class,
     pub hops_left: u8,
-    pub from: U64,
+    pub from: StationId,
     /// By the clock of the packet's sender, no later than any frame in the payload was stamped. 0 is unknown.
-    pub stamp: U64,
+    pub stamp: Micros,
 }
 
 /// One channel's part of a bundle. A multicast has several, which part where their paths do.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Target {
-    pub station: U64,
+    pub station: StationId,
     /// If either station is a client, its machine on this path.
-    pub way: U64,
+    pub way: StationId,
     /// Which of the channel's two paths this copy set out on. The first goes along rows first.
     pub path: u8,
     pub flags: u8,
     /// How many bundles before `seq` the sender still keeps. It has given up any earlier ones.
-    pub kept: U16,
+    pub kept: u16,
     /// Differs each time that the sender makes the channel.
-    pub epoch: U32,
-    pub seq: U32,
+    pub epoch: u32,
+    pub seq: u32,
     /// The receiver's epoch, and the first of its bundles that the sender has not had.
-    pub ack_epoch: U32,
-    pub ack: U32,
+    pub ack_epoch: u32,
+    pub ack: u32,
 }
 
 impl Target {
@@ -81,42 +75,12 @@ impl Target {
 
     /// The last machine on the path.
     pub fn machine(&self) -> StationId {
-        if is_client(self.station.get()) { self.way.get() } else { self.station.get() }
+        if is_client(self.station) { self.way } else { self.station }
     }
 }
 
 pub struct Bundle<'a> {
     pub head: Head,
-    pub class: Class,
     pub targets: &'a [Target],
     pub payload: &'a [u8],
-}
-
-pub fn put_bundle(bytes: &mut Vec<u8>, head: Head, targets: &[Target], payload: &[u8]) {
-    let head = Head { payload_bytes: (payload.len() as u32).into(), targets: (targets.len() as u16).into(), ..head };
-    bytes.extend_from_slice(head.as_bytes());
-    bytes.extend_from_slice(targets.as_bytes());
-    bytes.extend_from_slice(payload);
-}
-
-pub fn take_bundle<'a>(bytes: &mut &'a [u8]) -> Result<Bundle<'a>, Error> {
-    let parse = |bytes: &'a [u8]| {
-        let (head, rest) = Head::read_from_prefix(bytes).ok()?;
-        let (targets, rest) = <[Target]>::ref_from_prefix_with_elems(rest, head.targets.get().into()).ok()?;
-        let (payload, rest) = rest.split_at_checked(head.payload_bytes.get() as usize)?;
-        Some((Bundle { head, class: *Class::ALL.get(usize::from(head.class))?, targets, payload }, rest))
-    };
-    let (bundle, rest) = parse(bytes).ok_or_else(malformed)?;
-    *bytes = rest;
-    Ok(bundle)
-}
-
-pub fn take_packet_head(bytes: &mut &[u8]) -> Result<PacketHead, Error> {
-    let (head, rest) = PacketHead::read_from_prefix(bytes).map_err(|_| malformed())?;
-    *bytes = rest;
-    Ok(head)
-}
-
-fn malformed() -> Error {
-    Code::Invalid.because("malformed packet")
 }

@@ -222,13 +222,13 @@ impl Channel {
         let is_lately = |at: Micros| u8::from(at > 0 && at + PATIENCE_MIN / 2 >= self.heard_at);
         let heard = self.copies_heard_at.iter().rfold(0, |heard, at| heard << 1 | is_lately(*at));
         Target {
-            station: self.peer.into(),
+            station: self.peer,
             flags: flags | heard << Target::HEARD_SHIFT,
-            kept: (offset as u16).into(),
-            epoch: self.epoch.into(),
-            seq: self.first_seq.wrapping_add(offset as u32).into(),
-            ack_epoch: self.peer_epoch.into(),
-            ack: self.expected_seq.into(),
+            kept: offset as u16,
+            epoch: self.epoch,
+            seq: self.first_seq.wrapping_add(offset as u32),
+            ack_epoch: self.peer_epoch,
+            ack: self.expected_seq,
             ..Target::default()
         }
     }
@@ -277,15 +277,15 @@ impl Channel {
         }
         if target.ack_epoch == self.epoch {
             self.heard_by_peer = target.flags >> Target::HEARD_SHIFT;
-            self.handle_ack(now, target.ack.get());
+            self.handle_ack(now, target.ack);
         }
-        let oldest = target.seq.get().wrapping_sub(target.kept.get().into());
+        let oldest = target.seq.wrapping_sub(target.kept.into());
         let is_same_epoch = target.epoch == self.peer_epoch;
         if is_same_epoch && oldest.wrapping_sub(self.expected_seq) as i32 <= 0 {
             return false;
         }
         let is_first_contact = self.peer_epoch == 0 && oldest == 0;
-        (self.peer_epoch, self.expected_seq) = (target.epoch.get(), oldest);
+        (self.peer_epoch, self.expected_seq) = (target.epoch, oldest);
         (self.early, self.early_bytes) = (VecDeque::new(), 0);
         !is_first_contact
     }

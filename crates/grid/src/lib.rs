@@ -27,6 +27,7 @@ mod ports;
 mod queue;
 mod record;
 mod router;
+mod shorthand;
 mod slow_ways;
 mod station;
 mod switch;

@@ -1,10 +1,10 @@
 //! One connection between two stations: what waits for it, whether it lives, and how the two clocks relate.
 
-use crate::bundle::{Head, PacketHead, Target, put_bundle};
+use crate::bundle::{Head, PacketHead, Target};
 use crate::queue::Queue;
+use crate::shorthand::{Reader, Writer};
 use crate::{Class, LinkId, Opening, StationId};
-use lanternfall_model::{MS, Micros};
-use zerocopy::IntoBytes;
+use lanternfall_model::{MS, Micros, wire};
 
 /// A link that has carried bundles one way only answers this soon, to show that it lives and to keep the echo young.
 const ANSWER_DELAY: Micros = 50 * MS;
@@ -21,6 +21,8 @@ pub struct Link {
     pub is_listed: bool,
     /// Whether the map no longer calls for it. Traffic leaves it first, so that closing it loses nothing.
     pub is_retiring: bool,
+    pub reader: Reader,
+    writers: [Writer; 4],
     queues: [Queue; 4],
     /// The peer's clock in its last packet, and this station's when that came.
     last_heard: Option<(Micros, Micros)>,
@@ -52,13 +54,15 @@ impl Conversion {
 impl Link {
     /// Its first packet is due at once, so that the peer has a stamp to echo.
     pub fn new(id: LinkId, peer: StationId, opening: Opening) -> Link {
-        let queues = Default::default();
+        let (reader, writers, queues) = Default::default();
         Link {
             id,
             peer,
             opening,
             is_listed: false,
             is_retiring: false,
+            reader,
+            writers,
             queues,
             last_heard: None,
             answer_at: 0,
@@ -84,11 +88,12 @@ impl Link {
 
     #[inline]
     pub fn push(&mut self, head: Head, targets: &[Target], payload: &[u8]) -> usize {
-        self.queues[usize::from(head.class)].push(|bytes| put_bundle(bytes, head, targets, payload))
+        let class = head.class as usize;
+        self.queues[class].push(|bytes| self.writers[class].put(bytes, head, targets, payload))
     }
 
     pub fn handle_packet(&mut self, now: Micros, head: PacketHead, has_bundles: bool) -> Conversion {
-        let (sent, echo, echo_age) = (head.sent.get(), head.echo.get(), head.echo_age.get());
+        let PacketHead { sent, echo, echo_age } = head;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
         if has_bundles {
             self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
@@ -109,8 +114,7 @@ impl Link {
     /// Returns how many bytes left the queues.
     pub fn write_packet(&mut self, now: Micros, packet: &mut Vec<u8>) -> usize {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
-        let head = PacketHead { sent: now.into(), echo: echo.into(), echo_age: (now - heard_at).into() };
-        packet.extend_from_slice(head.as_bytes());
+        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         if taken > 0 {

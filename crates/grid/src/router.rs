@@ -3,7 +3,7 @@
 use crate::bundle::{Bundle, Head, Target};
 use crate::link::Link;
 use crate::topology::Neighbours;
-use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires, is_client};
+use crate::{Counters, LinkId, Opening, Settings, StationId, Wires, is_client};
 use lanternfall_model::{Incidents, MS, Map, Micros, SECOND};
 use slab::Slab;
 use std::{collections::BTreeMap, fmt};
@@ -168,8 +168,13 @@ impl Router {
         self.closed.push(id);
     }
 
-    pub fn link(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.by_id.get(&id).map(|link| &mut self.links[*link])
+    pub fn link_with_id(&self, id: LinkId) -> Option<usize> {
+        self.by_id.get(&id).copied()
+    }
+
+    #[inline]
+    pub fn link(&mut self, link: usize) -> &mut Link {
+        &mut self.links[link]
     }
 
     /// With no link, it has no end.
@@ -249,7 +254,7 @@ impl Router {
 
     /// Passes on the bundle of a client that has no other way in, by both paths unless there is a direct link.
     pub fn fork(&mut self, bundle: &Bundle, target: &Target) {
-        let paths = if self.standing_link_to(target.station.get()).is_some() { 1 } else { 2 };
+        let paths = if self.standing_link_to(target.station).is_some() { 1 } else { 2 };
         (0..paths).for_each(|path| self.forward(&Bundle { targets: &[Target { path, ..*target }], ..*bundle }));
     }
 
@@ -257,7 +262,7 @@ impl Router {
     fn next_hop(&mut self, head: Head, target: &Target) -> Option<(usize, Target)> {
         let next = match target.machine() {
             _ if head.hops_left == 0 => None,
-            machine if machine == self.me => self.link_to(target.station.get()).map(|link| (link, 0)),
+            machine if machine == self.me => self.link_to(target.station).map(|link| (link, 0)),
             machine => self.link_towards(machine, target.order()),
         };
         self.counters.bundles_forwarded += u64::from(next.is_some());
@@ -276,7 +281,7 @@ impl Router {
     #[inline]
     pub fn push(&mut self, link: usize, head: Head, targets: &[Target], payload: &[u8]) {
         let most = if self.queued_bytes < CROWDED_BYTES { QUEUE_BYTES } else { CROWDED_QUEUE_BYTES };
-        if self.links[link].class_bytes(Class::ALL[usize::from(head.class)]) >= most {
+        if self.links[link].class_bytes(head.class) >= most {
             self.counters.bundles_dropped += 1;
             return;
         }

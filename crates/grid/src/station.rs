@@ -1,11 +1,11 @@
 //! What a switch and a client have in common: channels to other stations, carried by a router's links.
 
-use crate::bundle::{Bundle, HOPS_MAX, Head, Target, take_bundle, take_packet_head};
+use crate::bundle::{Bundle, HOPS_MAX, Head, Target};
 use crate::channel::{Channel, Check, Spread};
 use crate::record::Record;
 use crate::router::{Group, Router, heaviest};
 use crate::{Class, LinkId, Settings, StationId, Wires, is_client};
-use lanternfall_model::{Code, Error, MS, Map, Micros};
+use lanternfall_model::{Code, Error, MS, Map, Micros, wire};
 use slab::Slab;
 use std::{fmt, sync::Arc};
 
@@ -140,22 +140,23 @@ impl Station {
         mut packet: &[u8],
         inbox: &mut impl Inbox,
     ) -> Result<(), Error> {
-        let Some(link) = self.router.link(link) else { return Ok(()) };
-        let conversion = link.handle_packet(now, take_packet_head(&mut packet)?, !packet.is_empty());
+        let Some(key) = self.router.link_with_id(link) else { return Ok(()) };
+        let (link, mut targets) = (self.router.link(key), Vec::new());
+        let conversion = link.handle_packet(now, wire::take(&mut packet)?, !packet.is_empty());
         let (sender, answer_at) = (link.peer, link.answer_at());
         self.router.check_by(answer_at);
         let is_stale = self.router.is_stale(conversion.age);
         while !packet.is_empty() {
-            let mut bundle = take_bundle(&mut packet)?;
+            let mut bundle = self.router.link(key).reader.take(&mut packet, &mut targets)?;
             if is_client(sender) && !self.is_clients_own(sender, &bundle) {
                 return Err(Code::Denied.because("a client may send only its own requests, to one machine at a time"));
             }
-            bundle.head.stamp = conversion.apply(bundle.head.stamp.get()).into();
+            bundle.head.stamp = conversion.apply(bundle.head.stamp);
             match bundle.targets {
                 [target] if target.station == self.me => self.receive(now, &bundle, target, inbox),
                 _ if is_client(self.me) => {}
                 // It would wander until its hops ran out.
-                [target] if is_client(sender) && !self.router.knows(target.station.get()) => {}
+                [target] if is_client(sender) && !self.router.knows(target.station) => {}
                 targets => {
                     match targets {
                         _ if is_stale => self.router.counters.bundles_dropped += 1,
@@ -174,25 +175,26 @@ impl Station {
     }
 
     fn is_clients_own(&self, client: StationId, bundle: &Bundle) -> bool {
-        let is_plain = matches!(bundle.targets, [target] if target.way == self.me && !is_client(target.station.get()));
-        is_plain && bundle.head.from == client && bundle.class == Class::Requests && bundle.head.hops_left <= HOPS_MAX
+        let is_plain = matches!(bundle.targets, [target] if target.way == self.me && !is_client(target.station));
+        let Head { from, class, hops_left, .. } = bundle.head;
+        is_plain && from == client && class == Class::Requests && hops_left <= HOPS_MAX
     }
 
     fn receive(&mut self, now: Micros, bundle: &Bundle, target: &Target, inbox: &mut impl Inbox) {
-        let (peer, class) = (bundle.head.from.get(), bundle.class);
+        let (peer, class) = (bundle.head.from, bundle.head.class);
         if is_client(peer) && self.channels.len() >= CHANNELS_MAX && !self.keys.contains_key(&(peer, class)) {
             return;
         }
         let key = self.key(now, peer, class);
-        let is_same_life = self.channels[key].peer_epoch() == Some(target.epoch.get());
+        let is_same_life = self.channels[key].peer_epoch() == Some(target.epoch);
         if !is_same_life {
-            self.stir_outdated(peer, class, target.epoch.get());
+            self.stir_outdated(peer, class, target.epoch);
         }
         let channel = &mut self.channels[key];
         self.early_bytes -= channel.early_bytes();
         match is_client(peer) {
-            true if target.flags & Target::FORKS != 0 => channel.ways = [Some(target.way.get()); 2],
-            true => channel.note_way(now, target.path(), target.way.get()),
+            true if target.flags & Target::FORKS != 0 => channel.ways = [Some(target.way); 2],
+            true => channel.note_way(now, target.path(), target.way),
             false => {}
         }
         if channel.handle_target(now, target) {
@@ -202,9 +204,9 @@ impl Station {
         }
         let is_numbered = target.flags & Target::NUMBERED != 0;
         if is_numbered {
-            let (stamp, may_hold) = (bundle.head.stamp.get(), self.early_bytes < ALL_EARLY_BYTES_MAX);
+            let (stamp, may_hold) = (bundle.head.stamp, self.early_bytes < ALL_EARLY_BYTES_MAX);
             let deliver = |stamp, payload: &[u8]| inbox.handle_payload(peer, class, stamp, payload);
-            channel.handle_payload(target.seq.get(), stamp, bundle.payload, may_hold, deliver);
+            channel.handle_payload(target.seq, stamp, bundle.payload, may_hold, deliver);
         }
         self.early_bytes += channel.early_bytes();
         if channel.has_more_to_send() || channel.is_ack_due() {
@@ -278,14 +280,16 @@ impl Station {
         let all = if self.channels[key].is_wide(now) { self.starts(key, true) } else { usual };
         let channel = &mut self.channels[key];
         channel.is_dirty = false;
-        let (from, class) = (self.me.into(), channel.class as u8);
+        let (from, class) = (self.me, channel.class);
+        // Only nodes are told how old a frame is, and only another node's.
+        let is_stamped = !is_client(from) && !is_client(channel.peer);
         while let spread = channel.spread(now)
             && let Some((target, sealed)) = channel.poll_bundle(now)
         {
-            let stamp = sealed.map_or(0, |sealed| sealed.stamp).into();
-            let head = Head { payload_bytes: 0.into(), targets: 0.into(), class, hops_left: HOPS_MAX, from, stamp };
+            let stamp = sealed.filter(|_| is_stamped).map_or(0, |sealed| sealed.stamp);
+            let head = Head { class, hops_left: HOPS_MAX, from, stamp };
             for Start { link, path, flags, way } in choose(spread, usual, all).into_iter().flatten() {
-                let target = Target { path, flags: target.flags | flags, way: way.into(), ..target };
+                let target = Target { path, flags: target.flags | flags, way, ..target };
                 self.router.counters.bundles_sent += 1;
                 match sealed {
                     Some(it) if it.is_shared => {
