@@ -4,6 +4,9 @@
 //! every path. The answer says which paths work, and the rest of the *backlog* follows on one of them, in a window that
 //! grows as the peer keeps up. A backlog that has waited too long is given up. Every bundle says which is the oldest that
 //! its sender keeps, so the receiver notices that by itself, as it does a new epoch.
+//!
+//! A large bundle of streams takes only one of two paths, and both once its acknowledgement is half late. Such bundles
+//! are the updates that have gathered for a watermark. No request waits for them, and replicas have that time to spare.
 
 use crate::bundle::Target;
 use crate::record::Record;
@@ -19,6 +22,8 @@ const WINDOW_BUNDLES: usize = 4_096;
 const EARLY_PLACES_KEPT: usize = 4;
 /// The least time that an acknowledgement is waited for.
 const PATIENCE_MIN: Micros = 100 * MS;
+/// From this size, a bundle of streams is worth sparing its second copy.
+const LONE_BYTES: usize = 512;
 /// How long a channel uses every path after trouble.
 const WIDE_TIME: Micros = 2 * SECOND;
 /// It does so only with this much on its way, since the other paths are other machines' to use.
@@ -48,6 +53,8 @@ pub struct Sealed {
     /// Whether other channels have the same payload.
     pub is_shared: bool,
     first_sent: Option<Micros>,
+    /// It is on one path, and has been spared the other.
+    is_lone: bool,
 }
 
 pub struct Channel {
@@ -74,6 +81,8 @@ pub struct Channel {
     /// How many of `kept` are on their way, and their size.
     flying: usize,
     flying_bytes: usize,
+    /// The lone bundles among those are to take both paths now.
+    are_lone_late: bool,
     /// From sending again until no bundle waits for the window, which meanwhile grows towards what the class allows.
     has_backlog: bool,
     window_bytes: usize,
@@ -101,7 +110,7 @@ pub struct Channel {
 pub enum Check {
     Idle,
     Waiting,
-    /// It has an acknowledgement to send.
+    /// It has an acknowledgement to send, or second copies.
     Send,
     /// It has bundles to send again.
     TimedOut,
@@ -128,6 +137,7 @@ impl Channel {
             first_seq: 0,
             flying: 0,
             flying_bytes: 0,
+            are_lone_late: false,
             has_backlog: false,
             window_bytes: WINDOW_BYTES[class as usize],
             heard_by_peer: 0,
@@ -214,7 +224,7 @@ impl Channel {
 
     fn keep(&mut self, payload: Arc<[u8]>, stamp: Micros, is_shared: bool) {
         self.kept_bytes += payload.len();
-        self.kept.push_back(Sealed { payload, stamp, is_shared, first_sent: None });
+        self.kept.push_back(Sealed { payload, stamp, is_shared, first_sent: None, is_lone: false });
     }
 
     fn target(&mut self, offset: usize, flags: u8) -> Target {
@@ -239,7 +249,7 @@ impl Channel {
     }
 
     /// For the next bundle.
-    pub fn spread(&self, now: Micros) -> Spread {
+    fn spread(&self, now: Micros) -> Spread {
         let has_payload = self.has_more_to_send() && !self.kept[self.flying].payload.is_empty();
         let is_cheap = !has_payload || self.kept_bytes.min(self.window_bytes) <= WIDE_BYTES;
         match (self.is_wide(now) && is_cheap, self.has_backlog && !is_cheap) {
@@ -250,9 +260,13 @@ impl Channel {
     }
 
     /// The next bundle to send. One with no payload is an acknowledgement.
-    pub fn poll_bundle(&mut self, now: Micros) -> Option<(Target, Option<&Sealed>)> {
+    pub fn poll_bundle(&mut self, now: Micros, has_two_paths: bool) -> Option<(Target, Spread, Option<&Sealed>)> {
+        let (spread, heard) = (self.spread(now), self.heard_by_peer);
+        if let Some(offset) = self.take_late() {
+            return Some((self.target(offset, Target::NUMBERED), Spread::Usual { heard }, Some(&self.kept[offset])));
+        }
         if !self.has_more_to_send() {
-            return self.is_ack_due.then(|| (self.target(0, 0), None));
+            return self.is_ack_due.then(|| (self.target(0, 0), spread, None));
         }
         let offset = self.flying;
         let is_resent = self.kept[offset].first_sent.is_some();
@@ -262,10 +276,20 @@ impl Channel {
         }
         let target = self.target(offset, Target::NUMBERED | if is_resent { Target::RESENT } else { 0 });
         let sealed = &mut self.kept[offset];
+        let may_be_late = self.class == Class::Streams && sealed.payload.len() >= LONE_BYTES && !sealed.is_shared;
+        sealed.is_lone = may_be_late && has_two_paths && now >= self.wide_until && !self.has_backlog;
         sealed.first_sent.get_or_insert(now);
         self.flying += 1;
         self.flying_bytes += sealed.payload.len();
-        Some((target, Some(sealed)))
+        Some((target, if sealed.is_lone { Spread::Once { heard } } else { spread }, Some(sealed)))
+    }
+
+    /// The place in `kept` of a lone bundle that is due its second copy.
+    fn take_late(&mut self) -> Option<usize> {
+        let take = |sealed: &mut Sealed| std::mem::take(&mut sealed.is_lone);
+        let offset = self.are_lone_late.then(|| self.kept.range_mut(..self.flying).position(take)).flatten();
+        self.are_lone_late = offset.is_some();
+        offset
     }
 
     /// Takes a bundle's head. Says whether frames have been lost, in either direction.
@@ -367,8 +391,14 @@ impl Channel {
                 self.send_again(now);
                 return Check::TimedOut;
             }
+            // Only the oldest is judged, since the others' acknowledgements wait for it.
+            let Sealed { is_lone, first_sent, .. } = self.kept[0];
+            if is_lone && first_sent.is_some_and(|sent| now >= sent + self.patience() / 2) {
+                // Later ones take both paths too, until the peer has said which works.
+                (self.are_lone_late, self.heard_by_peer) = (true, 0);
+            }
         }
-        match self.is_ack_due {
+        match self.is_ack_due || self.are_lone_late {
             true => Check::Send,
             false if self.kept.is_empty() => Check::Idle,
             false => Check::Waiting,

@@ -8,7 +8,8 @@
 //! - A **channel** joins any two stations, once for each [`Class`]. It seals what gathered since the last packet into a
 //!   numbered *bundle*, and keeps it until it is acknowledged. Machines on the way forward bundles unread, and may drop
 //!   them. So all recovery is between a channel's two stations. With no direct link, each bundle takes two paths that
-//!   share no machine, and the first copy counts. After a timeout a little takes a detour too, and the rest one path.
+//!   share no machine, and the first copy counts. Large bundles of streams take the second only when the first is late.
+//!   After a timeout a little takes a detour too, and the rest one path.
 //! - A bundle holds **records**: the frames of nodes and clients, and notices about them.
 //!
 //! **The contract.** Within a class, one end's frames to another arrive in order, or both ends are told of a reset, the

@@ -9,7 +9,7 @@ use lanternfall_model::{MS, Micros, wire};
 /// A link that has carried bundles one way only answers this soon, to show that it lives and to keep the echo young.
 const ANSWER_DELAY: Micros = 50 * MS;
 /// The most of each class in one packet.
-const PACKET_BYTES: [usize; 4] = [1 << 20, 1 << 20, 1 << 20, 128 << 10];
+const PACKET_BYTES: [usize; 4] = [4 << 20, 2 << 20, 2 << 20, 256 << 10];
 /// Two clocks that are each within 1% of true time differ by less than one part in this many.
 const DRIFT: u64 = 32;
 

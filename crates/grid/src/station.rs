@@ -283,9 +283,7 @@ impl Station {
         let (from, class) = (self.me, channel.class);
         // Only nodes are told how old a frame is, and only another node's.
         let is_stamped = !is_client(from) && !is_client(channel.peer);
-        while let spread = channel.spread(now)
-            && let Some((target, sealed)) = channel.poll_bundle(now)
-        {
+        while let Some((target, spread, sealed)) = channel.poll_bundle(now, usual[1].is_some()) {
             let stamp = sealed.filter(|_| is_stamped).map_or(0, |sealed| sealed.stamp);
             let head = Head { class, hops_left: HOPS_MAX, from, stamp };
             for Start { link, path, flags, way } in choose(spread, usual, all).into_iter().flatten() {

@@ -232,3 +232,26 @@ fn nodes_forget_a_client_that_says_goodbye_or_falls_silent_but_not_an_idle_one()
     net.run(35 * SECOND, |_| {});
     assert_eq!(net.open, [(1, 6)].into());
 }
+
+#[test]
+fn large_bundles_of_streams_take_one_path_and_the_other_soon_after_that_stalls() {
+    // Machines 1 and 3 are between 0 and 4.
+    let mut net = Net::new(10, 9, 3, 0, Settings::default());
+    let ticks = |net: &mut Net, count: u64| {
+        net.run(count * 80 * MS, |net| {
+            _ = (net.now % (80 * MS) == 0).then(|| net.send(Node(1), &[Node(9)], Class::Streams, 5_000))
+        });
+        net.run(80 * MS, |_| {});
+    };
+    let passed_on = |net: &mut Net| [1, 3].map(|hop| net.switch(hop).1.counters().bytes_sent / 5_000);
+    ticks(&mut net, 10);
+    assert_eq!(passed_on(&mut net), [10, 1], "only the first, which shows the paths that work, takes both");
+
+    net.ends.delays.clear();
+    net.hosts[1].is_paused = true;
+    ticks(&mut net, 30);
+    let late: Vec<_> = net.ends.delays.iter().filter(|delay| **delay > MS).collect();
+    assert!(matches!(late[..], [delay] if *delay < 75 * MS), "{late:?}");
+    assert_eq!((passed_on(&mut net), net.ends.delays.len(), net.ends.resets), ([10, 31], 30, 0));
+    assert_eq!(net.switch(0).1.counters().timeouts, 0);
+}
