@@ -22,6 +22,10 @@ pub trait Machine: Clone + Send + Sized + 'static {
 
 /// A flat folder of files. The server has a real one, and the simulator one that fails.
 pub trait Disk {
+    /// A power cut can garble a whole block of this size if any of it is being written, so no two frames share one.
+    fn block_bytes(&self) -> usize {
+        1
+    }
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn read(&mut self, file: &str) -> io::Result<Vec<u8>>;
     /// The bytes at each offset and length, one after another.

@@ -15,6 +15,8 @@ use std::{io, thread, time::Duration};
 /// An empty file whose name says whose folder this is. Damage to files' contents cannot change a name.
 const OWNER_PREFIX: &str = "owner.";
 const OPEN_FILES_MAX: usize = 64;
+/// The usual block of a file system, and the largest usual sector.
+const BLOCK_BYTES: usize = 4 << 10;
 
 /// A locked data folder. Clones share the open files, so that one lane's rename or removal is seen by the other.
 #[derive(Clone)]
@@ -126,6 +128,10 @@ fn report<T>(action: &str, file: &str, outcome: io::Result<T>) -> io::Result<T> 
 }
 
 impl Disk for Folder {
+    fn block_bytes(&self) -> usize {
+        BLOCK_BYTES
+    }
+
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(self.names()?.into_iter().filter(|name| !name.starts_with(OWNER_PREFIX)).collect())
     }

@@ -31,6 +31,7 @@ pub struct Write {
     /// Encoded, after `FRAME_ROOM`.
     pub records: Vec<u8>,
     pub count: usize,
+    /// With the zeros that follow them, to the end of a block.
     pub len: usize,
     /// A file to take over for a new segment. Overwriting needs no change to metadata, and so syncs faster.
     pub recycle: Option<String>,

@@ -191,7 +191,8 @@ pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<
             damaged.join(", ")
         ));
     }
-    let wal = Wal::new(first_segment, oldest, next_sequence.unwrap_or(1), config.snapshot_after_bytes, now);
+    let sequence = next_sequence.unwrap_or(1);
+    let wal = Wal::new(first_segment, oldest, sequence, config.snapshot_after_bytes, disk.block_bytes(), now);
     Ok(Recovered { wal, copies, orphans: logs, tombstones, notes })
 }
 

@@ -2,6 +2,7 @@
 //!
 //! One frame is written and synced at a time. Records that arrive meanwhile gather into the next, so the cost of a
 //! sync is shared more widely the busier the node is. A frame's sequence number is the receipt for its records.
+//! Each frame fills whole blocks, so a write that is torn cannot harm the frame before it.
 
 use super::{
     format::{FRAME_ROOM, Record, SPARE_NAME, SegmentId, records_offset, segment_name},
@@ -15,6 +16,7 @@ use crate::{
 use lanternfall_model::{Micros, SECOND, ShardId, wire};
 
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
+const SEGMENT_BLOCKS_MIN: u64 = 8;
 const SEGMENT_BYTES_MAX: u64 = 8 << 20;
 /// Segments are freed many at a time. Removing them, only to zero new ones soon after, stalls the disk's commits.
 const SPARES_MAX: usize = 32;
@@ -31,6 +33,7 @@ pub struct Placed {
 
 pub struct Wal {
     disk: DiskId,
+    block_bytes: usize,
     segment_bytes: u64,
     /// Each start opens a new segment, so nothing is ever written after a torn frame.
     segment: u64,
@@ -61,10 +64,19 @@ pub struct Wal {
 
 impl Wal {
     /// `segment` is the first to write. An `oldest` before it means that the disk has been used before.
-    pub fn new(id: SegmentId, oldest: u64, sequence: u64, snapshot_after_bytes: u64, now: Micros) -> Wal {
+    pub fn new(
+        id: SegmentId,
+        oldest: u64,
+        sequence: u64,
+        snapshot_after_bytes: u64,
+        block_bytes: usize,
+        now: Micros,
+    ) -> Wal {
+        let segment_bytes_min = SEGMENT_BYTES_MIN.max(SEGMENT_BLOCKS_MIN * block_bytes as u64);
         Wal {
             disk: id.disk,
-            segment_bytes: snapshot_after_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX),
+            block_bytes,
+            segment_bytes: snapshot_after_bytes.clamp(segment_bytes_min, SEGMENT_BYTES_MAX),
             segment: id.number,
             offset: 0,
             oldest,
@@ -179,7 +191,7 @@ impl Wal {
             sequence: self.next_sequence - 1,
             records: std::mem::replace(&mut self.pending, next),
             count,
-            len,
+            len: (records_at + len).next_multiple_of(self.block_bytes) - records_at,
             recycle: if self.offset == 0 { self.spares.pop() } else { None },
         }
     }

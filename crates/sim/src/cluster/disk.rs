@@ -1,8 +1,8 @@
 //! A disk that keeps only what POSIX promises.
 //!
 //! Writes stay in a cache until their file is synced, and names until the folder is. Killing a process leaves the
-//! cache as it is. A power loss keeps any subset of the cached sectors, some of them garbled, and the folder's changes
-//! up to some point.
+//! cache as it is. A power loss keeps any subset of the cached sectors, and the folder's changes up to some point. It
+//! garbles some of those sectors whole, with whatever had been synced in them before.
 
 use fastrand::Rng;
 use lanternfall_log::Disk;
@@ -74,12 +74,10 @@ impl File {
     fn tear(&mut self, mut offset: usize, mut bytes: &[u8], rng: &mut Rng) {
         while !bytes.is_empty() {
             let (sector, rest) = bytes.split_at(bytes.len().min(SECTOR - offset % SECTOR));
-            let mut written = Content::of(sector);
-            if rng.u8(..8) == 0 {
-                rng.fill(&mut written.head);
-            }
-            if rng.bool() {
-                self.durable.write(offset, &written);
+            match rng.u8(..16) {
+                0 => self.durable.write(offset / SECTOR * SECTOR, &Content::of(&[(); SECTOR].map(|()| rng.u8(..)))),
+                1..8 => self.durable.write(offset, &Content::of(sector)),
+                _ => {}
             }
             (offset, bytes) = (offset + sector.len(), rest);
         }
@@ -173,6 +171,10 @@ impl SimDisk {
 }
 
 impl Disk for SimDisk {
+    fn block_bytes(&self) -> usize {
+        SECTOR
+    }
+
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(self.folder.keys().cloned().collect())
     }
@@ -237,9 +239,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_power_loss_keeps_what_was_synced_and_may_lose_the_rest() {
-        let mut tails = std::collections::BTreeSet::new();
-        for seed in 0..50 {
+    fn a_power_loss_harms_only_the_sectors_that_were_being_written() {
+        let (mut tails, mut has_harmed_synced) = (std::collections::BTreeSet::new(), false);
+        for seed in 0..200 {
             let mut disk = SimDisk::default();
             disk.write_at("log", 0, &[0; 3 * BLOCK]).unwrap();
             disk.write_at("log", 0, &[1; 700]).unwrap();
@@ -249,10 +251,12 @@ mod tests {
             assert!(disk.durably_holds(&[1; 700]) && !disk.durably_holds(&[2]));
             disk.lose_power(&mut Rng::with_seed(seed));
             let bytes = disk.read("log").unwrap();
-            assert_eq!((bytes.len(), &bytes[..700]), (3 * BLOCK, &[1; 700][..]));
+            assert_eq!((bytes.len(), &bytes[..SECTOR]), (3 * BLOCK, &[1; SECTOR][..]));
+            has_harmed_synced |= bytes[..700] != [1; 700];
             tails.insert(bytes[700..2700].to_vec());
         }
         assert!(tails.contains(&vec![0; 2000]) && tails.contains(&vec![2; 2000]) && tails.len() > 10);
+        assert!(has_harmed_synced);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Handlers that are suspended when their owner dies.
 
 use crate::world::{World, world, world_of};
+use lanternfall_log::Disk;
 use lanternfall_model::protocol::{Create, Op};
 use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::Setup;
@@ -128,4 +129,33 @@ fn a_view_names_its_objects_creator_even_after_a_replay() {
     cluster.run_for(SECOND);
     cluster.crash(cluster.owner_of("a:asker").unwrap(), Crash::Kill);
     assert_eq!(cluster.wait_for_result(asked), Ok(json!(["bo", "cy", "a:near"])));
+}
+
+#[test]
+fn a_power_cut_during_a_write_never_harms_the_frames_before_it() {
+    let (mut cluster, mut rng, mut torn) = (world(), fastrand::Rng::with_seed(1), 0);
+    let id = cluster.object_on(1, "counter", &[]);
+    for round in 0..30 {
+        assert!(cluster.poll_until(20 * SECOND, |cluster| cluster.is_ready() && cluster.owner_of(&id) == Some(1)));
+        cluster.set_n(&id, round);
+        cluster.run_for(200 * MS);
+        let mut disk = cluster.host(1).disk.clone();
+        let segment = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".log")).unwrap();
+        let synced = disk.read(&segment).unwrap();
+        cluster.host_mut(1).disk_slowness = SECOND;
+        cluster.begin_event(&id, "add", json!(null));
+        cluster.run_for(20 * MS);
+        cluster.crash(1, Crash::Kill);
+        for _ in 0..100 {
+            let mut disk = cluster.host(1).disk.clone();
+            let written = disk.read(&segment).unwrap();
+            disk.lose_power(&mut rng);
+            let left = disk.read(&segment).unwrap();
+            assert!(left.starts_with(&synced), "round {round}");
+            torn += usize::from(left != written && left != synced);
+        }
+        cluster.host_mut(1).disk_slowness = 0;
+        cluster.start(1);
+    }
+    assert!(torn > 10, "{torn}");
 }
