@@ -47,7 +47,7 @@ impl Items {
 
     pub fn covers(&self, other: &Items) -> bool {
         let mut own = self.counter();
-        other.iter().all(|(item, count)| own.count(item) >= count)
+        self == other || other.iter().all(|(item, count)| own.count(item) >= count)
     }
 
     pub fn plus(&self, other: &Items) -> Items {

@@ -223,6 +223,8 @@ pub trait Host {
     }
     /// Returns `None` to suspend the calling branch until `Engine::resume` answers `ticket`.
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer>;
+    /// Says that the calls from here on may be those of branches of a `world.all`.
+    fn note_branches(&mut self) {}
     /// Asked when a branch has begun to wait and others could run. If true, they wait too, and the turn must pause.
     fn blocks(&self) -> bool {
         false

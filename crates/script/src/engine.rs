@@ -4,6 +4,7 @@ use crate::budget::FREE_HELD_BYTES;
 use crate::context::Context;
 use crate::heap::THREAD_BYTES;
 use crate::meter::{Mode, Stop, Usage};
+use crate::preludes::{self, Preludes};
 use crate::run::{Run, SliceEnd};
 use crate::store::{FEW_STRINGS, Holding, ModuleId, Store};
 use crate::trace::Trace;
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// A traced handler ran 4 to 12 times slower. Its budgets stretch to match, since a rival's change is not its fault.
 const TRACED_SLOWDOWN: u64 = 12;
+const PRELUDE_COST: u64 = 200;
 const SPARE_HANDLERS: usize = 1_024;
 /// Dead strings hurry the collector as if each were this large, so that they do not pile up in a VM's string table.
 const DEAD_STRING_WEIGHT: usize = 128;
@@ -117,6 +119,19 @@ impl Engine {
         };
         handler.0.run.notes.begin();
         self.run_slice(handler, Some(event), Some(host))
+    }
+
+    /// The trade that the event's handler would begin with on this state, if that is certain. Also returns the cost.
+    pub fn first_trade(&mut self, script: &Script, event: &Invocation, state: &Packed) -> (Option<Call>, u64) {
+        let Ok((module, mut cost)) = self.store.module_for(script) else { return (None, 0) };
+        let module = &mut self.store.modules[module];
+        let preludes = module.preludes.get_or_insert_with(|| {
+            cost += preludes::BYTE_COST * script.bytecode.len() as u64;
+            Box::new(Preludes::find(script, self.store.heaps[module.heap].vm.main(), &module.handlers))
+        });
+        let Some(prelude) = preludes.of(&event.name) else { return (None, cost) };
+        let (trade, searched) = prelude.trade(event, state);
+        (trade, cost + PRELUDE_COST + searched as u64)
     }
 
     /// Answers one waiting call, and runs the next turn or one slice of it.

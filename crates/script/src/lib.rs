@@ -29,6 +29,7 @@ mod order;
 mod parameters;
 mod paths;
 mod prefetch;
+mod preludes;
 mod proxies;
 mod records;
 mod run;

@@ -8,6 +8,7 @@ use crate::budget::{CACHE_BYTES, CREATOR_HELD_BYTES, FREE_HELD_BYTES, NODE_HELD_
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::luau::Ref;
 use crate::meter::{Mode, Usage};
+use crate::preludes::Preludes;
 use crate::{Needs, Script, module};
 use lanternfall_model::{Code, Error, Map, Name};
 use slab::Slab;
@@ -24,6 +25,8 @@ pub struct Module {
     pub longest_string: usize,
     pub needs: Needs,
     pub ahead: CodeAhead,
+    /// Found when an event first comes with an offer.
+    pub preludes: Option<Box<Preludes>>,
     hash: u128,
     /// Whether new handlers start on this copy. If not, it lasts until its waiting handlers end.
     is_cached: bool,
@@ -148,6 +151,7 @@ impl Store {
             longest_string: usage.longest_string,
             needs: script.needs,
             ahead: CodeAhead::new(script),
+            preludes: None,
             hash,
             is_cached: true,
             recently_used: false,

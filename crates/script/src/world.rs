@@ -155,6 +155,7 @@ fn all(stack: Stack, context: &mut Context) -> Called {
     if count == 0 {
         return Ok(Flow::Return(1));
     }
+    context.host.iter_mut().for_each(|host| host.note_branches());
     context.run.fork(stack.keep(2), count);
     Ok(Flow::Wait)
 }

@@ -15,6 +15,7 @@ mod modules;
 mod odds;
 mod paths;
 mod preemption;
+mod preludes;
 mod rig;
 mod second_looks;
 mod shortcuts;

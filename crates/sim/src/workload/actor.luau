@@ -10,7 +10,8 @@ local WALL_STEP_MS = 4194304
 
 type Step = { [string]: any }
 type Note = { [string]: any }
-type Run = { self: Self, signature: number, notes: { Note } }
+type Traded = { began: number, ok: boolean, problem: any }
+type Run = { self: Self, signature: number, notes: { Note }, traded: Traded? }
 
 local actor = { state_version = SHAPE }
 
@@ -124,7 +125,7 @@ function actions.write(_: Run, step: Step, note: Note)
 end
 
 function actions.call(run: Run, step: Step, note: Note)
-    local notes = world.call(step.id, "run", step.handler, step.opts)
+    local notes = world.call(step.id, step.name or "run", step.handler, step.opts)
     note.signature = notes[#notes].signature
     table.move(notes, 1, #notes, #run.notes + 1, run.notes)
 end
@@ -134,8 +135,16 @@ function actions.send(run: Run, step: Step)
     mark(run, step.tag)
 end
 
-function actions.trade(_: Run, step: Step)
-    world.trade({ with = step.with, give = step.give, take = step.take }, step.opts)
+function actions.trade(run: Run, step: Step, note: Note)
+    local traded = run.traded
+    if not traded then
+        world.trade({ with = step.with, give = step.give, take = step.take }, step.opts)
+        return
+    end
+    run.traded, note.began = nil, traded.began
+    if not traded.ok then
+        error(traded.problem)
+    end
 end
 
 function actions.all(run: Run, step: Step, _: Note, all_actions: any)
@@ -210,10 +219,10 @@ function actions.destroy()
     world.destroy()
 end
 
-local function run_handler(self: Self, event: Event): { Note }
+local function run_handler(self: Self, event: Event, traded: Traded?): { Note }
     assert(self.state.is_ready, "an event ran before _init had succeeded")
     assert(self.state._shape == SHAPE, "an event ran before _upgrade had succeeded")
-    local handler, began = event.args, world.now()
+    local handler, began = event.args, if traded then traded.began else world.now()
     if handler.balks_ms and (began - handler.set_at) % WALL_STEP_MS < handler.balks_ms then
         error({ code = "refused", message = "not yet" })
     end
@@ -221,7 +230,7 @@ local function run_handler(self: Self, event: Event): { Note }
     -- After a draw, an offer that wants anything would cover no trade. Such a handler signs with its start.
     local is_wanted = event.offer and event.offer.want and next(event.offer.want)
     local dice = if is_wanted then began % 99999 + 1 else math.random(99999)
-    local run: Run = { self = self, signature = dice * 10 + EDITION, notes = {} }
+    local run: Run = { self = self, signature = dice * 10 + EDITION, notes = {}, traded = traded }
     print("begins", handler.tag)
     run_steps(actions, run, handler.steps)
     if handler.closes then
@@ -237,6 +246,13 @@ local function run_handler(self: Self, event: Event): { Note }
     end
     table.insert(run.notes, { tag = handler.tag, began = began, ended = world.now(), signature = run.signature })
     return run.notes
+end
+
+-- For a handler whose first step is a trade. It is plain enough for that trade to be begun before it runs.
+function actor.sell(self: Self, event: Event): { Note }
+    local step, began = event.args.steps[1], world.now()
+    local ok, problem = pcall(world.trade, { with = step.with, give = step.give, take = step.take }, step.opts)
+    return run_handler(self, event, { began = began, ok = ok, problem = problem })
 end
 
 actor.run = run_handler

@@ -47,13 +47,20 @@ impl Plan {
         has_visitor.then(|| format_name!("visitor{}", tag % 3))
     }
 
+    /// The function that runs a handler's steps. Three in four sales that begin with their trade say so plainly.
+    fn name_of(&self, tag: Tag) -> &'static str {
+        let first = self.handler(tag).filter(|handler| handler.offer.is_some()).and_then(|sale| sale.steps.first());
+        let trades_first = first.is_some_and(|step| matches!(self.action(*step), Action::Trade { .. }));
+        if trades_first && !tag.is_multiple_of(4) { "sell" } else { "run" }
+    }
+
     /// The call that a client makes for a step with no parent. Peeks and announcements are not calls.
     pub fn call(&self, tag: Tag) -> Call {
         let step = &self.steps[tag];
         let op = match &step.action {
             Action::Handler(handler) => {
                 let offer = handler.offer.clone().map(|(_, offer)| offer);
-                event_op("run", self.table(tag), self.avatar_of(tag).as_deref(), offer)
+                event_op(self.name_of(tag), self.table(tag), self.avatar_of(tag).as_deref(), offer)
             }
             Action::Read { part, .. } => Op::Get { items: *part == Part::Whole },
             Action::Write { bumps, coins, .. } => {
@@ -128,7 +135,7 @@ impl Plan {
                     opts["offer"] =
                         without_blanks(json!({ "give": offer.give.0.to_json(), "want": offer.want.0.to_json() }));
                 }
-                json!({ "op": "call", "id": host_of(handler), "handler": self.table(*handler) })
+                json!({ "op": "call", "id": host_of(handler), "name": self.name_of(*handler), "handler": self.table(*handler) })
             }
             Action::Send { handler } => {
                 json!({ "op": "send", "id": host_of(handler), "handler": self.table(*handler) })

@@ -6,6 +6,7 @@ mod capacities;
 mod claims;
 mod early;
 mod failover;
+mod foresight;
 mod fuzz;
 mod grid;
 mod growth;

@@ -206,11 +206,13 @@ impl Owner {
         handler.id = self.handlers.next_id();
         cx.link.counters.handlers_run += 1;
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
-        let (is_alive, cost) = self.first_turn(&mut handler, engine, cx);
+        let has_offer = handler.start.event.offer.is_some();
+        let (waits, foresight) = if has_offer { self.trade_ahead(&mut handler, engine, cx) } else { (false, 0) };
+        let (is_alive, cost) = if waits { (true, 0) } else { self.first_turn(&mut handler, engine, cx) };
         if is_alive {
             self.keep(Box::new(handler));
         }
-        cost
+        foresight + cost
     }
 
     #[inline]
@@ -235,6 +237,7 @@ impl Owner {
             }
             RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
             _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),
+            _ if handler.is_foreseen() => owner.run_foreseen(handler, engine, cx),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {
                 let may_go_on = !handler.start.is_init || owner.may_start_go_on(handler, ticket, engine, cx);
                 if may_go_on { owner.answer_call(handler, ticket, engine, cx) } else { (true, 0) }

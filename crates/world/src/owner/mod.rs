@@ -25,6 +25,7 @@ mod endings;
 mod export;
 mod failed;
 mod firings;
+mod foresight;
 mod gate;
 mod guests;
 mod handlers;

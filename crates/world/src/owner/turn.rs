@@ -50,6 +50,7 @@ pub struct Actions {
     pub lacked: Vec<Items>,
     /// Whether it has read anything else of its object.
     has_looked: Cell<bool>,
+    has_branches: bool,
     /// Whether it has paused for a read inside `world.all`.
     pub is_interleaved: bool,
     /// What the host's part of the turn has cost, in the engine's units.
@@ -81,6 +82,7 @@ impl Actions {
             items: None,
             lacked: Vec::new(),
             has_looked: Cell::new(false),
+            has_branches: false,
             is_interleaved: false,
             cost: 0,
             bytes: 0,
@@ -214,6 +216,11 @@ impl TurnHost<'_> {
         Some(answer)
     }
 
+    /// Whether this call is all that the turn has under way.
+    fn is_alone(&self) -> bool {
+        self.actions.waiting == Waiting::Pauses && !self.actions.has_branches && self.progress.waits.is_empty()
+    }
+
     /// Takes up the trade of an earlier run, if this is the same one.
     fn trade(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
         let Call::Trade { ref with, ref give, ref take, timeout_ms } = call else {
@@ -242,6 +249,12 @@ impl TurnHost<'_> {
                 if let Err(error) = self.check_trade(with, give, take) {
                     self.owner.abort_trade(number, self.cx);
                     return Some(Err(error));
+                }
+                // A pause would end at once, with nothing changed. Only other branches could run meanwhile.
+                if self.recall.opening.is_none() && self.is_alone() && self.owner.trades.has_vote(number) {
+                    self.progress.offer_used |= !take.is_empty();
+                    (self.recall.trade, self.actions.waiting) = (Some(number), Waiting::AlwaysEnds);
+                    return Some(NOTHING);
                 }
                 self.wait_on(ticket, (left_ms, timeout_ms), on)
             }
@@ -302,6 +315,10 @@ impl Host for TurnHost<'_> {
             Call::Trade { .. } => self.trade(ticket, call),
             action => self.act(ticket, action).transpose(),
         }
+    }
+
+    fn note_branches(&mut self) {
+        self.actions.has_branches = true;
     }
 
     fn blocks(&self) -> bool {
