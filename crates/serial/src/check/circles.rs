@@ -92,7 +92,7 @@ impl Search<'_> {
             if self.is_inside(waiter, holder) || self.is_inside(holder, waiter) {
                 return None;
             }
-            let for_key = waiter.ahead.iter().any(|line| needs_key(waiter.run, line, holder));
+            let for_key = waiter.ahead.iter().any(|line| needs_key(waiter, line, holder));
             let for_item = needs_last_item(self.market, self.runs, waiter, holder);
             let is_cause = match self.cause {
                 Cause::Key => for_key,
@@ -125,7 +125,7 @@ fn after_effect<'a>(run: &Run<'a>) -> Vec<&'a Line> {
 }
 
 /// Whether the line uses a key or a computed field that is new to its run, and that the holder may keep from it.
-fn needs_key(waiter: &Run, line: &Line, holder: &Member) -> bool {
+fn needs_key(Member { run: waiter, above, .. }: &Member, line: &Line, holder: &Member) -> bool {
     let Some(place) = line.act.place().filter(|it| is_in_store(it) || line.style == Style::Computed) else {
         return false;
     };
@@ -134,7 +134,8 @@ fn needs_key(waiter: &Run, line: &Line, holder: &Member) -> bool {
     let has = |is: &dyn Fn(&Act) -> bool| waiter.lines.iter().any(|line| is(&line.act));
     let was_claimed = !has(&Act::lets_others_in)
         && waiter.notes.first().is_some_and(|note| (0..note.events).any(|at| is_it(waiter, waiter.act(at))));
-    // Once it has used the place, any change ahead may be of that, and any listing of its store.
+    // Once it has used the place, any change ahead of it or of its callers may be of that, and any listing of its store.
+    let has = |is: &dyn Fn(&Act) -> bool| has(is) || above.iter().any(|(_, act)| is(act));
     let may_change = has(&|act| act.is_change() && act.place().map(is_in_store) == Some(is_in_store(place)));
     let may_list = is_in_store(place) && has(&|act| act.place() == Some(SCORES));
     let keeps = |(run, act): &(&Run, &Act)| {
