@@ -7,6 +7,7 @@
 use super::model::Use;
 use super::runs::Run;
 use super::trail::What;
+use super::waits::spoils;
 use super::{errors, siblings};
 use crate::lines::{Act, CARDS, Deal, LOCALS, PEARLS, SCORES, Sum, root_of};
 use lanternfall_model::{Map, Name};
@@ -175,11 +176,14 @@ impl<'a> Cutter<'a> {
             // If its cause gave up waiting or ran out of work, it may have run before that or after.
             if is_inside && !(is_sure && is_answered) && has_seen {
                 let until = work_ends.filter(|_| !is_sure).map_or(resumed, |ends| ends.min(resumed));
-                let seems_inside = run.notes.first().map_or(is_sure || !run.events.is_empty(), |note| note.at < until);
+                let began_inside = run.notes.first().map_or(is_sure || !run.events.is_empty(), |note| note.at < until);
                 // The cause's last turn may have left no note, but it did not wait for a call that it had given up.
-                let last_note = |run: &Run| run.notes.last().map(|note| note.at);
-                let outlasts = !is_answered && resumed < EVER && last_note(run) > last_note(cause);
-                is_inside = (seems_inside && !outlasts) != self.flipped.contains(&back);
+                let given_up = cause.notes.last().filter(|_| !is_answered && resumed < EVER).map(|note| note.at);
+                let cause_ends = if is_sure { given_up } else { work_ends };
+                let last_touch = (0..run.events.len()).rfind(|at| run.act(*at).is_touch());
+                let outlasts = last_touch.zip(cause_ends).is_some_and(|(at, end)| window_of(run, at, EVER).0 > end);
+                let seems_inside = began_inside && !outlasts && shares_with_its_causes(runs, back);
+                is_inside = seems_inside != self.flipped.contains(&back);
                 self.doubtful.push(back);
             }
             if !is_inside || errors::found_shop_gone(run) && !run.has_effect() {
@@ -208,6 +212,31 @@ pub fn callers(runs: &[Run], run: usize) -> impl Iterator<Item = (usize, usize)>
 pub fn is_answered_up_to(runs: &[Run], run: usize, cause: usize) -> bool {
     let between = callers(runs, run).map(|(caller, _)| caller).take_while(|caller| *caller != cause);
     between.chain([run]).all(|run| runs[run].answer.is_some())
+}
+
+/// Whether a call back may clash with what its causes had done before, or with their other calls back. If not, it fits as
+/// a handler of its own even if it ran inside them.
+fn shares_with_its_causes(runs: &[Run], back: usize) -> bool {
+    let is_under = |run: usize, top: usize| run == top || callers(runs, run).any(|(caller, _)| caller == top);
+    let causes = Vec::from_iter(callers(runs, back).filter(|(caller, _)| runs[*caller].shop == runs[back].shop));
+    let top = causes.last().expect("it is a call back").0;
+    let acts = |at: usize| {
+        let (run, call) = (&runs[at], causes.iter().find(|(cause, _)| *cause == at).map(|(_, call)| *call));
+        let is_earlier = move |event: &usize| call.is_none_or(|call| *event < call || is_beside(run, call, *event));
+        let done = (0..run.events.len()).filter(is_earlier).map(|event| run.act(event));
+        // A turn that failed has left no events.
+        let unknown = run.lines.iter().filter(move |_| call.is_none() && !run.has_returned()).map(|line| &line.act);
+        done.chain(unknown).filter(|act| !matches!(act, Act::Invoke { .. })).map(move |act| (run, act))
+    };
+    let family = (top..runs.len()).filter(|at| runs[*at].shop == runs[back].shop && is_under(*at, top));
+    let (own, others): (Vec<_>, Vec<_>) = family.partition(|at| is_under(*at, back));
+    let clash = |one: (&Run, &Act), other: (&Run, &Act)| {
+        let both_trade = matches!((one.1, other.1), (Act::Trade(..), Act::Trade(..) | Act::Audit));
+        both_trade || spoils(one, other)
+    };
+    let mut pairs =
+        own.into_iter().flat_map(acts).flat_map(|a| others.iter().flat_map(|at| acts(*at)).map(move |b| (a, b)));
+    pairs.any(|(a, b)| clash(a, b) || clash(b, a))
 }
 
 fn is_start_of(run: &Run, event: usize) -> bool {
@@ -310,37 +339,44 @@ impl Beliefs {
 mod tests {
     use super::*;
     use crate::check::{Sent, Try, runs};
-    use crate::lines::{APPLES, Line, Style, Way};
+    use crate::lines::{APPLES, Line, Place, Style, Way};
     use crate::market::{Market, Route, Shop, Visit};
 
-    /// A handler gives up on its call back, and counts its apples in a turn that leaves no note. The call back's last
-    /// note has this place in the book. Returns the runs that have stretches of their own.
-    fn stretches_with_last_note_at(place: usize) -> Vec<usize> {
+    /// A handler reads a field, gives up on its call back, and counts its apples in a turn that leaves no note. The call
+    /// back changes the stock in a turn with this place in the book, and ends last. Returns the runs that have stretches
+    /// of their own.
+    fn stretches(field: Place, place: usize) -> Vec<usize> {
         let lines =
-            |acts: [Act; 2]| acts.into_iter().enumerate().map(|(id, act)| Line { id, act, style: Style::Direct });
-        let cause = [Act::Invoke { handler: 1, way: Way::Back, local: 0 }, Act::CountItems(0, APPLES)];
-        let back = [Act::Tell(""), Act::Store { place: "stock", value: Sum(None, 1), replaces: false }];
+            |acts: [Act; 3]| acts.into_iter().enumerate().map(|(id, act)| Line { id, act, style: Style::Direct });
+        let call = Act::Invoke { handler: 1, way: Way::Back, local: 0 };
+        let cause = [Act::Load(0, field), call, Act::CountItems(0, APPLES)];
+        let back = [Act::Tell(""), Act::Store { place: "stock", value: Sum(None, 1), replaces: false }, Act::Tell("")];
         let market = Market {
             handlers: vec![lines(cause).collect(), lines(back).collect()],
             shops: vec![Shop::new(|name, _| name.into(), 0, [0; 3], [[0; 3]; 3])],
             ..Market::default()
         };
-        let mut book = vec!["<7 0 4:0?0;>", "<7/0 0 4:0?0;>", "<7 4 17:0!9:timeout x1?0;>"];
-        book.insert(place, "<7/0 4 8:0=0;1=1;>");
+        let mut book = vec!["<7 0 8:0=6;1?0;>", "<7/1 0 4:0?0;>", "<7 8 17:1!9:timeout x2?0;>", "<7/1 16 4:2=0;>"];
+        book.insert(place, "<7/1 4 12:0=0;1=1;2?0;>");
         let visit = Visit { shop: 0, handler: 0, buyer: 0, route: Route::Event, raises: "", bound_ms: 0 };
-        let answer = Ok("<7 0 25:0?0;0!9:timeout x1?0;1=0;>".into());
+        let answer = Ok("<7 0 29:0=6;1?0;1!9:timeout x2?0;2=0;>".into());
         let sent = Sent { tag: 7, visit, tries: vec![Try { began: 0, ended: 1, answer }], place_in_line: None };
         let runs = runs::gather(&market, &[sent], &[book.concat()]).unwrap();
         Cutter::cut(&runs, 0, &[]).stretches.iter().map(|stretch| stretch.run).collect()
     }
 
     #[test]
-    fn a_call_back_that_outlasts_all_of_its_cause_s_notes_is_first_taken_for_a_later_handler() {
-        assert_eq!(stretches_with_last_note_at(3), [0, 1]);
+    fn a_call_back_that_works_after_all_of_its_cause_s_notes_is_first_taken_for_a_later_handler() {
+        assert_eq!(stretches("stock", 3), [0, 1]);
     }
 
     #[test]
-    fn one_that_ends_before_its_cause_goes_on_is_inside_it() {
-        assert_eq!(stretches_with_last_note_at(2), [0]);
+    fn one_that_has_done_its_work_before_its_cause_goes_on_is_inside_it() {
+        assert_eq!(stretches("stock", 2), [0]);
+    }
+
+    #[test]
+    fn one_that_shares_nothing_with_its_cause_is_first_taken_for_another_handler() {
+        assert_eq!(stretches("busy", 2), [0, 1]);
     }
 }
