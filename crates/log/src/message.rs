@@ -53,6 +53,12 @@ pub enum Body {
     Echo(Echo),
     Canvass(Canvass),
     Ballot(Ballot),
+    /// The first in line misses its owner, and asks the other members for the entries after its last.
+    WantMissed {
+        term: u64,
+        last: Position,
+    },
+    Missed(Append),
     /// Asks for a `Report`, and is one.
     Inquire {
         term: u64,
@@ -105,7 +111,7 @@ impl Body {
 
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Body::Append(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
+            Body::Append(append) | Body::Missed(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
             Body::Chunk(chunk) => chunk.data.len(),
             _ => 0,
         }
@@ -189,7 +195,7 @@ pub enum Round {
     Handover,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Canvass {
     pub round: Round,
     pub term: u64,

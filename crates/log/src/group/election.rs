@@ -40,6 +40,10 @@ pub struct Election {
     yields: u32,
     /// Another member has lost patience with the owner too.
     is_seconded: bool,
+    /// When it may next ask for the entries that it has missed.
+    asks_at: Micros,
+    /// A trial that came while this member's promise still held, and when that ends.
+    early_trial: Option<(Micros, Replica, Canvass)>,
     /// A new group's first owner retries quickly until then, while the other members get their copies.
     eager_until: Micros,
     /// The term and last index of an owner that has asked this member to take over.
@@ -51,6 +55,10 @@ pub struct Election {
 }
 
 impl Election {
+    pub fn deadline(&self) -> Micros {
+        self.early_trial.as_ref().map_or(self.due_at, |(due_at, ..)| self.due_at.min(*due_at))
+    }
+
     pub fn is_successor(&self) -> bool {
         self.succession.is_some()
     }
@@ -91,7 +99,7 @@ impl Group {
         self.election.due_at = cx.now + ELECTION + rank * STAGGER;
         self.loading.due_at = if rank == 0 { cx.now + PRELOAD } else { Micros::MAX };
         (self.election.trials, self.election.elections, self.election.yields) = (0, 0, 0);
-        self.election.is_seconded = false;
+        (self.election.is_seconded, self.election.early_trial) = (false, None);
     }
 
     /// How much longer than usual the owner may be silent, since it or this node is behind with its work.
@@ -156,6 +164,13 @@ impl Group {
         if is_tick && !self.election.may_vote && !self.has_owner(cx) && self.election.trials < 8 {
             self.inquire(cx);
         }
+        if self.election.trials == 0 && cx.now >= self.election.asks_at && self.is_about_to_stand(cx) {
+            self.election.asks_at = cx.now + TICK / 2;
+            self.ask_for_missed(cx);
+        }
+        if let Some((_, from, canvass)) = self.election.early_trial.take_if(|(due_at, ..)| cx.now >= *due_at) {
+            self.on_canvass(cx, from, canvass);
+        }
         if cx.now < self.election.due_at {
             return;
         }
@@ -208,6 +223,10 @@ impl Group {
         }
         // Guard 3. A handover is exempt, as the owner has given up its lease.
         let is_promised = self.owner.is_some() || cx.now < self.promised_until(cx);
+        if is_promised && round == Round::Trial && self.owner.is_none() {
+            // The candidate may only have lost the owner a little sooner, and its next try would come after a rival's.
+            self.election.early_trial.get_or_insert((self.promised_until(cx), from, canvass));
+        }
         // Guard 2. The candidate's disk may have gone back, and it must not win the same term twice.
         let has_voted = term <= self.election.voted_through || (term == self.raft.term && self.raft.vote != 0);
         let cannot_save_vote = cx.disk_stall() >= DISK_STALLED && self.held.len() > 8;

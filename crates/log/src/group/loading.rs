@@ -59,12 +59,18 @@ impl Group {
         let is_asked = self.loading.asked.is_some_and(|(_, at)| cx.since(at) < PREPARED);
         let need = if is_asked || self.raft.state == StateRole::Candidate {
             Need::Urgent
-        } else if cx.now >= self.loading.due_at && cx.since(self.loading.due_at) >= self.patience_with_owner(cx) {
+        } else if self.is_about_to_stand(cx) {
             Need::Ahead
         } else {
             return None;
         };
         (self.ending.is_none() && self.can_campaign(cx)).then_some(need)
+    }
+
+    /// This member is first in line, and its owner has been silent for a while.
+    #[inline]
+    pub(super) fn is_about_to_stand(&self, cx: &Context) -> bool {
+        cx.now >= self.loading.due_at && cx.since(self.loading.due_at) >= self.patience_with_owner(cx)
     }
 
     pub fn set_loading(&mut self, began_at: Option<Micros>) {

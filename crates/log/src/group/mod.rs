@@ -5,6 +5,7 @@ mod compaction;
 mod election;
 mod follower;
 mod handover;
+mod levelling;
 mod loading;
 mod owner;
 mod reconfigure;
@@ -208,6 +209,8 @@ impl Group {
             Body::Echo(echo) => self.on_echo(cx, from, echo),
             Body::Canvass(canvass) => self.on_canvass(cx, from, canvass),
             Body::Ballot(ballot) => self.on_ballot(cx, from, ballot),
+            Body::WantMissed { term, last } => self.on_want_missed(cx, from, term, last),
+            Body::Missed(missed) => self.on_missed(cx, missed),
             Body::Inquire { term, has_owner } => self.on_inquire(cx, from, term, has_owner),
             Body::Report { term, has_owner } => self.on_report(cx, from, term, has_owner),
             Body::Prepare { term } => self.on_prepare(cx, from, term),
@@ -282,8 +285,8 @@ impl Group {
         match &self.owner {
             _ if self.ending.is_some() => Micros::MAX,
             Some(owner) => owner.handover.as_ref().map_or(Micros::MAX, |handover| handover.expires_at),
-            None if now < self.loading.due_at => self.election.due_at.min(self.loading.due_at),
-            None => self.election.due_at,
+            None if now < self.loading.due_at => self.election.deadline().min(self.loading.due_at),
+            None => self.election.deadline(),
         }
     }
 

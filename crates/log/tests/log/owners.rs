@@ -33,6 +33,21 @@ fn the_next_in_line_takes_over_quickly() {
 }
 
 #[test]
+fn the_next_in_line_takes_over_as_soon_though_another_heard_the_owner_last() {
+    for (seed, lead, round_trip) in (0..30).flat_map(|seed| [(seed, 40 * MS, 2 * MS), (seed, 90 * MS, 40 * MS)]) {
+        let mut sim = Sim::settled(seed, Setup { round_trip, jitter: MS, ..Setup::default() });
+        sim.run_for(seed * 3 * MS);
+        sim.cut_both_ways(0, 1);
+        sim.run_for(lead / 2);
+        sim.cut_both_ways(0, 2);
+        sim.run_for(lead / 2);
+        sim.kill(0);
+        sim.wait(310 * MS + 4 * round_trip, MS, |sim| sim.owner(0).is_some());
+        assert_eq!(sim.owner(0), Some(1), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_new_cluster_elects_its_preferred_owners_at_once() {
     let mut sim = Sim::new(1, Setup { shards: 20, ..Setup::default() });
     sim.wait(500 * MS, MS, Sim::is_settled);
