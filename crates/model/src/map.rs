@@ -58,15 +58,19 @@ impl ShardMap {
     /// The map of a new cluster. Every founder computes the same one from the same list.
     ///
     /// A node's shards are backed by the next nodes in the list, so the list should put neighbours on different
-    /// machines and zones. A machine's shards name those backups in turn, so its load spreads when it fails.
+    /// machines and zones. A node's shards name those backups in turn, and a machine's nodes begin with different ones,
+    /// so the load of either spreads when it fails.
     pub fn founding(nodes: Vec<NodeInfo>, shards_per_node: usize) -> ShardMap {
         assert!(nodes.len() >= VOTERS, "a cluster needs at least {VOTERS} nodes");
         let count = nodes.len() * shards_per_node;
-        let mut turns = Map::<&str, usize>::default();
+        let mut sizes = Map::<&str, usize>::default();
+        let rank_on_machine =
+            nodes.iter().map(|node| *sizes.entry(&node.address).and_modify(|it| *it += 1).or_default());
+        let first_turns = Vec::from_iter(rank_on_machine);
         let shards: Vec<_> = (0..count)
             .map(|index| {
                 let owner = index % nodes.len();
-                let turn = *turns.entry(&nodes[owner].address).and_modify(|turn| *turn += 1).or_default();
+                let turn = first_turns[owner] + index / nodes.len();
                 let backups = (0..VOTERS - 1).map(|rank| owner + 1 + (rank + turn) % (VOTERS - 1));
                 ShardInfo {
                     id: index as ShardId,

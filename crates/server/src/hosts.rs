@@ -273,6 +273,16 @@ mod tests {
     }
 
     #[test]
+    fn no_node_is_first_in_line_for_over_half_of_anothers_shards() {
+        for nodes in 1..=12 {
+            let map = fleet(8, nodes, 1).founding(4, None, false).unwrap();
+            let mut bequests = BTreeMap::<_, usize>::new();
+            map.shards.iter().for_each(|shard| *bequests.entry(&shard.members[..2]).or_default() += 1);
+            assert_eq!(bequests.values().max(), Some(&2), "{nodes} nodes on each machine");
+        }
+    }
+
+    #[test]
     fn a_line_for_each_node_gives_the_same_ids() {
         let ids = |text| Vec::from_iter(Hosts::parse(text).unwrap().0.into_iter().map(|it| (it.host, it.http_port)));
         let apart = "a port=7402\na http=7401 port=7403\nb port=7402\nb http=7401 port=7403\n";

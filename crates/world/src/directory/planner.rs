@@ -141,16 +141,18 @@ impl Director {
                 .filter(|node| !voters.contains(node))
                 .for_each(|node| *receiving.entry(*node).or_default() += 1);
         }
-        // How often each machine is first in line for another's shards, of those that are where they belong.
+        // How often each node, and each machine, is first in line for another's shards, of those that are where they belong.
         let address = |node: NodeId| map.node(node).map(|node| &node.address);
         let mut bequests = Map::<_, usize>::default();
-        let bequest = |members: &[NodeId]| (address(members[0]), address(members[1]));
+        let bequests_of =
+            |owner, heir| [(Some(owner), address(owner), address(heir)), (None, address(owner), address(heir))];
         let is_placed = |shard: ShardId, members: &[NodeId]| {
             let wanted = &voters[&map.plan.homes[shard as usize]];
             members[0] == wanted[0] && wanted.iter().all(|node| members.contains(node))
         };
         let placed = map.shards.iter().filter(|shard| is_placed(shard.id, &shard.members));
-        placed.for_each(|shard| *bequests.entry(bequest(&shard.members)).or_default() += 1);
+        let placed = placed.flat_map(|shard| bequests_of(shard.members[0], shard.members[1]));
+        placed.for_each(|bequest| *bequests.entry(bequest).or_default() += 1);
         let mut moves = Vec::new();
         for (at, shard) in map.shards.iter().enumerate() {
             let home = map.plan.homes[shard.id as usize];
@@ -181,10 +183,10 @@ impl Director {
             if let Some(rank) = members.iter().position(|node| *node == home).filter(|_| !stays_lent) {
                 members[..=rank].rotate_right(1);
             }
-            // A machine's shards name different heirs, so that its load spreads when it fails.
+            // A node's shards name different heirs, and so do a machine's, so that the load spreads when it fails.
             if members != shard.members && is_placed(shard.id, &members) {
-                members[1..].sort_by_key(|heir| bequests.get(&bequest(&[home, *heir])).copied().unwrap_or(0));
-                *bequests.entry(bequest(&members)).or_default() += 1;
+                members[1..].sort_by_key(|heir| bequests_of(home, *heir).map(|it| bequests.get(&it).copied()));
+                bequests_of(home, members[1]).into_iter().for_each(|it| *bequests.entry(it).or_default() += 1);
             }
             moves.push((at, members));
         }

@@ -99,6 +99,10 @@ fn machines_that_join_keep_to_few_partners_and_get_rows_within_their_zones() {
     for (machine, heirs) in heirs(&map) {
         assert!(heirs.len() == 3 && heirs.values().all(|shards| *shards <= 8), "{machine}: {heirs:?}");
     }
+    for node in &map.nodes {
+        let owned = map.shards.iter().filter(|shard| shard.members[0] == node.id);
+        assert!(Set::from_iter(owned.map(|shard| shard.members[1])).len() >= 2, "node {} has one heir", node.id);
+    }
     let rows_of_machines = map.nodes.iter().map(|node| (&node.address, node.cell)).collect::<Set<_>>();
     let zones_of_rows = map.nodes.iter().map(|node| (node.cell, &node.zone)).collect::<Set<_>>();
     assert_eq!((rows_of_machines.len(), zones_of_rows.len(), rows(&map)), (64, 8, 8));
