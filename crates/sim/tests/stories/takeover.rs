@@ -2,6 +2,7 @@
 
 use crate::strangers::event;
 use crate::world::world_of;
+use lanternfall_client::Call;
 use lanternfall_model::{MS, Name, NodeId, SECOND};
 use lanternfall_sim::cluster::{Crash, RequestId};
 use lanternfall_sim::{Cluster, Setup};
@@ -62,6 +63,23 @@ fn a_backlog_gives_way_to_the_heirs_own_shard() {
     let beside_backlog = time_ms(&mut cluster, burst);
     assert!(alone >= 20 && beside_backlog <= alone * 5 / 4, "{alone} ms, and then {beside_backlog}");
     assert!(time_ms(&mut cluster, backlog) > 50);
+}
+
+#[test]
+fn a_backlog_is_served_oldest_first_whoever_sent_it() {
+    let (mut cluster, [lost, _]) = busy_world();
+    let clients = [0, cluster.add_client(cluster.holder(0).clone(), false)];
+    cluster.run_for(100 * MS);
+    cluster.crash(VICTIM, Crash::Kill);
+    let mut backlog = Vec::new();
+    for _ in 0..300 {
+        let calls = clients.iter().cycle().take(10);
+        backlog.extend(calls.map(|client| cluster.submit(*client, Call::new(&*lost, event("work", json!(5_000))))));
+        cluster.run_for(MS);
+    }
+    await_heir(&mut cluster, &lost);
+    let (oldest, all) = (time_ms(&mut cluster, backlog[..300].to_vec()), time_ms(&mut cluster, backlog));
+    assert!(all > 100 && oldest < all / 3, "{oldest} ms for the oldest tenth, and {all} for the rest");
 }
 
 #[test]

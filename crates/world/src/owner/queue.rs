@@ -31,6 +31,9 @@ const LONG_WORK: u64 = 250_000_000;
 /// What was loaded into the processor's cache for a request has left it again by then.
 const COLD_AFTER: Micros = 5 * MS;
 const WARMED_WORKS: usize = 32;
+/// A new owner puts a backlog of this length in order, this often.
+const SORTED_BACKLOG: usize = 64;
+const SORT_INTERVAL: Micros = 10 * MS;
 /// More than one creator's quota has room for, so only watches that were dropped while queued can reach it.
 const QUEUED_WATCHES: usize = 150_000;
 /// Each spawn queues an `_init`, which may spawn in turn.
@@ -92,6 +95,7 @@ pub struct Queue {
     is_light: bool,
     is_cut_short: bool,
     pressure: Pressure,
+    next_sort: Micros,
     /// What its latest works have cost in all, and how many those were.
     spent: u64,
     served: u64,
@@ -130,6 +134,25 @@ impl Queue {
         let length = self.works.len();
         let is_long = length >= LONG_QUEUE || (length * rivals) as u64 * self.spent > LONG_WORK * self.served.max(1);
         length < most && self.pressure.has_room(*oldest, length, is_long, now)
+    }
+
+    /// After a failover each client sends all that it has kept, so one's oldest request comes behind another's newest.
+    /// This puts those first that have least time left, but no sender's ahead of its own earlier ones.
+    fn sort_backlog(&mut self, now: Micros) {
+        if self.works.len() < SORTED_BACKLOG || now < self.next_sort {
+            return;
+        }
+        self.next_sort = now + SORT_INTERVAL;
+        let mut latest = Map::<u64, u64>::default();
+        let mut due_ms = |work: &Work| {
+            let Work::Request(Job { origin, due_ms, .. }) = work else { return 0 };
+            let latest = latest.entry(origin.session).or_default();
+            *latest = due_ms.unwrap_or(0).max(*latest);
+            *latest
+        };
+        let mut works = Vec::from_iter(self.works.drain(..).map(|(since, work)| (due_ms(&work), since, work)));
+        works.sort_by_key(|(due_ms, ..)| *due_ms);
+        self.works.extend(works.into_iter().map(|(_, since, work)| (since, work)));
     }
 
     fn end_turn(&mut self, spent: u64, has_more: bool) {
@@ -434,6 +457,9 @@ impl Owner {
         let (mut spent, is_late) = (0, cx.time_limit(QUANTUM_TIME));
         while let Some(position) = self.queues.rounds.pop() {
             (self.queues.serving, self.queues.charged) = (Some(position), 0);
+            if self.is_catching_up(cx.link.now) {
+                self.queues.all[position].sort_backlog(cx.link.now);
+            }
             let (cost, has_more) = self.serve(position, engine, cx);
             self.queues.serving = None;
             self.queues.rounds.charge(cost);
