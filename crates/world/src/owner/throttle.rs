@@ -5,10 +5,14 @@
 //! throttle tells each client a rate, and the client refuses the rest itself. All are told the same, so a light client
 //! loses nothing. What comes beyond the limit all the same, from clients that have not heard, is refused here.
 //!
+//! A limit begins only when waiting would not do. Under its usual load a shard's delays are the wake of some stall or
+//! failure, or those of a slow machine, which the director relieves. They get time to pass, the more the milder they are.
+//!
 //! The limit follows the *delay*, which it keeps near `LATE`: it falls at once as the delay rises, and its level drifts
 //! for as long as the delay is too high or too low.
 
 use super::Owner;
+use super::pressure::{GRACE, PATIENCE};
 use crate::ClientId;
 use crate::context::Context;
 use crate::intake::{Intake, LATE, WINDOW};
@@ -24,15 +28,16 @@ const SLACK_DRIFT: f64 = 3.0;
 const SLACK: Micros = LATE / 3;
 /// Queues protect themselves, so they must refuse for this many windows in a row, which the wake of a stall does not.
 const SWAMPED_WINDOWS: u32 = 4;
-/// A delay under a load that the shard has taken with ease is most likely the wake of some failure. It gets this long to
-/// pass, unless it grows so long that leases and replicas would suffer.
-const GRACE: Micros = SECOND;
+/// Frames may be this much over `LATE` for a second, or half as much for two. At `HARMFUL`, leases and replicas suffer.
+const BORNE_LATENESS: Micros = 100 * MS;
 const HARMFUL: Micros = 4 * LATE;
+/// The load has surged once the shard has lately taken this much more than usual, in seconds of the usual.
+const SURGE: f64 = 0.3;
 /// Requests a second. So few cannot be the cause.
 const RATE_MIN: f64 = 100.0;
 /// Clients hear of a cut late, so the shard itself takes this much more.
 const LEEWAY: f64 = 1.5;
-const BURST: Micros = 200 * MS;
+const BURST: Micros = 300 * MS;
 /// The limit ends once no client has come near its rate for this long.
 const CALM: Micros = 500 * MS;
 
@@ -68,13 +73,18 @@ struct Limit {
 }
 
 pub struct Throttle {
+    /// When its first window began.
+    since: Option<Micros>,
     window_began: Micros,
     last_delay: Micros,
     refusing_windows: u32,
     /// The load taken in this window, and in a second while there was lately no delay.
     taken: u64,
     easy_per_second: f64,
-    punctual_at: Micros,
+    /// What it has taken beyond that in about the last second. A stall takes as much away as its wake adds.
+    surplus: f64,
+    /// How much of `BORNE_LATENESS` is used up. Calm gives it back.
+    borne: f64,
     /// Kept only while there is a limit, or soon may be.
     flows: Map<ClientId, Flow>,
     limit: Option<Limit>,
@@ -84,12 +94,14 @@ pub struct Throttle {
 impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
+            since: None,
             window_began: 0,
             last_delay: 0,
             refusing_windows: 0,
             taken: 0,
             easy_per_second: 0.0,
-            punctual_at: 0,
+            surplus: 0.0,
+            borne: 0.0,
             flows: Map::default(),
             limit: None,
             reserve: Allowance::RESERVE,
@@ -135,28 +147,45 @@ impl Throttle {
         now >= self.window_began + if intake.judged_at() > self.window_began { WINDOW / 2 } else { 2 * WINDOW }
     }
 
+    /// A new owner does not yet know its usual load, and begins with a backlog.
+    fn note_load(&mut self, per_second: f64, span: Micros, delay: Micros, is_new_owner: bool) {
+        let surplus = self.surplus + (per_second - self.easy_per_second) * seconds(span);
+        self.surplus = if is_new_owner { 0.0 } else { surplus / (1.0 + seconds(span)) };
+        if delay <= if self.is_limiting() { SLACK } else { LATE } {
+            self.easy_per_second += (per_second - self.easy_per_second) / if is_new_owner { 4.0 } else { 16.0 };
+        }
+    }
+
+    fn needs_limit(&mut self, span: Micros, backlog: Backlog, intake: &mut Intake) -> bool {
+        let lateness = intake.lateness();
+        self.borne = (self.borne + (lateness as f64 - LATE as f64) * seconds(span)).max(0.0);
+        if lateness > LATE && self.easy_per_second > RATE_MIN {
+            intake.blame_load();
+        }
+        let has_surged = self.surplus > SURGE * self.easy_per_second;
+        let is_unbearable = lateness >= HARMFUL || self.borne > BORNE_LATENESS as f64;
+        self.refusing_windows >= SWAMPED_WINDOWS
+            || (has_surged && backlog.wait >= PATIENCE)
+            || (intake.is_congested() && (has_surged || is_unbearable))
+    }
+
     /// Ends a window, and has `tell` give each client that was heard in it its rate, if there is a limit.
     fn adjust(&mut self, now: Micros, backlog: Backlog, intake: &mut Intake, mut tell: impl FnMut(ClientId, f64)) {
         let span = now - std::mem::replace(&mut self.window_began, now);
+        let Some(since) = self.since else { return self.since = Some(now) };
         let delay = intake.lateness().max(backlog.as_delay());
         let last_delay = std::mem::replace(&mut self.last_delay, delay);
         let is_refusing = backlog.is_refusing && backlog.as_delay() > LATE;
         self.refusing_windows = if is_refusing { self.refusing_windows + 1 } else { 0 };
-        let is_swamped = self.refusing_windows >= SWAMPED_WINDOWS;
         let taken = std::mem::take(&mut self.taken) as f64 / seconds(span);
-        if delay <= SLACK {
-            self.easy_per_second += (taken - self.easy_per_second) / 16.0;
-        }
+        self.note_load(taken, span, delay, now < since + GRACE);
         for flow in self.flows.values_mut() {
             let latest = flow.sent as f64 / seconds(span);
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if delay <= LATE {
-            self.punctual_at = now;
-        }
-        let may_pass = offered < 1.5 * self.easy_per_second && delay < HARMFUL && now < self.punctual_at + GRACE;
-        if self.limit.is_none() && offered > RATE_MIN && !may_pass && (is_swamped || intake.is_congested()) {
+        if self.limit.is_none() && self.needs_limit(span, backlog, intake) && offered > RATE_MIN {
+            self.borne = 0.0;
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
             // Little arrives during a stall, and that says nothing of capacity.
@@ -373,6 +402,26 @@ mod tests {
         // The last notices are still on their way.
         bench.offer(300 * MS, &[demand]);
         assert!(is_near(bench.offer(300 * MS, &[demand]).taken[0], demand));
+    }
+
+    #[test]
+    fn mild_lateness_under_the_usual_load_is_borne_for_longer_than_relief_takes() {
+        let (bench, demand) = (&mut Bench::default(), 0.7 * CAPACITY);
+        bench.network_delay = 0;
+        bench.offer(STEP, &[demand]);
+        // A large fleet's frames are seldom quite on time.
+        bench.network_delay = 20 * MS;
+        bench.offer(5 * SECOND, &[demand]);
+        bench.network_delay = 65 * MS;
+        assert!(is_near(bench.offer(4 * SECOND, &[demand]).taken[0], demand) && !bench.throttle.is_limiting());
+    }
+
+    #[test]
+    fn slight_overload_does_not_pile_up() {
+        let bench = &mut Bench::default();
+        bench.offer(5 * SECOND, &[0.9 * CAPACITY]);
+        let seen = bench.offer(60 * SECOND, &[1.01 * CAPACITY]);
+        assert!(is_near(seen.taken[0], CAPACITY) && seen.longest_delay < HARMFUL, "{seen:?}");
     }
 
     #[test]
