@@ -20,7 +20,7 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// Longer than the slowest watch's period.
+/// Longer than the slowest watch's period. Its handler may then sleep.
 const QUIET: Micros = 700 * MS;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -156,6 +156,7 @@ impl Run<'_> {
         by("progress", progress::await_ready(self.cluster))?;
         served("the deploy", self.cluster.deploy("actor", &workload::source(0)))?;
         if self.scenario.has_market {
+            by("progress", progress::await_room_in_logs(self.cluster))?;
             served("the shops' deploy", self.cluster.deploy(market::SCRIPT, &self.plan.market.source()))?;
         }
         let creations =
@@ -163,6 +164,7 @@ impl Run<'_> {
         for outcome in self.ask_all(creations.chain(self.plan.market.creations(market::SCRIPT)).collect()) {
             served("a creation", outcome)?;
         }
+        by("progress", progress::await_room_in_logs(self.cluster))?;
         self.registries = served("a registry", Registries::found(self.scenario, self.cluster))?;
         for holder in &self.plan.holders[1..] {
             self.cluster.add_client(holder.clone(), self.rng.bool());
@@ -332,13 +334,13 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Runs until followers have heard nothing for a while.
+    /// Runs until followers have heard nothing for a while, and no handler is about to tell them more.
     fn await_quiet(&mut self) {
         let heard = |cluster: &Cluster| cluster.clients().map(|client| cluster.followed(client).len()).sum::<usize>();
         for _ in 0..30 {
             let before = heard(self.cluster);
             self.cluster.run_for(QUIET);
-            if heard(self.cluster) == before {
+            if heard(self.cluster) == before && !progress::has_handlers_at_work(self.cluster) {
                 return;
             }
         }

@@ -145,6 +145,10 @@ pub fn await_idle(cluster: &mut Cluster, scripts: usize) -> Verdict {
     Ok(())
 }
 
+pub fn has_handlers_at_work(cluster: &Cluster) -> bool {
+    !busy(cluster, |gauges| gauges.queued_tasks + gauges.suspended_handlers + gauges.unsaved_bytes > 0).is_empty()
+}
+
 fn is_working(gauges: &Gauges) -> bool {
     let Gauges { queued_tasks, suspended_handlers, gated_outputs, queued_messages, open_trades, locks, .. } = *gauges;
     queued_tasks
