@@ -30,6 +30,8 @@ pub struct WitnessedMove {
 }
 
 pub enum Move {
+    /// A run of its turn has been undone.
+    Undone,
     /// It joins its object's line, or waits there again.
     Waits(Uses),
     Leaves,
@@ -60,8 +62,9 @@ impl Witness {
         calls.push(WitnessedCall { object, args, ticket, unix_ms, call: call.cloned() });
     }
 
-    pub fn note_undone(&mut self, event: &Invocation, unix_ms: u64) {
-        self.keep(event, Ticket::MAX, None, unix_ms);
+    pub fn note_undone(&mut self, handler: ((ShardId, Reign), u64), start: &Start, unix_ms: u64) {
+        self.keep(&start.event, Ticket::MAX, None, unix_ms);
+        self.note_move(handler, start, unix_ms, || Move::Undone);
     }
 
     pub fn note_move(

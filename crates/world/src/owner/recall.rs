@@ -132,7 +132,7 @@ impl Recall {
 impl Owner {
     /// Undoes a turn whose frame is gone, and keeps its calls for the next run.
     pub(super) fn set_aside(&mut self, handler: &mut Handler, actions: &Actions, cx: &mut Context) {
-        cx.link.witness.note_undone(&handler.start.event, cx.link.unix_ms);
+        cx.link.witness.note_undone(((self.shard, self.reign), handler.id), &handler.start, cx.link.unix_ms);
         let recall = &mut handler.recall;
         let open = |timeout_ms, on, due_ms| Asked { timeout_ms, on, due_ms, failure: None, is_lacking: false };
         let opened_by = recall.opening.as_ref().map(|opening| &opening.wait.on);

@@ -16,6 +16,7 @@ pub fn check(history: &History) -> Verdict {
         let line = lines.entry((made.reign, &made.object, made.life)).or_default();
         let place = line.iter().position(|(waiter, _)| waiter.handler == made.handler);
         match (&made.what, place) {
+            (Move::Undone, _) => {}
             (Move::Waits(uses), Some(place)) => line[place].1 = uses,
             (Move::Waits(uses), None) => line.push((made, uses)),
             (Move::Leaves, _) => line.retain(|(waiter, _)| waiter.handler != made.handler),

@@ -5,9 +5,9 @@
 //! that paused or were undone.
 
 use crate::cluster::true_time_of;
-use crate::history::{History, SCRIPT_TICK};
+use crate::history::{History, SCRIPT_TICK, number_in};
 use crate::workload::{Action, Tag};
-use lanternfall_model::{MS, Map, Micros, Name, limits};
+use lanternfall_model::{MS, Map, Micros, Name, Reign, ShardId, limits};
 use lanternfall_script::Call;
 use lanternfall_world::WitnessedCall;
 
@@ -98,6 +98,13 @@ impl<'h> Course<'h> {
         self.witnessed(handler).filter(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms))
     }
 
+    /// The reign in which the handler was undone or took a claim at that time.
+    pub fn reign_at(&self, handler: Tag, time: Micros) -> Option<(ShardId, Reign)> {
+        let host = &self.history.plan.steps[handler].host;
+        let mut then = self.history.cluster.witnessed_moves.iter().filter(|it| true_time_of(it.unix_ms) == time);
+        then.find(|it| it.object == *host && number_in(&it.args, "tag") as Tag == handler).map(|it| it.reign)
+    }
+
     /// When a turn of the handler was last undone, if that turn had yet to count at `now`.
     pub fn undone_before(&self, handler: Tag, now: Micros) -> Option<Micros> {
         let counted = self.turns(handler).filter(|at| *at < now).max();
@@ -130,8 +137,16 @@ impl<'h> Course<'h> {
 
     /// A run may pause for a read or a trade, and keeps its place in any line meanwhile.
     pub fn pauses(&self, handler: Tag) -> Vec<Span> {
+        self.pauses_at(handler, |call| matches!(call, Call::Read { .. } | Call::Trade { .. }))
+    }
+
+    pub fn trade_pauses(&self, handler: Tag) -> Vec<Span> {
+        self.pauses_at(handler, |call| matches!(call, Call::Trade { .. }))
+    }
+
+    fn pauses_at(&self, handler: Tag, is_wanted: fn(&Call) -> bool) -> Vec<Span> {
         let calls = Vec::from_iter(self.witnessed(handler));
-        let may_pause = |it: &WitnessedCall| matches!(it.call, Some(Call::Read { .. } | Call::Trade { .. }));
+        let may_pause = |it: &WitnessedCall| it.call.as_ref().is_some_and(is_wanted);
         let pause = |(index, asked): (usize, &&WitnessedCall)| {
             let at = true_time_of(asked.unix_ms);
             let undone = calls[index..].iter().find(|it| it.call.is_none()).map(|it| true_time_of(it.unix_ms));

@@ -76,12 +76,15 @@ pub fn explain_giving_up(history: &History, event: &Attempt) -> bool {
         && first_ended.is_some_and(|it| explain_timeout(history, it))
 }
 
-/// Whether the turn that heard of a step was undone, and rivals then kept it waiting from `due` until it counted.
+/// Whether the turn that heard of a step was undone, and it waited for rivals or for its own trade from `due` until
+/// it counted.
 pub fn explain_lateness(history: &History, step: &Attempt, due: Micros) -> bool {
     let (course, own) = (Course::of(history), history.plan.handler_of(step.tag));
     let rivals = course.handlers_of(&history.plan.steps[step.tag].host).filter(|it| Some(*it) != own);
+    // That trade is judged in its turn.
+    let trades = own.into_iter().flat_map(|own| course.trade_pauses(own)).filter(|span| span.0 >= step.began);
     own.is_some_and(|own| course.was_undone_during(own, (due, step.ended)))
-        && covers(history, rivals.flat_map(|rival| course.activity(rival)), (due, step.ended))
+        && covers(history, rivals.flat_map(|rival| course.activity(rival)).chain(trades), (due, step.ended))
 }
 
 fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): Span) -> bool {
@@ -89,7 +92,7 @@ fn covers(history: &History, spans: impl Iterator<Item = Span>, (from, until): S
     joined(spans, gap).iter().any(|span| span.0 <= from + gap && until <= span.1 + gap)
 }
 
-/// Whether the event's last run was undone, and a handler that came after that took a claim.
+/// Whether the event's last run was undone, and a handler that came after that took a claim. A line ends with its reign.
 fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let Some(undone_at) = course.undone_before(event.tag, event.ended) else { return false };
     // It may have been outdated, and then have paused once more before it joined the line.
@@ -103,9 +106,10 @@ fn was_starved(course: &Course, event: &Attempt, since: Micros) -> bool {
     let cleared_at = earlier.map(|it| course.began_at(it.tag).unwrap_or(last_seen(it)));
     let in_line_at = cleared_at.chain(paused_until).fold(since.max(undone_at), Micros::max);
     let too_late = event.ended - course.history.scenario.unhindered();
+    let reign = course.reign_at(event.tag, undone_at);
     course.handlers_of(&course.history.plan.steps[event.tag].host).any(|other| {
         course.asked_at(other).is_some_and(|at| at > in_line_at)
-            && course.served_at(other).is_some_and(|at| at < too_late)
+            && course.served_at(other).is_some_and(|at| at < too_late && course.reign_at(other, at) == reign)
     })
 }
 
