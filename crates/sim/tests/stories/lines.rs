@@ -4,12 +4,12 @@ use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Key, Op, Supply, Write};
+use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, script_object_id};
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, create_op, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
-use serde_json::json;
+use serde_json::{Map, json};
 
 struct Hall {
     cluster: Cluster,
@@ -272,21 +272,53 @@ fn plain_requests_keep_their_place_behind_an_upgrade_unless_it_has_to_wait() {
     }
 }
 
+/// The door's next event meets an upgrade that sleeps. Its node takes a step every 2 ms, so much happens in one.
+fn hall_with_upgrade(sleep_ms: u64) -> Hall {
+    let mut hall = Hall::new();
+    hall.deploy_upgrade(&format!("world.sleep({sleep_ms})"));
+    hall.cluster.run_for(SECOND);
+    (hall.cluster.setup.step_delay, hall.cluster.setup.step_gap) = (MS, 2 * MS);
+    hall
+}
+
+fn set_trail(trail: &str) -> Op {
+    Op::Write(Write { set: Packed::from_json(&json!({ "trail": trail })), ..Write::default() })
+}
+
 #[test]
 fn writes_that_pass_a_short_upgrade_are_not_overtaken_by_a_later_event() {
-    for (writes, unsaved_bytes) in [(5, 100), (30, 100), (30, 1 << 20), (300, 1 << 20)] {
-        let mut hall = Hall::with(Capacities { step_bytes: 16, unsaved_bytes, ..Capacities::default() });
-        hall.deploy_upgrade("world.sleep(1)");
-        hall.cluster.run_for(SECOND);
-        hall.cluster.setup.step_delay = MS;
+    let mut hall = hall_with_upgrade(1);
+    // Reads of so large a state outlast a step, and the upgrade ends among them.
+    let ballast = Map::from_iter((0..2_000).map(|n| (format!("field{n}"), json!(n))));
+    hall.cluster
+        .call(&hall.door.clone(), Op::Write(Write { set: Packed::from_json(&ballast.into()), ..Write::default() }))
+        .unwrap();
+    hall.begin(event_op("note", json!(""), None, None));
+    for n in 1..=300 {
+        hall.begin(Op::Get { items: false });
+        hall.begin(set_trail(&n.to_string()));
+    }
+    let last = hall.begin(event_op("note", json!(" last"), None, None));
+    hall.cluster.wait(last).unwrap();
+    hall.cluster.run_for(SECOND);
+    assert_eq!(hall.trail(), "300 last");
+}
+
+#[test]
+fn a_write_behind_a_burn_is_not_overtaken_when_its_verdict_comes_as_an_upgrade_ends() {
+    for verdict_ms in 85..110 {
+        let mut hall = hall_with_upgrade(100);
+        hall.cluster.hold(|it| matches!(it, PeerMessage::Commit { .. }));
+        let gift = Transfer { to: hall.door.clone(), give: Items::of([("coins", 1)]), take: Items::NONE };
+        hall.cluster.begin(&hall.far.clone(), Op::Transfer(Box::new(gift)));
+        hall.cluster.await_held();
         hall.begin(event_op("note", json!(""), None, None));
-        for n in 1..=writes {
-            let set = Packed::from_json(&json!({ "trail": n.to_string() }));
-            hall.begin(Op::Write(Write { set, ..Write::default() }));
-        }
-        let last = hall.begin(event_op("note", json!(" last"), None, None));
-        hall.cluster.wait(last).unwrap();
-        assert_eq!(hall.trail(), format!("{writes} last"));
+        hall.begin(Op::Supply(Box::new(Supply { burn: Items::of([("coins", 11)]), ..Supply::default() })));
+        hall.begin(set_trail("written"));
+        hall.begin(event_op("note", json!(" last"), None, None));
+        hall.cluster.run_for(verdict_ms * MS);
+        hall.cluster.let_go();
+        assert_eq!(hall.trail(), "written last", "with the verdict at {verdict_ms} ms");
     }
 }
 

@@ -54,6 +54,15 @@ fn line_of_sends(sender: &Name, object: &Name) -> Name {
     format_name!(" {sender} {object}")
 }
 
+/// Gathers each session's requests, by their numbers, at the place of its first.
+pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
+    let (mut firsts, mut at) = (Map::default(), 0_usize);
+    works.sort_by_cached_key(|work| {
+        at += 1;
+        job_of(work).map_or((at, 0), |job| (*firsts.entry(job.origin.session).or_insert(at), job.origin.seq))
+    });
+}
+
 impl Job {
     fn is_plain(&self) -> bool {
         self.op.is_read() || matches!(self.op, Op::Write(_) | Op::Supply(_) | Op::Transfer(_))
@@ -228,7 +237,7 @@ impl Owner {
                 self.queues.uncount_parked(id, job);
             }
             let queue = self.queues.of_creator(&creator);
-            self.queues.push_passing(queue, plain);
+            self.queues.put_back(queue, plain, self.queues.rounds.now);
         }
     }
 

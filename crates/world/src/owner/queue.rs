@@ -7,6 +7,7 @@
 use super::Owner;
 use super::guests::{Guests, Visits};
 use super::handlers::Preempted;
+use super::order::restore_order;
 use super::pressure::Pressure;
 use super::rounds::Rounds;
 use super::throttle::Backlog;
@@ -76,11 +77,11 @@ pub enum Work {
 pub struct Queue {
     creator: Name,
     pub preempted: Option<Box<Preempted>>,
-    /// Requests that are passing their object's start. If that ended first, later events would overtake them.
-    passing: VecDeque<Work>,
     /// Handlers that have begun come before new work.
     resumes: VecDeque<(u64, Ticket)>,
     works: VecDeque<(Micros, Work)>,
+    /// How many of the first of those have been put back.
+    returned: usize,
     /// Each watcher is here at most once, so they are bounded and need no refusing. They alternate with `works`.
     watches: VecDeque<(Name, Name)>,
     guests: Guests,
@@ -292,8 +293,34 @@ impl Queues {
         self.list(position).watches.push_back((object, target));
     }
 
-    pub fn push_passing(&mut self, position: usize, works: Vec<Work>) {
-        self.list(position).passing.extend(works);
+    /// Puts work that has waited apart at the head of the creator's queue, before anything that came later. Other work
+    /// of the same senders may be back there already, from another list.
+    pub fn put_back(&mut self, position: usize, mut works: Vec<Work>, now: Micros) {
+        let queue = &mut self.all[position];
+        let since = queue.oldest().unwrap_or(now);
+        if queue.returned > 0 && !works.is_empty() {
+            works.extend(queue.works.drain(..std::mem::take(&mut queue.returned)).map(|(_, work)| work));
+            restore_order(&mut works, |work| if let Work::Request(job) = work { Some(job) } else { None });
+        }
+        let mut clients = Vec::new();
+        for work in works.into_iter().rev() {
+            let queue = self.list(position);
+            match work {
+                Work::Request(job) if let Some(guest) = queue.guest(job.caller.creator()).cloned() => {
+                    if matches!(job.caller, Caller::Client(..)) && !clients.contains(&guest) {
+                        clients.push(guest.clone());
+                    }
+                    self.line(position, guest).push_front(job)
+                }
+                work => {
+                    queue.works.push_front((since, work));
+                    queue.returned += 1;
+                }
+            }
+        }
+        for guest in clients {
+            restore_order(self.line(position, guest).make_contiguous(), |job| Some(job));
+        }
     }
 
     pub fn push_resume_first(&mut self, position: usize, handler: u64, ticket: Ticket) {
@@ -305,9 +332,10 @@ impl Queues {
     }
 
     pub fn len(&self) -> usize {
-        let queued = self.all.iter().map(|queue| {
-            queue.passing.len() + queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len()
-        });
+        let queued = self
+            .all
+            .iter()
+            .map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len());
         queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
     }
 
@@ -413,21 +441,14 @@ impl Owner {
         self.note_orphans(id, queue, now);
     }
 
-    /// Puts parked work back at the head of the creator's queue, before anything that came later. Returns the queue.
+    /// Puts parked work back in the creator's queue, and returns that.
     pub(super) fn requeue(&mut self, id: &Name, creator: &Name, now: Micros) -> usize {
         let position = self.queues.of_creator(creator);
         if let Some((charged, bytes)) = self.queues.parked_bytes.remove(id) {
             self.queues.all[charged].parked_bytes -= bytes;
         }
-        for work in self.queues.parked.remove(id).unwrap_or_default().into_iter().rev() {
-            let queue = self.queues.list(position);
-            match work {
-                Work::Request(job) if let Some(guest) = queue.guest(job.caller.creator()).cloned() => {
-                    self.queues.line(position, guest).push_front(job)
-                }
-                work => queue.works.push_front((queue.oldest().unwrap_or(now), work)),
-            }
-        }
+        let works = self.queues.parked.remove(id).unwrap_or_default();
+        self.queues.put_back(position, works, now);
         position
     }
 
@@ -486,8 +507,6 @@ impl Owner {
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
-            } else if let Some(work) = queue.passing.pop_front() {
-                self.run(work, engine, cx)
             } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
                 self.resume(handler, ticket, engine, cx)
             } else if queue.is_guest_next() {
@@ -498,7 +517,7 @@ impl Owner {
             {
                 self.run(Work::Watch { object, target }, engine, cx)
             } else if let Some((since, work)) = queue.works.pop_front() {
-                queue.served += 1;
+                (queue.served, queue.returned) = (queue.served + 1, queue.returned.saturating_sub(1));
                 queue.pressure.count_served(cx.link.now);
                 if queue.served.is_multiple_of(WARMED_WORKS as u64) && cx.link.now > since + COLD_AFTER {
                     let next = self.queues.all[position].works.iter().take(WARMED_WORKS);
