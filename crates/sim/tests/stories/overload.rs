@@ -137,7 +137,7 @@ fn a_refusal_that_the_client_missed_stands_once_a_later_write_is_saved() {
     let mut plaza = Plaza::new();
     let id = plaza.object("alice", "shop", json!({}));
     let set = |n| Op::Write(Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() });
-    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(20_000)));
+    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(100_000)));
     plaza.cluster.run_for(120 * MS);
     plaza.cluster.lose_answers(0, 0..u64::MAX);
     // The first refusal has a record of its own, and the rest are shed.
@@ -164,7 +164,7 @@ fn a_token_can_be_revoked_while_the_directorys_shard_is_overloaded() {
     let shard_of = |id: &str| plaza.cluster.map().shard_of(id).id;
     let id = (0..).map(|n| format_name!("mill{n}")).find(|id| shard_of(id) == shard_of(MAP_OBJECT)).unwrap();
     plaza.cluster.create(&id, Some("rogue"), json!({}), &[]).unwrap();
-    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(20_000)));
+    (0..1_000).for_each(|_| _ = plaza.cluster.begin_event(&id, "work", json!(100_000)));
     plaza.cluster.run_for(120 * MS);
 
     let (second, ping) = (revoke(&mut plaza, 8), plaza.cluster.begin_event(&id, "ping", json!(null)));

@@ -92,3 +92,14 @@ fn requests_behind_a_backlog_are_not_refused() {
     assert_eq!(cluster.outcome(backlog[4_000]), None);
     assert_eq!(cluster.event(&lost, "ping", json!(null)), Ok(json!("pong")));
 }
+
+#[test]
+fn nor_are_they_if_the_backlog_takes_most_of_a_second() {
+    let (mut cluster, [lost, _]) = busy_world();
+    cluster.crash(VICTIM, Crash::Kill);
+    let backlog = Vec::from_iter((0..4_000).map(|_| cluster.begin(&lost, event("work", json!(15_000)))));
+    await_heir(&mut cluster, &lost);
+    cluster.run_for(420 * MS);
+    assert_eq!(cluster.outcome(backlog[3_500]), None);
+    assert_eq!(cluster.event(&lost, "ping", json!(null)), Ok(json!("pong")));
+}

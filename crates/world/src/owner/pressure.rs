@@ -20,7 +20,8 @@ pub struct Pressure {
     counted_from: Micros,
     /// Served in about the last second, which a stall hardly changes.
     served_per_second: u64,
-    punctual_at: Micros,
+    /// When it was last found short of `PATIENCE`, or first judged.
+    punctual_at: Option<Micros>,
     strained_until: Micros,
     suspect_until: Micros,
 }
@@ -39,14 +40,14 @@ impl Pressure {
     #[inline]
     pub fn has_room(&mut self, oldest: Micros, length: usize, is_long: bool, now: Micros) -> bool {
         let is_late = now - oldest >= PATIENCE;
-        self.punctual_at = if is_late { self.punctual_at } else { now };
+        let punctual_at = *self.punctual_at.insert(self.punctual_at.filter(|_| is_late).unwrap_or(now));
         if !is_long {
             return now - oldest < SECOND;
         }
         let is_full = if now < self.strained_until {
             is_late || length >= self.served.max(self.served_before)
         } else {
-            is_late && !self.may_pass(length, now)
+            is_late && !((self.suspect_until..punctual_at + GRACE).contains(&now) && self.may_pass(length))
         };
         if is_full {
             (self.strained_until, self.suspect_until) = (now + PATIENCE, now + RELAPSE);
@@ -54,9 +55,9 @@ impl Pressure {
         !is_full
     }
 
-    fn may_pass(&self, length: usize, now: Micros) -> bool {
-        (self.suspect_until..self.punctual_at + GRACE).contains(&now)
-            && (length as u64) < self.served_per_second * PASSING_WAIT / SECOND
+    fn may_pass(&self, length: usize) -> bool {
+        let per_second = self.served_per_second.max(self.served_before as u64 * SECOND / SHORT_WAIT);
+        (length as u64) < per_second * PASSING_WAIT / SECOND
     }
 }
 
