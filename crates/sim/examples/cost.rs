@@ -1,7 +1,7 @@
 //! A steady load on five simulated nodes in one thread, for a profiler. Virtual time keeps it the same on a busy
 //! machine, or under `valgrind --tool=callgrind --toggle-collect='*measured*'`.
 //!
-//! Usage: `cost key-check|market|door|move [REQUESTS]`
+//! Usage: `cost key-check|market|door|move [REQUESTS [AVATARS]]`. With many avatars, most of the cost is cache misses.
 
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Op, Write};
@@ -12,8 +12,7 @@ use serde_json::json;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PLACES: usize = 1_000;
-const AVATARS: usize = 5_000;
+const AVATARS_PER_PLACE: usize = 5;
 const EACH_MS: usize = 400;
 const SCRIPT: &str = r#"
 local place = {}
@@ -31,11 +30,12 @@ function place._close(self) end
 return place
 "#;
 
-fn calls(work: &str, count: usize) -> Vec<Call> {
+fn calls(work: &str, count: usize, avatars: usize) -> Vec<Call> {
     let offer = Offer { give: Items::of([("coins", 10)]), want: Items::of([("apple", 1)]) };
     let call = |index: usize| {
-        let avatar = index * 7_919 % AVATARS;
-        let (place, avatar): (Name, Name) = (format_name!("r{}:place", avatar % PLACES), format_name!("a-{avatar}"));
+        let avatar = index * 7_919 % avatars;
+        let (place, avatar): (Name, Name) =
+            (format_name!("r{}:place", avatar % (avatars / AVATARS_PER_PLACE)), format_name!("a-{avatar}"));
         if work == "move" {
             let set = Packed::from_json(&json!({ "position": [index as f64 + 0.5, 1.5, 2.5], "step": index }));
             return Call::new(avatar, Op::Write(Write { set, ..Write::default() }));
@@ -65,15 +65,22 @@ fn measured(cluster: &mut Cluster, client: usize, calls: Vec<Call>) {
 
 fn main() {
     let work = std::env::args().nth(1).expect("name the work");
-    let count = std::env::args().nth(2).map_or(100_000, |count| count.parse().expect("a number of requests"));
+    let number = |at, default| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
+    let (count, population) = (number(2, 100_000), number(3, 5_000));
     let mut cluster = Cluster::ready(Setup { snapshot_after_bytes: 8 << 20, step_gap: 2 * MS, ..Setup::new(5, 4) });
     let client = cluster.add_client(Principal::operator(), false);
     cluster.deploy("place", SCRIPT).expect("the script is sound");
     let place = create_op(Some("place"), json!({ "price": 10, "sold": 0 }), &[("apple", 1 << 40)]);
     let avatar = create_op(None, json!({ "name": "Walker", "step": 1 }), &[("coins", 1 << 40), ("brass-key", 1)]);
-    let places = (0..PLACES).map(|index| Call::new(format_name!("r{index}:place"), place.clone()));
-    let avatars = (0..AVATARS).map(|index| Call::new(format_name!("a-{index}"), avatar.clone()));
+    let places =
+        (0..population / AVATARS_PER_PLACE).map(|index| Call::new(format_name!("r{index}:place"), place.clone()));
+    let avatars = (0..population).map(|index| Call::new(format_name!("a-{index}"), avatar.clone()));
     drive(&mut cluster, client, places.chain(avatars).collect());
-    drive(&mut cluster, client, calls(&work, 3 * AVATARS));
-    measured(&mut cluster, client, calls(&work, count));
+    drive(&mut cluster, client, calls(&work, 3 * population, population));
+    let (calls, began) = (calls(&work, count, population), std::time::Instant::now());
+    measured(&mut cluster, client, calls);
+    println!(
+        "{:.2} µs a request, with the client and the simulator",
+        began.elapsed().as_secs_f64() * 1e6 / count as f64
+    );
 }
