@@ -337,12 +337,11 @@ impl Packed {
         Value::read(self.bytes())
     }
 
-    /// Reads both ends, to bring a small value into the processor's cache.
+    /// Starts loading its bytes into the processor's cache, if they lie elsewhere.
     #[inline]
-    pub fn touch(&self) -> u64 {
-        match self.bytes() {
-            [first, .., last] => u64::from(first ^ last),
-            _ => 0,
+    pub fn prefetch(&self) {
+        if let Storage::Shared(bytes) = &self.0 {
+            crate::prefetch(&**bytes);
         }
     }
 

@@ -11,8 +11,15 @@ const PLACES: usize = 1 << 16;
 
 pub struct Frames<To> {
     open: Vec<(To, Vec<u8>)>,
-    /// Where each destination's frame last was in `open`. A place outlives its frame, so that steps do not churn the table.
-    places: Map<To, usize>,
+    /// A place outlives its frame, so that steps do not churn the table.
+    places: Map<To, Place>,
+}
+
+struct Place {
+    /// Where its frame last was in `open`.
+    at: usize,
+    /// The size of its recent frames. A frame that began smaller would be copied each time that it grew.
+    bytes: usize,
 }
 
 impl<To> Default for Frames<To> {
@@ -25,13 +32,15 @@ impl<To: Copy + Eq + Hash> Frames<To> {
     /// Has `write` add to a destination's frame, and returns the frame if that makes it `full_bytes` long.
     #[inline]
     pub fn put(&mut self, to: To, full_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> Option<Vec<u8>> {
-        let place = self.places.entry(to).or_insert(usize::MAX);
-        if self.open.get(*place).is_none_or(|(there, _)| *there != to) {
-            *place = self.open.len();
-            self.open.push((to, Vec::with_capacity(FIRST_CAPACITY)));
+        let place = self.places.entry(to).or_insert(Place { at: usize::MAX, bytes: 0 });
+        if self.open.get(place.at).is_none_or(|(there, _)| *there != to) {
+            let capacity = FIRST_CAPACITY + place.bytes + place.bytes / 4;
+            *place = Place { at: self.open.len(), bytes: place.bytes - place.bytes / 8 };
+            self.open.push((to, Vec::with_capacity(capacity)));
         }
-        let frame = &mut self.open[*place].1;
+        let frame = &mut self.open[place.at].1;
         write(frame);
+        place.bytes = place.bytes.max(frame.len().min(full_bytes));
         (frame.len() >= full_bytes).then(|| std::mem::take(frame))
     }
 

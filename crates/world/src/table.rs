@@ -8,14 +8,15 @@
 //! A snapshot usually lets go of its clone before most parts are paid for.
 
 use hashbrown::{HashTable, hash_table::Entry};
-use lanternfall_model::Seeded;
+use lanternfall_model::{Seeded, prefetch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use std::hash::{BuildHasher, Hash};
 use std::{fmt, sync::Arc};
 
 pub const PARTS: usize = 64;
-/// A table with fewer entries is probably in the cache already.
-const SMALL: usize = 128;
+/// A table with fewer entries lies in few parts, which are probably in the cache already.
+const SMALL: usize = 8;
+const WARMED: usize = 64;
 
 /// How many entries' copying a write to a shared part pays for.
 const COPIES_PER_WRITE: usize = 16;
@@ -193,27 +194,26 @@ impl<K: Key, V: Clone> Table<K, V> {
         Some(value)
     }
 
-    /// Loads these keys' entries into the processor's cache, as far as `touch` reads them.
+    /// Loads these keys' entries into the processor's cache, and has `deeper` start on what they point to.
     ///
     /// A large table's cost is its cache misses. Lookups that are spread through other work take them one at a time,
-    /// but in this short loop they overlap.
-    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a K>, touch: impl Fn(&V) -> u64)
+    /// but in these short loops they overlap.
+    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a K>, deeper: impl Fn(&V))
     where
-        K: 'a + AsRef<str>,
+        K: 'a,
     {
         if self.len < SMALL {
             return;
         }
-        let (mut hashes, mut sum) = ([0; 32], 0);
+        let (mut hashes, mut entries) = ([0; WARMED], [None; WARMED]);
         loop {
             let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed(&self.hasher)).count();
-            for &hash in &hashes[..count] {
-                if let Some((key, value)) = self.parts[part_of(hash)].base.find(hash, |_| true) {
-                    sum ^= key.as_ref().len() as u64 ^ touch(value);
-                }
+            // Comparing keys would wait for each entry, and the first that may match nearly always does.
+            for (entry, &hash) in entries.iter_mut().zip(&hashes[..count]) {
+                *entry = self.parts[part_of(hash)].base.find(hash, |_| true).inspect(|entry| prefetch(*entry));
             }
-            if count < hashes.len() {
-                std::hint::black_box(sum);
+            entries[..count].iter().flatten().for_each(|(_, value)| deeper(value));
+            if count < WARMED {
                 return;
             }
         }

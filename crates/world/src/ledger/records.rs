@@ -5,7 +5,7 @@ use crate::TradeId;
 use bytes::Bytes;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::Outcome;
-use lanternfall_model::{Items, Name, Packed, Slot};
+use lanternfall_model::{Items, Name, Packed, Slot, prefetch};
 use lanternfall_script::{Answer, Invocation, Query, Ticket};
 use serde::{Deserialize, Serialize, Serializer};
 use std::collections::VecDeque;
@@ -25,10 +25,11 @@ pub struct Object {
 }
 
 impl Object {
-    /// Reads a little of every part, for `Table::warm`.
+    /// For `Table::warm`.
     #[inline]
-    pub fn touch(&self) -> u64 {
-        self.version ^ u64::from(self.kind) ^ self.state.touch() ^ self.items.0.touch()
+    pub fn touch(&self) {
+        self.state.prefetch();
+        self.items.0.prefetch();
     }
 }
 
@@ -61,8 +62,8 @@ impl Plans {
     }
 
     #[inline]
-    pub fn touch(&self) -> u64 {
-        self.timers.iter().next().map_or(0, |timer| timer.due_ms ^ timer.name.len() as u64 ^ timer.args.touch())
+    pub fn touch(&self) {
+        self.timers.iter().take(1).for_each(prefetch);
     }
 }
 

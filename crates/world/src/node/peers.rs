@@ -61,7 +61,7 @@ impl Node {
             _ => None,
         }));
         if messages.clone().filter(|message| message.class() == Class::Requests).nth(1).is_some() {
-            self.shards.owners.iter().for_each(|owner| owner.warm(messages.clone()));
+            self.shards.warm(messages);
         }
     }
 

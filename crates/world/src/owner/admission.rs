@@ -7,13 +7,13 @@
 use super::Owner;
 use super::gate::Gated;
 use super::queue::{Caller, Job};
-use super::sessions::{Address, Mark, NEVER, Taken, was_shed};
+use super::sessions::{Address, NEVER, was_shed};
 use crate::context::Context;
 use crate::ledger::Origin;
 use crate::{ClientId, Letters, PeerMessage};
 use lanternfall_model::protocol::{Batch, Key, Op, Relay, Request, ToClient};
 use lanternfall_model::{Code, Error, Name, NodeId, Principal, Role, limits};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Set in a client's session id and clear in that of letters, which anyone can work out and so could aim at.
 const CLIENT_BIT: u64 = 1 << 63;
@@ -58,7 +58,7 @@ impl Owner {
         self.throttle.note_batch(client, || batch.requests.iter().map(|request| u64::from(request.op.load())).sum());
         if self.queues.is_refusing() {
             // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
-            self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |object| object.kind.into());
+            self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |_| ());
         } else if !self.throttle.is_full(cx.link.now) {
             self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
@@ -192,11 +192,7 @@ impl Owner {
                 }
             }
             Err(at) => {
-                let object = object.map(|object| xxh3_64(object.as_bytes()));
-                let place = session.freed + at;
-                let earlier =
-                    object.and_then(|object| session.latest.insert(object, Mark { seq, place })).unwrap_or_default();
-                session.outcomes.insert(at, Taken { seq, object: object.unwrap_or(0), earlier, ..Taken::default() });
+                let place = session.take(at, seq, object);
                 return Some(Origin { session: id, seq, key: None, place });
             }
         }

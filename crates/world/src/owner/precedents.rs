@@ -8,13 +8,19 @@ use super::handlers::{Handler, Lived};
 use super::waits::RUN_AGAIN;
 use crate::context::Context;
 use lanternfall_model::Map;
-use std::collections::VecDeque;
+use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The handlers whose first turns have begun and not ended, oldest first, by a hash of their client, object and avatar.
 /// A collision only makes one wait.
 #[derive(Default)]
-pub struct Precedents(Map<u64, VecDeque<u64>>);
+pub struct Precedents(Map<u64, Open>);
+
+/// Most have only a first, and so allocate nothing.
+struct Open {
+    first: u64,
+    later: VecDeque<u64>,
+}
 
 #[inline]
 fn sequence_of(handler: &Handler) -> Option<u64> {
@@ -28,7 +34,8 @@ impl Precedents {
     pub fn begin(&mut self, handler: &mut Handler) {
         let is_new = handler.runs == 0 && handler.draft.as_ref().is_none_or(|draft| draft.sequence.is_none());
         if let Some(sequence) = is_new.then(|| sequence_of(handler)).flatten() {
-            self.0.entry(sequence).or_default().push_back(handler.id);
+            let open = self.0.entry(sequence).and_modify(|open| open.later.push_back(handler.id));
+            open.or_insert(Open { first: handler.id, later: VecDeque::new() });
             handler.draft.get_or_insert_default().sequence = Some(sequence);
         }
     }
@@ -41,7 +48,7 @@ impl Precedents {
         }
         let noted = handler.draft.as_ref().and_then(|draft| draft.sequence);
         let sequence = noted.or_else(|| (handler.runs == 0).then(|| sequence_of(handler)).flatten());
-        sequence.and_then(|sequence| self.0.get(&sequence)).is_some_and(|open| open.front() != Some(&handler.id))
+        sequence.and_then(|sequence| self.0.get(&sequence)).is_some_and(|open| open.first != handler.id)
     }
 }
 
@@ -61,9 +68,14 @@ impl Owner {
 
     /// A handler's first turn is over.
     pub(super) fn end_precedent(&mut self, sequence: u64, id: u64) {
-        let open = self.handlers.precedents.0.get_mut(&sequence).expect("it began");
-        open.remove(open.iter().position(|other| *other == id).expect("it began"));
-        let Some(&next) = open.front() else { return drop(self.handlers.precedents.0.remove(&sequence)) };
+        let Entry::Occupied(mut entry) = self.handlers.precedents.0.entry(sequence) else { unreachable!("it began") };
+        let Open { first, later } = entry.get_mut();
+        if *first != id {
+            later.remove(later.iter().position(|other| *other == id).expect("it began"));
+            return;
+        }
+        let Some(next) = later.pop_front() else { return drop(entry.remove()) };
+        *first = next;
         if self.handlers.by_id.get(&next).and_then(|it| it.draft.as_ref()).is_some_and(|draft| draft.is_behind) {
             self.wake(next, RUN_AGAIN);
         }

@@ -33,7 +33,7 @@ pub struct Taken {
     pub is_overtaken: bool,
     /// A read behind such requests, which must not run again once it has been answered.
     pub is_read_behind: bool,
-    /// A hash of its object's id, and the session's request to that object before it.
+    /// A hash of its object's id, or 0 for a read or a letter, and the session's request to that object before it.
     pub object: u64,
     pub earlier: Mark,
 }
@@ -65,8 +65,10 @@ pub struct Session {
     pub round: u64,
     /// In order of number.
     pub outcomes: VecDeque<Taken>,
-    /// The last of those for each object.
-    pub latest: Map<u64, Mark>,
+    /// The last of those for each object, and how many at the end are not in it yet. A session that changes nothing
+    /// never needs it.
+    latest: Map<u64, Mark>,
+    unlinked: usize,
     /// How many have left the front of `outcomes`.
     pub freed: usize,
     pub outcome_bytes: usize,
@@ -105,6 +107,42 @@ impl Session {
         }
     }
 
+    /// Takes a new request at its `position`, and returns its place.
+    #[inline]
+    pub fn take(&mut self, at: usize, seq: u64, object: Option<&Name>) -> usize {
+        let taken = Taken { seq, object: object.map_or(0, |object| xxh3_64(object.as_bytes())), ..Taken::default() };
+        if at == self.outcomes.len() {
+            self.outcomes.push_back(taken);
+            self.unlinked += 1;
+        } else {
+            self.link_all();
+            self.outcomes.insert(at, taken);
+            self.link(at);
+        }
+        self.freed + at
+    }
+
+    /// Brings `latest`, and each request's `earlier`, up to date.
+    #[inline]
+    fn link_all(&mut self) {
+        let end = self.outcomes.len();
+        (end - std::mem::take(&mut self.unlinked)..end).for_each(|at| self.link(at));
+    }
+
+    #[inline]
+    fn link(&mut self, at: usize) {
+        let taken = &mut self.outcomes[at];
+        if taken.object != 0 {
+            let mark = Mark { seq: taken.seq, place: self.freed + at };
+            taken.earlier = self.latest.insert(taken.object, mark).unwrap_or_default();
+        }
+    }
+
+    fn latest_for(&mut self, object: &Name) -> Mark {
+        self.link_all();
+        self.latest.get(&xxh3_64(object.as_bytes())).copied().unwrap_or_default()
+    }
+
     #[inline]
     pub fn add_answer(&mut self, id: u64, seq: u64, outcome: Outcome, answering: &mut VecDeque<u64>) {
         if self.answers.is_empty() {
@@ -137,7 +175,9 @@ impl Session {
     pub fn hear(&mut self, heard: u64) {
         self.heard = self.heard.max(heard);
         while let Some(Taken { seq, outcome, object, .. }) = self.outcomes.pop_front_if(|it| it.seq < self.heard) {
-            if let Entry::Occupied(latest) = self.latest.entry(object)
+            if self.unlinked > self.outcomes.len() {
+                self.unlinked -= 1;
+            } else if let Entry::Occupied(latest) = self.latest.entry(object)
                 && latest.get().seq == seq
             {
                 latest.remove();
@@ -149,6 +189,7 @@ impl Session {
 
     /// The unlogged outcomes of the earlier requests to the same object as the one at `at`, which is being logged.
     pub fn take_overtaken(&mut self, mut at: usize) -> Vec<(u64, Outcome)> {
+        self.link_all();
         let mut overtaken = Vec::new();
         while let earlier @ Mark { seq: 1.., .. } = std::mem::take(&mut self.outcomes[at].earlier)
             && let Some(place) = self.find(earlier)
@@ -221,18 +262,18 @@ impl Sessions {
     }
 
     /// Whether an earlier request of the session, that may change the object, has no outcome yet.
-    pub fn has_unanswered_before(&self, origin: &Origin, object: &Name) -> bool {
-        let Some(session) = self.by_id.get(&origin.session) else { return false };
+    pub fn has_unanswered_before(&mut self, origin: &Origin, object: &Name) -> bool {
+        let Some(session) = self.by_id.get_mut(&origin.session) else { return false };
+        let latest = session.latest_for(object);
         let taken = |mark: Mark| session.find(mark).filter(|_| mark.seq > 0).map(|at| &session.outcomes[at]);
-        let latest = session.latest.get(&xxh3_64(object.as_bytes())).and_then(|mark| taken(*mark));
-        let mut chain = std::iter::successors(latest, |later| taken(later.earlier));
+        let mut chain = std::iter::successors(taken(latest), |later| taken(later.earlier));
         chain.any(|it| it.seq < origin.seq && it.outcome.is_none())
     }
 
     /// Puts a read behind the session's unheard requests to its object, and whatever was shed.
     pub fn place_read(&mut self, origin: &Origin, object: &Name) {
         let session = self.by_id.get_mut(&origin.session).expect("the batch opened it");
-        let earlier = session.latest.get(&xxh3_64(object.as_bytes())).copied().unwrap_or_default();
+        let earlier = session.latest_for(object);
         let taken = &mut session.outcomes[origin.place - session.freed];
         (taken.earlier, taken.is_read_behind) = (earlier, earlier.seq.max(session.shed_up_to) >= session.heard.max(1));
     }
@@ -268,7 +309,7 @@ impl Owner {
         if let Some(session) = self.sessions.by_id.get_mut(&origin.session).filter(|it| origin.seq >= it.heard)
             && let Err(at) = session.position(origin.seq)
         {
-            session.outcomes.insert(at, Taken { seq: origin.seq, ..Taken::default() });
+            session.take(at, origin.seq, None);
         }
         self.keys.mark_running(origin, false, Relay::None);
     }

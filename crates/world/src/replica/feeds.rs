@@ -12,7 +12,7 @@ use super::first_views::FirstViews;
 use crate::context::Link;
 use crate::table::Table;
 use crate::{Feed, Leases, PeerMessage, Subscribe, Terms, View};
-use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, ShardId};
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, Reign, ShardId, prefetch};
 
 /// After an eager update, a topic rests this long for each subscriber: 20 ms for 2,000.
 const REST_PER_SUBSCRIBER: Micros = 10;
@@ -24,6 +24,8 @@ pub trait Sources {
     fn reign(&self, shard: ShardId) -> Option<(Reign, bool)>;
     fn leases(&self) -> Leases;
     fn saved_view(&self, shard: ShardId, id: &Name) -> View;
+    /// Their views will be asked for next.
+    fn warm(&self, _ids: &[Name]) {}
 }
 
 /// In order of id, as a multicast needs them.
@@ -203,7 +205,7 @@ impl Feeds {
         if self.topics.is_empty() {
             return;
         }
-        self.topics.warm(ids.iter(), |topic| topic.is_marked.into());
+        self.topics.warm(ids.iter(), |_| ());
         for id in ids {
             let Some(topic) = self.topics.get_mut(id).filter(|topic| !topic.is_marked) else { continue };
             topic.is_marked = true;
@@ -225,7 +227,8 @@ impl Feeds {
             due.append(&mut self.marked);
         }
         for ids in due.chunks(64) {
-            self.topics.warm(ids.iter(), |topic| topic.subscribers.0[0].into());
+            self.topics.warm(ids.iter(), |topic| prefetch(&topic.subscribers.0[..]));
+            sources.warm(ids);
             ids.iter().for_each(|id| self.publish(id, sources, link));
         }
         if is_tick {

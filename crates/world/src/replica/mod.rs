@@ -252,10 +252,10 @@ impl Replicas {
     /// Starts loading replicas that are about to be read into the processor's cache.
     pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a Name>) {
         self.table.warm(ids, |replica| {
-            let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
-            replica.vouched
-                ^ replica.last_read
-                ^ contents.map_or(0, |it| it.version ^ it.state.touch() ^ it.items.0.touch())
+            if let Some(contents) = replica.view.as_ref().and_then(|view| view.object.as_ref()) {
+                contents.state.prefetch();
+                contents.items.0.prefetch();
+            }
         });
     }
 

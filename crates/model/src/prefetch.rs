@@ -1,0 +1,29 @@
+//! Asks the processor to load memory that will soon be needed. Unlike a read, that does not wait for it.
+
+const LINE_BYTES: usize = 64;
+/// The processor fetches the rest of a longer value ahead by itself.
+const MOST_BYTES: usize = 8 * LINE_BYTES;
+
+#[inline(always)]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(MOST_BYTES));
+    for line in 0..bytes.div_ceil(LINE_BYTES) {
+        prefetch_line(start.wrapping_add(line * LINE_BYTES));
+    }
+    prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
+}
+
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn prefetch_line(address: *const u8) {
+    // SAFETY: it is only a hint, and cannot fault at any address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    // SAFETY: the same.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{0}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
