@@ -59,7 +59,7 @@ Each was planted alone, and run on the 200 default seeds.
 | Nothing is ever ahead | 47 |
 | A second run keeps an old fresh count | 4. One run of the fault harness, of six faults, caught it too |
 | A restock does not outdate a failed trade | 8 |
-| Everything is always ahead | **None.** It costs only time, and `isolation` excuses too many of the shops' waits to see it |
+| Everything is always ahead | **None.** It costs only time, and `isolation` excuses too many of the shops' waits to see it. [`claims`](#faults-that-cost-only-time) now does |
 
 The fourth and fifth at first survived. The market that was meant for them moved items only by the shop's own trades, and
 its later reads were of the buyer, both of which bring the buyer's replica up to date. It now has plain transfers, and
@@ -97,3 +97,30 @@ Small clusters with twice the visits and little other work found the false alarm
 
 A first mend excused a circle by an unforeseen key between any two rivals, and review found that too loose. With the key required on the circle itself, a build
 that ignores the code ahead fails 68 of 300 of those dense seeds.
+
+## Where a call back goes
+
+In two sweeps of about 200,000 seeds, several more failed only because the search did not find the order. A call back whose call has timed out may have run inside its cause or as its
+rival, and the search tries few guesses at once. A better guess from the book's places alone mended some seeds and broke others.
+
+The guess now goes by the data. A call back that shares nothing with what its causes had done fits as a handler of its own in either case, so it is first taken for one.
+One that does share is inside if its last work on the shop came before its cause ended. No order is allowed that was not before.
+
+## Faults that cost only time
+
+No answer shows that a waiter was passed, or that a claim was wider than it had to be.
+
+| Option | Why not |
+|---|---|
+| Tighten the times that `isolation` allows | Not built. It runs in one seed of seven, and each bound needs a margin that hides short waits |
+| Infer the line from undone runs | Not built. An outdated draft looks the same as a waiter |
+| **Have the owner report who joins a line, leaves it and claims** | Chosen. It trusts the owner for what a turn used, which `serial` checks, and judges the order and the code ahead by itself |
+
+| Planted bug | Of 200 seeds, those that `claims` fails |
+|---|---|
+| A first claim ignores the line | 126 |
+| It waits only for later waiters | 128 |
+| A waiter that runs again goes to the back | 25 |
+| All but `world.destroy` is always ahead | 98 |
+| A trade ahead counts as a count too | 32 |
+| A handler with nothing ahead keeps its claim | 83 |
