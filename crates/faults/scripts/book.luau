@@ -21,14 +21,27 @@ end
 
 -- Some of what is posted fails for a while, with no effect. It must be tried again, and nothing may pass it.
 function book.receive(self: Self, event: Event)
-    if event.args.token % 16 == 0 and world.now() < event.args.posted_at + 150 then
+    if self.state.is_shut then
         error({ code = "refused", message = "not yet" })
     end
     append(self, event.args.token)
 end
 
+-- A timer ends it, since two machines' wall clocks need not agree.
+function book.shut(self: Self)
+    self.state.is_shut = true
+    world.after(150, "_open")
+end
+
+function book._open(self: Self)
+    self.state.is_shut = nil
+end
+
 function book.post(self: Self, event: Event): number
-    world.send(self.state.inbox, "receive", { token = event.args.token, posted_at = world.now() })
+    if event.args.token % 16 == 0 then
+        world.send(self.state.inbox, "shut")
+    end
+    world.send(self.state.inbox, "receive", { token = event.args.token })
     return append(self, event.args.token)
 end
 

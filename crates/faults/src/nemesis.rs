@@ -6,14 +6,14 @@ use crate::driver::Ask;
 use crate::load::{self, ERRAND_KINDS, Lane};
 use crate::local::disks::Image;
 use crate::local::links::CLIENTS;
-use crate::local::{Local, Process};
+use crate::local::{Local, PATIENCE, Process};
 use crate::record::{Bound, Entry, Fault, Route};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Name, NodeId};
 use rustix::process::Signal;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -247,12 +247,12 @@ impl Nemesis<'_> {
 
     /// Pauses the node that the handlers' calls go to, so that they stay suspended until their own node is killed.
     async fn ambush(&mut self, fault: &mut Fault) -> Result<()> {
-        let (driver, asked) = (self.lane.driver.clone(), fault.nodes[0]);
+        let (driver, asked, began) = (self.lane.driver.clone(), fault.nodes[0], Instant::now());
         let (errand, victim, callee) = loop {
             let (errand, depot) = load::errand_objects(&mut self.lane).await?;
             match (self.cluster.http.owner(asked, &errand).await, self.cluster.http.owner(asked, &depot).await) {
                 (Some(victim), Some(callee)) if victim != callee => break (errand, victim, callee),
-                _ => {}
+                _ => ensure!(began.elapsed() < PATIENCE, "node {asked} names no two owners for an ambush"),
             }
         };
         (fault.nodes, fault.paused) = (vec![victim], vec![callee]);

@@ -8,7 +8,7 @@ use crate::nemesis::{Kind, Nemesis};
 use crate::record::{self, Entry, Fault};
 use crate::restore;
 use crate::summary::Summary;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use futures_util::{StreamExt, stream};
 use lanternfall_client::ClusterFile;
@@ -112,6 +112,13 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
             let hold_ms = if rng.u32(..4) == 0 { rng.u64(..900) } else { rng.u64(longest_ms / 2..=longest_ms) };
             let hold = Duration::from_millis(hold_ms);
             if !nemesis.strike(*kind, &objects[rng.usize(..objects.len())], hold, Fault::default()).await? {
+                // With a node short, one more fault could stall a shard, and each last request would wait its longest.
+                if let Some((node, why)) = nemesis.cluster.await_ready().await {
+                    driver.stop.cancel();
+                    let dir = &cluster.layout.dir;
+                    record::save(&driver.record.entries(), &dir.join("record.jsonl"))?;
+                    bail!("node {node} {why}, also when it was started again: see {}", dir.display());
+                }
                 break 'rounds;
             }
         }

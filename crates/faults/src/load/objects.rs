@@ -75,8 +75,12 @@ pub async fn start(lane: &mut Lane) -> Result<()> {
 pub async fn touch_registers(lane: &mut Lane) {
     for number in 0..REGISTERS {
         let register = lane.id(REGISTER, number);
-        lane.insist(&register, new_register).await;
-        lane.insist(&register, |token| set_value(token, None)).await;
+        // The readings at rest will show a shard that does not answer.
+        if lane.insist(&register, new_register).await.is_none()
+            || lane.insist(&register, |token| set_value(token, None)).await.is_none()
+        {
+            return;
+        }
     }
 }
 

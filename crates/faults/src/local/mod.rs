@@ -21,7 +21,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 /// How long a node may take to become ready, or to stop when asked.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -237,6 +237,7 @@ impl Local {
                 sleep(POLL).await;
             }
         }
-        None
+        // Whatever has taken a node's port may have answered in its place.
+        self.take_ended()
     }
 }
