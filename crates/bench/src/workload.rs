@@ -72,7 +72,7 @@ pub struct Workload {
 
 fn read_source(path: &Path) -> Result<String> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    Ok(lanternfall_model::source::tidy(&text))
 }
 
 /// The names and sources of the creator scripts in a workload's folder, and of those that it generates.

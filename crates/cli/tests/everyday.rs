@@ -73,9 +73,11 @@ fn check_shows_the_line_of_each_mistake() {
     for (mistake, named) in [("return = 1", "'='"), ("world.raed('ada')", "raed"), ("visits += 1", "self.state")] {
         let source =
             format!("\u{feff}local s, visits = {{}}, 0\r\n\r\nfunction s.go()\r\n\t{mistake}\r\nend\r\nreturn s");
-        fs::write(folder.path().join("s.luau"), source).unwrap();
-        let report = refusal(&mut in_folder(folder.path(), "check s.luau"));
-        assert!(report.contains(named) && report.contains(&format!(">    4 |     {mistake}\n")), "{report}");
+        for line_end in ["\r\n", "\r"] {
+            fs::write(folder.path().join("s.luau"), source.replace("\r\n", line_end)).unwrap();
+            let report = refusal(&mut in_folder(folder.path(), "check s.luau"));
+            assert!(report.contains(named) && report.contains(&format!(">    4 |     {mistake}\n")), "{report}");
+        }
     }
 }
 

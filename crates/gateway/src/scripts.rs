@@ -1,6 +1,6 @@
 //! Deploying, reading, listing, rolling back and deleting scripts.
 
-use crate::caller::{Caller, unexpected, without_bom};
+use crate::caller::{Caller, unexpected};
 use crate::failure::Answer;
 use axum::Json;
 use axum::body::Body;
@@ -8,7 +8,7 @@ use axum::extract::{Path, Query};
 use futures_util::future::join_all;
 use lanternfall_model::backup::shard_addresses;
 use lanternfall_model::protocol::{Op, Reply, Revision, ScriptQuery, Wanted};
-use lanternfall_model::source::{Bundler, own_text};
+use lanternfall_model::source::{Bundler, own_text, tidy};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
 use serde::Deserialize;
@@ -56,9 +56,9 @@ pub async fn deploy(
 ) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
     let body = caller.body(body).await?;
-    let source = str::from_utf8(without_bom(&body))
-        .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?
-        .replace("\r\n", "\n");
+    let source = str::from_utf8(&body)
+        .map(tidy)
+        .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?;
     let mut bundler = Bundler::new(&name, &source)?;
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);

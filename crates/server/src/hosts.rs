@@ -73,7 +73,7 @@ impl Hosts {
 
     pub fn parse(text: &str) -> Result<Hosts> {
         let (mut places, mut taken) = (Vec::new(), BTreeMap::new());
-        for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
+        for (index, line) in lanternfall_model::source::tidy(text).lines().enumerate() {
             let line_number = index + 1;
             for place in parse_line(line).with_context(|| format!("line {line_number}"))? {
                 let site = (place.machine.clone(), place.zone.clone());

@@ -3,6 +3,7 @@
 use crate::terminal::escaped;
 use anyhow::Context;
 use console::style;
+use lanternfall_model::source::tidy;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
@@ -43,7 +44,7 @@ pub fn files_in(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> anyhow::Re
 impl Source {
     pub fn read(path: &Path) -> anyhow::Result<Source> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Source { path: path.to_owned(), text: text.trim_start_matches('\u{feff}').replace("\r\n", "\n") })
+        Ok(Source { path: path.to_owned(), text: tidy(&text) })
     }
 
     /// Splits Luau's `chunk:line: text` into the line and the text.

@@ -105,6 +105,7 @@ fn scripts_can_be_read_rolled_back_and_heard_from() {
     let hash =
         operator.send("PUT /v1/scripts/door", format!("\u{feff}{}", DOOR.replace('\n', "\r\n"))).ok()["hash"].clone();
     assert_eq!(operator.get("/v1/scripts/door")["source"], DOOR);
+    assert_eq!(operator.send("PUT /v1/scripts/door", DOOR.replace('\n', "\r")).ok()["hash"], hash);
     operator.send("PUT /v1/scripts/door", "return { say = function() return 'new' end }").ok();
     wait_for("the new code", || (say("old")["result"] == "new").then_some(()));
     assert_eq!(operator.send("POST /v1/scripts/door/rollback", "").ok(), json!({ "name": "door", "hash": hash }));

@@ -235,7 +235,7 @@ impl Client {
 
     /// Answers with the source's hash, as does `rollback`.
     pub fn deploy(&self, script: &str, source: &str) -> Answer<Name> {
-        let op = Op::Deploy { source: source.into() };
+        let op = Op::Deploy { source: lanternfall_model::source::tidy(source) };
         self.call(&self.script_id(script), op, pick!(Reply::Deployed { hash } => hash))
     }
 

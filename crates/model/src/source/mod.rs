@@ -14,6 +14,11 @@ const MODULE_MARK: &str = "\0module ";
 /// What a module's name follows in a call of `require`.
 pub const MODULE_PREFIX: &str = "./";
 
+/// A file's text as if it had been saved with no byte order mark, and with LF at the end of each line.
+pub fn tidy(text: &str) -> String {
+    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+}
+
 /// The script's own part of a bundle.
 pub fn own_text(bundle: &str) -> &str {
     bundle.split_once(MODULE_MARK).map_or(bundle, |(own, _)| own)
