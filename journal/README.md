@@ -9,6 +9,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 |---|---|
 | [Which family of design](design-family.md) | One owner for each object, and replicas whose age is vouched for |
 | [Exactly once](exactly-once.md) | A batch names the owner's reign, so an event that changes nothing logs nothing |
+| [Which refusals a key keeps](kept-refusals.md) | Those of its handler or trade. A passing one from before they began leaves it free |
 | [Trades](trade-protocol.md) | Two-phase commit with reserved quantities, and no lock |
 | [A replica's age](replica-ages.md) | Watermarks from the owner. Relays were built first, and the grid replaced them |
 | [Seeing one's own changes](own-changes.md) | A read waits only for its own object's changes |
