@@ -1,6 +1,6 @@
 //! `lanternfall sim-scale`: one run of a large simulated cluster, reported as one line of JSON.
 
-use crate::operator::settings::Pacing;
+use crate::operator::settings::Distance;
 use anyhow::ensure;
 use clap::value_parser;
 use lanternfall_sim::scale::{Load, Settings, measure};
@@ -34,27 +34,17 @@ pub struct Args {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
-    pacing: Pacing,
+    distance: Distance,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, machines, pacing, mix, concert, idle, cell_size, seconds, changes: has_changes, seed } = args;
+    let Args { nodes, machines, distance, mix, concert, idle, cell_size, seconds, changes: has_changes, seed } = args;
     let load = mix.map(Load::Mix).or(concert.map(Load::Concert)).or(idle.map(Load::Idle)).expect("clap requires one");
     let machines = machines.unwrap_or(nodes);
     ensure!(machines <= nodes, "--machines cannot be more than --nodes");
     let cell_size = cell_size.unwrap_or(lanternfall_grid::row_length(machines as usize) as u32);
-    let rtt_ms = pacing.round_trip() / lanternfall_model::MS;
-    let figures = measure(Settings {
-        nodes,
-        machines,
-        cell_size,
-        grid: pacing.settings(),
-        rtt_ms,
-        seconds,
-        seed,
-        load,
-        has_changes,
-    });
+    let rtt_ms = distance.round_trip() / lanternfall_model::MS;
+    let figures = measure(Settings { nodes, machines, cell_size, rtt_ms, seconds, seed, load, has_changes });
     println!("{}", serde_json::to_string(&figures)?);
     let wrong = figures.wrong + figures.changes.iter().map(|change| change.wrong as u64).sum::<u64>();
     ensure!(wrong == 0, "{wrong} answers were wrong");

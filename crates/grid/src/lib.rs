@@ -4,7 +4,8 @@
 //! A *machine* is the nodes that share a [`Switch`]. A client has an [`Uplink`]. Both are *stations*.
 //!
 //! - A **link** is a standing connection between two stations. A machine has one to each machine of its row and column,
-//!   and to those that share its logs (`topology`). A client has two. A `pacer` bounds the packets on them all.
+//!   and to those that share its logs (`topology`). A client has two. A switch's `beat` and a client's
+//!   `pacer` bound the packets on them.
 //! - A **channel** joins any two stations, once for each [`Class`]. It seals what gathered since the last packet into a
 //!   numbered *bundle*, and keeps it until it is acknowledged. Machines on the way forward bundles unread, and may drop
 //!   them. So all recovery is between a channel's two stations. With no direct link, each bundle takes two paths that
@@ -19,6 +20,7 @@
 //!
 //! A driver reads its input, then the clock, hands both over, and calls `step`. A machine's nodes use its switch's clock.
 
+mod beat;
 mod bundle;
 mod channel;
 mod link;
@@ -35,6 +37,7 @@ mod switch;
 mod topology;
 mod uplink;
 
+pub use beat::{Beat, Cores};
 pub use port::{Commands, Delivery, deliveries};
 pub use switch::Switch;
 pub use topology::row_length;
@@ -82,30 +85,17 @@ impl Class {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Settings {
-    /// What a switch may send to other machines, on all links together.
-    pub machine_packets_per_s: u64,
-    /// What a switch may send to clients on other hosts.
-    pub client_packets_per_s: u64,
     /// What a client may send.
     pub uplink_packets_per_s: u64,
-    /// A busy station sends no more often than this, however few its links.
+    /// A busy client sends no more often than this.
     pub gap: Micros,
-    /// A busy switch lets its nodes' input gather for this long.
-    pub gather: Micros,
     /// A link that has answered nothing for this long is closed, since a new connection recovers sooner than TCP does.
     pub link_silence: Micros,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings {
-            machine_packets_per_s: 8_000,
-            client_packets_per_s: 2_500,
-            uplink_packets_per_s: 2_000,
-            gap: MS,
-            gather: 2 * MS,
-            link_silence: SECOND,
-        }
+        Settings { uplink_packets_per_s: 2_000, gap: MS, link_silence: SECOND }
     }
 }
 
@@ -151,4 +141,9 @@ pub struct Counters {
     pub timeouts: u64,
     pub resets: u64,
     pub links_opened: u64,
+    pub beats: u64,
+    /// Beats whose packets left without the answer of a node that is usually in time.
+    pub beats_cut_short: u64,
+    /// The time from the start of each beat until its packets left.
+    pub beat_wait_us: u64,
 }

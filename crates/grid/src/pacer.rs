@@ -1,6 +1,6 @@
-//! When a group of connections may next be written to.
+//! When a client's links may next be written to.
 //!
-//! Each round of writes is paid for in time. A station that has been idle has some in hand, so a lone request and all
+//! Each round of writes is paid for in time. A client that has been idle has some in hand, so a lone request and all
 //! that it causes never wait. Under load the gap settles at what one round costs, and all connections share each round.
 
 use lanternfall_model::{MS, Micros, SECOND};

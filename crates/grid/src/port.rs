@@ -1,7 +1,7 @@
 //! What passes between a node and its switch. A turn usually makes one batch each way.
 
 use crate::queue::Queue;
-use crate::{Class, StationId};
+use crate::{Beat, Class, StationId};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::{Error, Micros, NodeId, wire};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub(crate) enum Command<'a> {
         news: &'a [u8],
     },
     Revoke(Cow<'a, [u64]>),
+    /// The node has said all that it will in this beat.
+    Answer(Beat),
 }
 
 /// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
@@ -51,9 +53,21 @@ pub(crate) enum Command<'a> {
 pub struct Commands {
     lines: [Queue; 5],
     stamp: Micros,
+    is_held: bool,
+    /// It follows all that waits, except bulk.
+    answer: Option<Beat>,
 }
 
 impl Commands {
+    /// Keeps everything back until `answer`.
+    pub fn hold(&mut self) {
+        self.is_held = true;
+    }
+
+    pub fn answer(&mut self, beat: Beat) {
+        (self.is_held, self.answer) = (false, Some(beat));
+    }
+
     /// Receivers learn that the frames which follow were sent no earlier than this.
     pub fn set_stamp(&mut self, now: Micros) {
         self.stamp = now;
@@ -93,18 +107,25 @@ impl Commands {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.lines.iter().all(|line| line.len() == 0)
+        self.answer.is_none() && self.lines.iter().all(|line| line.len() == 0)
     }
 
     /// Whether some line is past its credit. The node should then begin no turn, which is what bounds the lines.
     pub fn is_behind(&self) -> bool {
-        self.lines.iter().zip(CREDIT_BYTES).any(|(line, credit)| line.len() > credit)
+        !self.is_held && self.lines.iter().zip(CREDIT_BYTES).any(|(line, credit)| line.len() > credit)
     }
 
     /// Fills `batch` with the front of each line, for `Switch::handle_commands`. Says whether there was anything.
     pub fn take_batch(&mut self, batch: &mut Vec<u8>) -> bool {
         batch.clear();
+        if self.is_held {
+            return false;
+        }
         self.lines.iter_mut().zip(BATCH_BYTES).for_each(|(line, most)| _ = line.take(batch, most));
+        let is_all_said = self.lines.iter().enumerate().all(|(at, line)| line.len() == 0 || at == Class::Bulk as usize);
+        if let Some(beat) = self.answer.take_if(|_| is_all_said) {
+            wire::put(batch, &Command::Answer(beat));
+        }
         !batch.is_empty()
     }
 }
@@ -135,6 +156,8 @@ pub enum Delivery<'a> {
     },
     /// The client may be opened again, under the same id.
     Closed { client: StationId },
+    /// The switch awaits the node's answer.
+    Beat(Beat),
 }
 
 /// Reads a batch that a switch has delivered.

@@ -3,12 +3,12 @@
 //! A node is handed its classes in order, then its clients' frames. Each client has credit for each node, so a slow node
 //! holds back only what is for it, and no client can crowd another out. A node that falls too far behind is reset.
 
-use crate::pacer::Pacer;
+use crate::beat::{FRAME_BYTES_MAX, Work};
 use crate::port::{Delivery, read_all};
 use crate::queue::Queue;
 use crate::record::{CREDIT_BYTES, Record};
 use crate::station::Inbox;
-use crate::{Class, NodeWires, StationId, is_client};
+use crate::{Beat, Class, NodeWires, StationId, is_client};
 use lanternfall_model::{Map, Micros, NodeId, limits, wire};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,6 +19,8 @@ const BATCH_CLIENT_BYTES: usize = 256 << 10;
 const BACKLOG_BYTES: usize = 64 << 20;
 /// A client's credit starts afresh at a reset, so an honest one can be past it for a while.
 const OVERDRAWN_BYTES: usize = 3 * (CREDIT_BYTES + limits::CLIENT_FRAME_BYTES);
+/// The beat does not wait for a node that has been late for this many in a row.
+const LATE_BEATS_MAX: u8 = 3;
 
 #[derive(Default)]
 struct Port {
@@ -26,6 +28,9 @@ struct Port {
     from_clients: Queue,
     /// For each piece of `from_clients`: its client, its size, and the credit that it used.
     pieces: VecDeque<(StationId, usize, usize)>,
+    /// The beats that it has been given since it last answered one in time.
+    open_beats: u8,
+    is_awaited: bool,
 }
 
 impl Port {
@@ -59,6 +64,7 @@ pub enum Notice {
     ClientLeft(StationId),
 }
 
+#[derive(Default)]
 pub struct Ports {
     ports: BTreeMap<NodeId, Port>,
     clients: Map<StationId, Client>,
@@ -67,26 +73,13 @@ pub struct Ports {
     residents: Map<StationId, Vec<NodeId>>,
     audiences: Map<(StationId, Class), Vec<NodeId>>,
     pub notices: Vec<Notice>,
-    has_output: bool,
-    pacer: Pacer,
+    pub has_output: bool,
+    /// What has come since the last round, as the beat counts it.
+    counted_bytes: usize,
     batch: Vec<u8>,
 }
 
 impl Ports {
-    pub fn new(gather: Micros) -> Ports {
-        Ports {
-            ports: BTreeMap::new(),
-            clients: Map::default(),
-            homes: Map::default(),
-            residents: Map::default(),
-            audiences: Map::default(),
-            notices: Vec::new(),
-            has_output: false,
-            pacer: Pacer::new(gather, u64::MAX),
-            batch: Vec::new(),
-        }
-    }
-
     pub fn home(&self, node: NodeId) -> Option<StationId> {
         self.homes.get(&node).copied()
     }
@@ -120,7 +113,8 @@ impl Ports {
     #[inline]
     pub fn push(&mut self, node: NodeId, class: Class, delivery: &Delivery) {
         if let Some(port) = self.ports.get_mut(&node) {
-            port.classes[class as usize].push(|bytes| wire::put(bytes, delivery));
+            self.counted_bytes +=
+                port.classes[class as usize].push(|bytes| wire::put(bytes, delivery)).min(FRAME_BYTES_MAX);
             self.has_output = true;
         }
     }
@@ -179,6 +173,7 @@ impl Ports {
             port.push_from_client(id, 0, &Delivery::Opened { client: id, credentials });
         }
         talk.queued_bytes += credit_for(frame);
+        self.counted_bytes += frame.len().min(FRAME_BYTES_MAX);
         port.push_from_client(id, credit_for(frame), &Delivery::ClientFrame { client: id, frame });
         self.has_output = true;
     }
@@ -216,30 +211,36 @@ impl Ports {
         }
     }
 
-    pub fn next_round(&self) -> Micros {
-        self.pacer.next_round()
-    }
-
-    pub fn deadline(&self) -> Micros {
-        if self.has_output { self.next_round() } else { Micros::MAX }
-    }
-
-    /// Gives each node that has room one batch.
-    pub fn write_round(&mut self, now: Micros, wires: &mut impl NodeWires) {
-        if now < self.deadline() {
-            return;
+    pub fn handle_answer(&mut self, node: NodeId, is_current: bool, is_in_time: bool) {
+        if let Some(port) = self.ports.get_mut(&node) {
+            port.is_awaited &= !is_current;
+            port.open_beats = if is_in_time { 0 } else { port.open_beats };
         }
-        let (mut bytes, mut overrun) = (0, Vec::new());
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.ports.values().any(|port| port.is_awaited)
+    }
+
+    /// Gives each node that has input, and room for it, one batch.
+    pub fn write_round(&mut self, beat: Option<Beat>, wires: &mut impl NodeWires) -> Work {
+        let (mut work, mut overrun) = (Work::default(), Vec::new());
+        work.bytes = std::mem::take(&mut self.counted_bytes) as u64;
         self.has_output = false;
         for (node, port) in &mut self.ports {
+            port.is_awaited = false;
             if port.peer_bytes() > BACKLOG_BYTES {
                 overrun.push(*node);
             } else if port.peer_bytes() + port.from_clients.len() > 0 && wires.node_has_room(*node) {
                 self.batch.clear();
-                port.classes
-                    .iter_mut()
-                    .zip(BATCH_BYTES)
-                    .for_each(|(queue, most)| _ = queue.take(&mut self.batch, most));
+                for ((queue, most), class) in port.classes.iter_mut().zip(BATCH_BYTES).zip(Class::ALL) {
+                    queue.take(&mut self.batch, most);
+                    if let (Class::Log, Some(beat)) = (class, beat) {
+                        wire::put(&mut self.batch, &Delivery::Beat(beat));
+                        port.is_awaited = port.open_beats < LATE_BEATS_MAX;
+                        port.open_beats = port.open_beats.saturating_add(1);
+                    }
+                }
                 let mut taken = port.from_clients.take(&mut self.batch, BATCH_CLIENT_BYTES);
                 while let Some((client, size, credit)) = port.pieces.pop_front_if(|_| taken > 0) {
                     taken -= size;
@@ -249,15 +250,12 @@ impl Ports {
                     }
                 }
                 wires.deliver(*node, &self.batch);
-                bytes += self.batch.len();
+                work.turns += 1;
             }
             self.has_output |= port.peer_bytes() + port.from_clients.len() > 0;
         }
-        self.pacer.pay(now, 0, bytes);
-        if bytes == 0 {
-            self.pacer.back_off(now);
-        }
         overrun.into_iter().for_each(|node| self.attach(node));
+        work
     }
 }
 

@@ -1,13 +1,13 @@
 //! A machine's station. It takes its nodes' frames to other stations, hands them theirs, and forwards for everyone.
 
-use crate::pacer::Pacer;
+use crate::beat::{Rhythm, Work};
 use crate::port::{Command, Delivery, read_all};
 use crate::ports::{Notice, Ports};
 use crate::record::Record;
 use crate::router::Group;
 use crate::station::Station;
 use crate::topology::Topology;
-use crate::{Class, Counters, LinkId, NodeWires, Opening, Settings, StationId, Wires, is_client, machine_id};
+use crate::{Class, Cores, Counters, LinkId, NodeWires, Opening, Settings, StationId, Wires, is_client, machine_id};
 use lanternfall_model::directory::MapNews;
 use lanternfall_model::{Error, Micros, NodeId, SECOND, ShardMap, wire};
 use std::{collections::BTreeSet, sync::Arc};
@@ -20,7 +20,7 @@ const SHARED_BYTES_MIN: usize = 512;
 pub struct Switch {
     station: Station,
     ports: Ports,
-    pacers: [Pacer; 3],
+    rhythm: Rhythm,
     map: Arc<ShardMap>,
     revoked: Vec<u64>,
     next_client_check: Micros,
@@ -34,9 +34,8 @@ impl Switch {
     pub fn new(address: &str, seed: u64, settings: Settings) -> Switch {
         Switch {
             station: Station::new(machine_id(address), seed, &settings),
-            ports: Ports::new(settings.gather),
-            pacers: [settings.machine_packets_per_s, settings.client_packets_per_s, u64::MAX]
-                .map(|rate| Pacer::new(settings.gap, rate)),
+            ports: Ports::default(),
+            rhythm: Rhythm::default(),
             map: Arc::default(),
             revoked: Vec::new(),
             next_client_check: 0,
@@ -75,6 +74,17 @@ impl Switch {
 
     pub fn link_count(&self) -> usize {
         self.station.router.link_count()
+    }
+
+    /// The driver should say so a few times a second while the switch is in use.
+    pub fn set_cores(&mut self, cores: Cores) {
+        self.rhythm.cores = cores;
+    }
+
+    /// The beat's period, if there is one. Nothing that arrives on a link can then move before the deadline, so a driver
+    /// need wake only for its nodes.
+    pub fn period(&self) -> Option<Micros> {
+        self.rhythm.beat().map(|beat| beat.period)
     }
 
     /// An old map is ignored.
@@ -162,6 +172,9 @@ impl Switch {
                         .for_each(|map| self.set_map(now, map));
                 }
                 Command::Revoke(numbers) => self.revoked.extend(numbers.iter()),
+                Command::Answer(beat) => {
+                    self.ports.handle_answer(from, self.rhythm.beat() == Some(beat), now <= beat.closes())
+                }
             }
         }
         Ok(())
@@ -229,33 +242,41 @@ impl Switch {
         if now >= self.next_client_check {
             self.remove_silent_clients(now);
         }
-        self.ports.write_round(now, wires);
+        let mut work = Work::default();
+        if self.rhythm.begin(now) {
+            work = self.ports.write_round(self.rhythm.beat(), wires);
+        }
         self.send_notices(now);
         self.station.tend(now, wires, &mut self.ports);
-        for (group, pacer) in Group::ALL.into_iter().zip(&mut self.pacers) {
-            if self.station.has_output(group) && now >= pacer.next_round() {
-                let (packets, bytes) = self.station.send_round(now, group, wires, &mut self.ports);
-                pacer.pay(now, packets, bytes);
-                if packets == 0 && self.station.router.has_listed(group) {
-                    pacer.back_off(now);
-                }
+        let mut other_packets = 0;
+        if self.rhythm.end(now, self.ports.awaits_answers()) {
+            if let Some(beat) = self.rhythm.beat() {
+                let counters = &mut self.station.router.counters;
+                counters.beats += 1;
+                counters.beats_cut_short += u64::from(self.ports.awaits_answers());
+                counters.beat_wait_us += now - beat.began;
             }
+            work.packets = self.station.send_round(now, Group::Machines, wires, &mut self.ports).0;
+            if now >= self.rhythm.clients_round() {
+                other_packets = self.station.send_round(now, Group::Clients, wires, &mut self.ports).0;
+                self.rhythm.pay_for_clients(now, other_packets);
+            }
+            other_packets += self.station.send_round(now, Group::Local, wires, &mut self.ports).0;
         }
+        self.rhythm.pay(now, work);
+        self.rhythm.note_progress(now, work != Work::default() || other_packets > 0 || !self.has_output());
+    }
+
+    fn has_output(&self) -> bool {
+        self.ports.has_output || Group::ALL.into_iter().any(|group| self.station.has_output(group))
     }
 
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
-        if !self.ports.notices.is_empty() {
-            return 0;
-        }
-        let waiting = Group::ALL.into_iter().filter(|group| self.station.has_output(*group));
-        let rounds = waiting.map(|group| self.pacers[group as usize].next_round());
-        rounds.fold(self.station.deadline().min(self.ports.deadline()).min(self.next_client_check), Micros::min)
-    }
-
-    /// Nothing that arrives before this time can leave for a node or a machine before it, so a driver may sleep until
-    /// then, or until the deadline if that is sooner, and spare itself a wake-up for each packet.
-    pub fn resting_until(&self) -> Micros {
-        self.ports.next_round().min(self.pacers[Group::Machines as usize].next_round())
+        self.rhythm.deadline(self.ports.awaits_answers()).unwrap_or_else(|| {
+            let has_output = self.has_output() || !self.ports.notices.is_empty();
+            let retry_at = if has_output { self.rhythm.retry_at } else { Micros::MAX };
+            self.station.deadline().min(self.next_client_check).min(retry_at)
+        })
     }
 }

@@ -1,20 +1,19 @@
 //! The core thread. A turn reads what has arrived, then the clock, steps the core, and writes what it put out.
 //!
-//! Under load the switch gathers the input, which makes turns few and large. The node then *rests* between them: what
-//! comes due waits for the next, and the end of a sync is only acknowledged, so that it starts no second one.
+//! The core says when it needs a step, so its part in the beat (`world`'s `cadence`) is the same here and in the simulator.
 
 use crate::admission::Admission;
 use crate::mailbox::{Mail, Mailer};
-use crate::net::wait_for_events;
-use crate::{clock, compiler::Compiler, disk::Lanes, pace::Pace, port::Port, switch::Turns};
+use crate::net::{file_of, sleep, take_events};
+use crate::{clock, compiler::Compiler, disk::Lanes, port::Port, switch::Turns};
 use lanternfall_gateway::{Inquiry, LogRing};
+use lanternfall_grid::Delivery;
 use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardMap, protocol::ToClient, wire};
 use lanternfall_world::{ClientId, Node, Output, Status};
 use mio::{Events, Poll};
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 /// How often to ask the core whether it has started, or has handed everything over.
 const PHASE_CHECK: Micros = 20 * MS;
@@ -39,7 +38,6 @@ pub struct EventLoop {
     pub port: Port,
     /// If the node is alone on its machine. A thread of its own would cost two wake-ups on every hop.
     pub switch: Option<Turns>,
-    pub pace: Pace,
     pub admission: Admission,
     pub mailer: Mailer,
     pub lanes: Lanes,
@@ -54,18 +52,14 @@ impl EventLoop {
     pub fn run(&mut self) -> io::Result<()> {
         let (mut events, mut mail) = (Events::with_capacity(1_024), Vec::new());
         let mut phase = Phase::Starting { report_at: clock::now() + UNREADY_REPORT };
-        let (mut phase_check_at, mut longest_turn, mut rests_until, mut awaits_sync_until) = (0, 0, 0, 0);
+        let (mut phase_check_at, mut longest_turn) = (0, 0);
         loop {
-            let turn_due = if self.port.has_batch() { 0 } else { self.core.deadline().max(rests_until) };
-            let due = turn_due.max(self.port.holds_turn_until(clock::now())).min(phase_check_at.max(rests_until));
-            let polls = !self.await_sync(std::mem::take(&mut awaits_sync_until));
-            if polls {
-                self.wait(&mut events, due)?;
-                events.iter().for_each(|event| self.port.note(event));
-                if let Some(switch) = &mut self.switch {
-                    switch.read(&events);
-                    self.port.expect_input(switch.turn(clock::now()));
-                }
+            let turn_due = if self.port.has_batch() { 0 } else { self.core.deadline() };
+            let due = turn_due.max(self.port.holds_turn_until(clock::now())).min(phase_check_at);
+            self.wait(&mut events, due)?;
+            if let Some(switch) = &mut self.switch {
+                switch.read()?;
+                self.port.expect_input(switch.turn(clock::now()));
             }
             self.port.read();
             self.mailer.collect(&mut mail);
@@ -98,13 +92,8 @@ impl EventLoop {
                     }
                 }
             }
-            if has_input || (may_turn && now >= rests_until) {
-                let bytes = self.port.deliver(|delivery| self.admission.pass(delivery, &mut self.core));
-                let gap = self.pace.gap_after(now, bytes);
-                // Longer than the switch gathers for, so that input usually ends the rest.
-                rests_until = now + gap * 3 / 2;
-                // Never twice in a row, or a node that always has work would never look at its sockets.
-                awaits_sync_until = if polls { now + gap / 2 } else { 0 };
+            if may_turn {
+                self.take_input();
                 self.core.step();
             } else {
                 self.core.acknowledge();
@@ -120,19 +109,26 @@ impl EventLoop {
         }
     }
 
-    /// A quick sync is waited for, so that its acknowledgements reach the switch with the rest of the turn's output.
-    fn await_sync(&self, until: Micros) -> bool {
-        let patience = until.saturating_sub(clock::now());
-        self.core.is_writing() && patience > 0 && self.mailer.await_mail(Duration::from_micros(patience))
+    fn wait(&mut self, events: &mut Events, due: Micros) -> io::Result<()> {
+        if !self.port.is_readable() && self.mailer.begin_waiting() {
+            match &self.switch {
+                Some(switch) => switch.sleep(Some(&self.poll), due)?,
+                None => sleep(&mut [file_of(&self.poll)], due)?,
+            }
+        }
+        take_events(&mut self.poll, events)?;
+        events.iter().for_each(|event| self.port.note(event));
+        Ok(())
     }
 
-    fn wait(&mut self, events: &mut Events, due: Micros) -> io::Result<()> {
-        let deadline = if self.port.is_readable() { 0 } else { due };
-        let rest_limit = if self.port.has_output() { 0 } else { deadline };
-        let is_switch_idle = self.switch.as_mut().map_or(Ok(true), |switch| switch.rest(rest_limit))?;
-        let now = clock::now();
-        let may_block = now < deadline && is_switch_idle && self.mailer.begin_waiting();
-        wait_for_events(&mut self.poll, events, Some(if may_block { (deadline - now).min(SECOND) } else { 0 }))
+    fn take_input(&mut self) {
+        self.port.deliver(|delivery| {
+            let is_beat = matches!(delivery, Delivery::Beat(_));
+            self.admission.pass(delivery, &mut self.core);
+            while is_beat && let Some(job) = self.core.poll_disk_job() {
+                self.lanes.submit(job);
+            }
+        });
     }
 
     fn write_outputs(&mut self, now: Micros) {

@@ -18,7 +18,6 @@ mod mailbox;
 mod membership;
 mod net;
 mod node;
-mod pace;
 mod port;
 pub mod switch;
 

@@ -4,8 +4,7 @@ use lanternfall_model::Error;
 use lanternfall_script::Script;
 use lanternfall_world::{ClientId, DiskDone, Status};
 use std::mem;
-use std::sync::{Arc, Condvar, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
 
 pub enum Mail {
     Disk(DiskDone),
@@ -25,17 +24,15 @@ pub enum Mail {
 #[derive(Default)]
 struct Contents {
     mail: Vec<Mail>,
-    /// In its poller, or for mail alone.
     core_is_waiting: bool,
-    core_awaits_mail: bool,
 }
 
 #[derive(Clone)]
-pub struct Mailer(Arc<(Mutex<Contents>, mio::Waker, Condvar)>);
+pub struct Mailer(Arc<(Mutex<Contents>, mio::Waker)>);
 
 impl Mailer {
     pub fn new(waker: mio::Waker) -> Mailer {
-        Mailer(Arc::new((Mutex::default(), waker, Condvar::new())))
+        Mailer(Arc::new((Mutex::default(), waker)))
     }
 
     pub fn send(&self, mail: Mail) {
@@ -44,9 +41,6 @@ impl Mailer {
         if mem::take(&mut contents.core_is_waiting) {
             drop(contents);
             self.0.1.wake().expect("an eventfd accepts writes");
-        } else if mem::take(&mut contents.core_awaits_mail) {
-            drop(contents);
-            self.0.2.notify_one();
         }
     }
 
@@ -55,15 +49,6 @@ impl Mailer {
         let mut contents = self.0.0.lock().unwrap();
         contents.core_is_waiting = contents.mail.is_empty();
         contents.core_is_waiting
-    }
-
-    /// Says whether there is mail, after waiting up to `patience` for it.
-    pub fn await_mail(&self, patience: Duration) -> bool {
-        let mut contents = self.0.0.lock().unwrap();
-        contents.core_awaits_mail = true;
-        (contents, _) = self.0.2.wait_timeout_while(contents, patience, |it| it.mail.is_empty()).unwrap();
-        contents.core_awaits_mail = false;
-        !contents.mail.is_empty()
     }
 
     pub fn collect(&self, into: &mut Vec<Mail>) {

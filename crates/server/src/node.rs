@@ -5,7 +5,6 @@ use crate::disk::{Folder, Lanes};
 use crate::door::Door;
 use crate::mailbox::{Mail, Mailer};
 use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
-use crate::pace::Pace;
 use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
@@ -63,7 +62,7 @@ pub fn run(config: Config) -> Result<()> {
     }
     let (own_switch, http_listener) = bind()?;
     let poll = Poll::new()?;
-    let inner_switch = own_switch.map(|listeners| Turns::new(switch, listeners, Housing::InNode, poll.registry()));
+    let inner_switch = own_switch.map(|listeners| Turns::new(switch, listeners, Housing::InNode));
     let inner_switch = inner_switch.transpose()?;
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;
@@ -104,7 +103,6 @@ pub fn run(config: Config) -> Result<()> {
         poll,
         port,
         switch: inner_switch,
-        pace: Pace::new(config.switch.settings.gather),
         admission: Admission::new(tokens),
         lanes: Lanes::start(&folder, &mailer)?,
         compiler: Compiler::start(config.compiler, &mailer)?,

@@ -84,11 +84,6 @@ impl Port {
         self.stream.as_ref().is_some_and(Stream::has_whole_frame)
     }
 
-    /// Whether the socket is too full to take what waits.
-    pub fn has_output(&self) -> bool {
-        self.stream.as_ref().is_some_and(Stream::has_output)
-    }
-
     /// No turn should begin before this time, unless the socket moves.
     pub fn holds_turn_until(&mut self, now: Micros) -> Micros {
         match &self.stream {
@@ -110,16 +105,12 @@ impl Port {
         }
     }
 
-    /// Returns how many bytes there were.
-    pub fn deliver(&mut self, mut receive: impl FnMut(Delivery)) -> usize {
-        let Some(stream) = &mut self.stream else { return 0 };
-        let mut bytes = 0;
+    pub fn deliver(&mut self, mut receive: impl FnMut(Delivery)) {
+        let Some(stream) = &mut self.stream else { return };
         self.part_seen_at = None;
         stream.take_frames(TRUSTED_FRAME_BYTES, |batch| {
-            bytes += batch.len();
             deliveries(batch).try_for_each(|delivery| delivery.map(&mut receive))
         });
-        bytes
     }
 
     pub fn flush(&mut self) {

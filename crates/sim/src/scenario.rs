@@ -4,6 +4,7 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
+use lanternfall_grid::Cores;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -60,6 +61,7 @@ pub struct Scenario {
     pub has_beat: bool,
     pub capacities: Capacities,
     pub has_stopwatch: bool,
+    pub cores: Cores,
 }
 
 /// Shrinks about a third of the capacities to what a run fills.
@@ -142,6 +144,11 @@ impl Scenario {
             capacities: if is_cramped { small_capacities(rng) } else { Capacities::default() },
             has_stopwatch: rng.u8(..3) == 0,
             has_market: rng.bool(),
+            // A run's load is light, so only a poor machine beats through most of it.
+            cores: match is_stormy && rng.bool() {
+                true => Cores { count: rng.u64(1..=3), idle_percent: rng.u64(..50) },
+                false => Cores::default(),
+            },
         }
     }
 
@@ -161,7 +168,7 @@ impl Scenario {
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, capacities, has_stopwatch, .. } = *self;
         let founding = Setup::on_machines(self.nodes, self.machines, self.shards_per_node).in_cells(self.cell_size);
-        let founding = Setup { socket_bytes: self.socket_bytes, ..founding };
+        let founding = Setup { socket_bytes: self.socket_bytes, cores: self.cores, ..founding };
         let mut cluster = Cluster::new(Setup {
             seed,
             snapshot_after_bytes,

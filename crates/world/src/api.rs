@@ -1,7 +1,7 @@
 //! What passes between the core and its driver.
 
 use crate::Ledger;
-use lanternfall_grid::{Class, Commands, StationId};
+use lanternfall_grid::{Beat, Class, Commands, StationId};
 use lanternfall_log::GroupStatus;
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::limits::Capacities;
@@ -46,6 +46,9 @@ pub enum Output {
         frame: Vec<u8>,
     },
     CloseClient(ClientId),
+    /// Frames wait for the answer to the beat, so that they reach the switch together.
+    Hold,
+    Answer(Beat),
     Disk(DiskJob),
     /// Run `lanternfall_script::compile` away from the core, and answer with `handle_compiled`.
     Compile {
@@ -77,6 +80,8 @@ impl Output {
             Output::Peers { to, class, frame } => commands.multicast(to, *class, frame),
             Output::Client { to, frame } => commands.send_to_client(*to, frame),
             Output::CloseClient(client) => commands.close_client(*client),
+            Output::Hold => commands.hold(),
+            Output::Answer(beat) => commands.answer(*beat),
             Output::Bulletin(bulletin) => {
                 commands.inform(bulletin);
                 return Some(self);

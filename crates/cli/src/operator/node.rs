@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     lanternfall_server::run(Config {
         origin,
         dir: args.dir.clone(),
-        switch: process.switch(&place.host, place.port, &founding.security, &tuning.pacing)?,
+        switch: process.switch(&place.host, place.port, &founding.security, &tuning.distance)?,
         runs_switch: is_alone && !args.attach,
         http: process.listen_for(&place.host, place.http_port, args.http)?,
         snapshot_after_bytes: u64::from(tuning.snapshot_kib.unwrap_or(SNAPSHOT_KIB)) << 10,

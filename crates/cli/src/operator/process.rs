@@ -1,6 +1,6 @@
 //! What `lanternfall node` and `lanternfall switch` have in common: their log, their parent, and the switch's addresses.
 
-use super::settings::{Pacing, Security};
+use super::settings::{Distance, Security};
 use anyhow::{Context, Result};
 use lanternfall_server::{credentials::Credentials, switch};
 use std::io::{self, IsTerminal};
@@ -65,15 +65,14 @@ impl Process {
         chosen.or(usual).with_context(complaint)
     }
 
-    pub fn switch(&self, host: &str, port: u16, security: &Security, pacing: &Pacing) -> Result<switch::Config> {
+    pub fn switch(&self, host: &str, port: u16, security: &Security, distance: &Distance) -> Result<switch::Config> {
         Ok(switch::Config {
             address: format!("{host}:{port}"),
             credentials: Credentials::read(&security.credentials)?,
             tls: !security.plaintext,
             listen: self.listen_for(host, port, self.listen)?,
             via: self.via.iter().cloned().collect(),
-            round_trip: pacing.round_trip(),
-            settings: pacing.settings(),
+            round_trip: distance.round_trip(),
         })
     }
 }

@@ -3,7 +3,6 @@
 use anyhow::{Context, Result};
 use clap::value_parser;
 use lanternfall_client::{ClusterFile, ClusterMachine, ClusterNode};
-use lanternfall_grid::Settings;
 use lanternfall_model::{MS, Map, Micros, NodeId};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::hosts::{DEFAULT_SHARDS_PER_NODE, Hosts};
@@ -39,61 +38,27 @@ pub struct Founding {
 #[derive(clap::Args, Default)]
 pub struct Tuning {
     #[command(flatten)]
-    pub pacing: Pacing,
+    pub distance: Distance,
     /// Snapshot a shard once its log has grown by this much, or by its last snapshot's size if more [default: 8192]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(1..))]
     pub snapshot_kib: Option<u32>,
 }
 
-/// How a switch uses its links.
 #[derive(clap::Args, Default)]
-pub struct Pacing {
+pub struct Distance {
     /// Add this round trip to every link between machines, to show what distance does
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     rtt_ms: Option<f64>,
-    /// The longest that a busy switch lets its nodes' input gather: more costs latency and saves CPU [default: 2]
-    #[arg(long, value_name = "MS", value_parser = milliseconds)]
-    gather_ms: Option<f64>,
-    /// The least time between two packets on a busy link [default: 1]
-    #[arg(long, value_name = "MS", value_parser = milliseconds)]
-    gap_ms: Option<f64>,
-    /// The most packets a second that a switch sends to other machines [default: 8000]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(100..))]
-    packets_per_s: Option<u64>,
-    /// The same, to its clients [default: 2500]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(100..))]
-    client_packets_per_s: Option<u64>,
 }
 
-impl Pacing {
+impl Distance {
     pub fn round_trip(&self) -> Micros {
-        self.rtt_ms.map_or(0, micros)
-    }
-
-    pub fn settings(&self) -> Settings {
-        let usual = Settings::default();
-        Settings {
-            machine_packets_per_s: self.packets_per_s.unwrap_or(usual.machine_packets_per_s),
-            client_packets_per_s: self.client_packets_per_s.unwrap_or(usual.client_packets_per_s),
-            gap: self.gap_ms.map_or(usual.gap, micros),
-            gather: self.gather_ms.map_or(usual.gather, micros),
-            ..usual
-        }
+        self.rtt_ms.map_or(0, |ms| (ms * MS as f64) as Micros)
     }
 
     fn words(&self) -> impl Iterator<Item = String> {
-        words([
-            ("--rtt-ms", self.rtt_ms.map(|ms| ms.to_string())),
-            ("--gather-ms", self.gather_ms.map(|ms| ms.to_string())),
-            ("--gap-ms", self.gap_ms.map(|ms| ms.to_string())),
-            ("--packets-per-s", self.packets_per_s.map(|rate| rate.to_string())),
-            ("--client-packets-per-s", self.client_packets_per_s.map(|rate| rate.to_string())),
-        ])
+        words([("--rtt-ms", self.rtt_ms.map(|ms| ms.to_string()))])
     }
-}
-
-fn micros(ms: f64) -> Micros {
-    (ms * MS as f64) as Micros
 }
 
 fn milliseconds(text: &str) -> Result<f64> {
@@ -129,7 +94,7 @@ impl Founding {
             ("--cell-size", self.cell_size.map(|size| size.to_string())),
             ("--snapshot-kib", tuning.snapshot_kib.map(|kib| kib.to_string())),
         ];
-        node.command = self.command("node", origin.iter().cloned().chain(words(options)), &tuning.pacing)?;
+        node.command = self.command("node", origin.iter().cloned().chain(words(options)), &tuning.distance)?;
         Ok(())
     }
 
@@ -141,17 +106,17 @@ impl Founding {
             let (id, address) = (nodes[0].machine, nodes[0].address.clone());
             let command = match nodes {
                 [alone] => alone.command.clone(),
-                _ => self.command("switch", [address.clone()], &tuning.pacing)?,
+                _ => self.command("switch", [address.clone()], &tuning.distance)?,
             };
             cluster.machines.push(ClusterMachine { id, pid: 0, address, command });
         }
         Ok(())
     }
 
-    fn command(&self, name: &str, own: impl IntoIterator<Item = String>, pacing: &Pacing) -> Result<Vec<String>> {
+    fn command(&self, name: &str, own: impl IntoIterator<Item = String>, distance: &Distance) -> Result<Vec<String>> {
         let mut command = vec![absolute(&std::env::current_exe()?)?, name.into()];
         command.extend(own.into_iter().chain(["--credentials".into(), absolute(&self.security.credentials)?]));
-        command.extend(pacing.words().chain(self.security.plaintext.then(|| "--plaintext".into())));
+        command.extend(distance.words().chain(self.security.plaintext.then(|| "--plaintext".into())));
         Ok(command)
     }
 }

@@ -1,7 +1,7 @@
 //! `lanternfall switch`: the switch of a machine with several nodes.
 
 use super::process::{Process, host_and_port};
-use super::settings::{Pacing, Security};
+use super::settings::{Distance, Security};
 use anyhow::Result;
 
 #[derive(clap::Args)]
@@ -12,12 +12,12 @@ pub struct Args {
     #[command(flatten)]
     security: Security,
     #[command(flatten)]
-    pacing: Pacing,
+    distance: Distance,
     #[command(flatten)]
     process: Process,
 }
 
-pub fn run(Args { address: (host, port), security, pacing, process }: Args) -> Result<()> {
+pub fn run(Args { address: (host, port), security, distance, process }: Args) -> Result<()> {
     process.begin();
-    lanternfall_server::switch::run(process.switch(&host, port, &security, &pacing)?)
+    lanternfall_server::switch::run(process.switch(&host, port, &security, &distance)?)
 }

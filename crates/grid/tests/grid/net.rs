@@ -350,6 +350,13 @@ impl Net {
                 assert!(sent_after <= self.clock_at(machine_of(node), sent_at), "a frame seems younger than it is");
             }
             Delivery::Reset { class, nodes } => nodes.iter().for_each(|it| self.ends.reset(me, End::Node(*it), class)),
+            Delivery::Beat(beat) => {
+                let (mut commands, mut batch) = (Commands::default(), Vec::new());
+                commands.answer(beat);
+                commands.take_batch(&mut batch);
+                let (now, switch) = self.switch(machine_of(node));
+                switch.handle_commands(now, node, &batch).unwrap();
+            }
             Delivery::ResetAll => {
                 self.open.retain(|(open_at, _)| *open_at != node);
                 for other in self.nodes().map(End::Node).chain((self.machines..self.hosts.len()).map(End::Client)) {

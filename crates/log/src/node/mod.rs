@@ -204,10 +204,18 @@ impl<M: Machine> Log<M> {
     /// Runs timers, and turns all input since the last step into events, messages and disk jobs.
     pub fn step(&mut self, now: Micros) {
         self.advance(now);
+        self.begin_write(now);
+        self.seal();
+    }
+
+    /// Begins to write what has been received and proposed so far, unless a write is under way. It runs no timer, since
+    /// more input may follow.
+    pub fn begin_write(&mut self, now: Micros) {
+        self.cx.set_time(now);
+        self.flush_groups();
         if self.cx.wal.can_write() {
             self.start_write();
         }
-        self.seal();
     }
 
     /// The part of a step that makes messages.
@@ -227,6 +235,10 @@ impl<M: Machine> Log<M> {
         }
         self.settle_orphans();
         self.catch_up_bytes = CATCH_UP_BYTES;
+        self.flush_groups();
+    }
+
+    fn flush_groups(&mut self) {
         let (mut has_ending, mut wanting) = (false, Vec::new());
         for shard in self.groups.dirty.drain(..) {
             let Some(group) = self.groups.all.get_mut(&shard) else { continue };

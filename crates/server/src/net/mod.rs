@@ -6,8 +6,10 @@ mod stream;
 pub use pool::{Pool, StreamId};
 pub use stream::Stream;
 
-use lanternfall_model::Micros;
+use crate::clock;
+use lanternfall_model::{Micros, SECOND};
 use mio::{Events, Poll};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use std::{io, net::SocketAddr, time::Duration};
 
 /// The largest batch or packet that a node or a switch of the same cluster may send.
@@ -16,6 +18,8 @@ pub const TRUSTED_FRAME_BYTES: usize = 256 << 20;
 pub const READ_BYTES: usize = 256 << 10;
 /// Room for a whole fleet calling at once.
 pub const LISTEN_BACKLOG: i32 = 4_096;
+/// The kernel's timer stops while the machine is suspended.
+const SLEEP_MAX: Micros = SECOND - 1;
 
 pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
@@ -26,10 +30,27 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-/// The timeout is rounded up to whole milliseconds. A signal may end the wait early.
-pub fn wait_for_events(poll: &mut Poll, events: &mut Events, timeout: Option<Micros>) -> io::Result<()> {
-    match poll.poll(events, timeout.map(Duration::from_micros)) {
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
-        outcome => outcome,
+/// Sleeps until one of the files is ready, or until `due`. A poller's own timeout counts whole milliseconds, which would
+/// add one to each hop. A signal may end the wait early.
+pub fn sleep(files: &mut [PollFd], due: Micros) -> io::Result<()> {
+    let wait = due.saturating_sub(clock::now()).min(SLEEP_MAX);
+    let timeout = Timespec { tv_sec: 0, tv_nsec: (wait * 1_000) as _ };
+    match wait {
+        0 => Ok(()),
+        _ => rustix::event::poll(files, Some(&timeout)).map(drop).or_else(|error| ignore_signal(error.into())),
     }
+}
+
+/// For `sleep`: it is ready when the poller has events.
+pub fn file_of(poll: &Poll) -> PollFd<'_> {
+    PollFd::new(poll.registry(), PollFlags::IN)
+}
+
+/// It does not wait.
+pub fn take_events(poll: &mut Poll, events: &mut Events) -> io::Result<()> {
+    poll.poll(events, Some(Duration::ZERO)).or_else(ignore_signal)
+}
+
+fn ignore_signal(error: io::Error) -> io::Result<()> {
+    if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) }
 }

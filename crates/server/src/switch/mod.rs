@@ -6,13 +6,13 @@
 //! Its nodes give it the map, so it takes no other caller while none of them is attached.
 
 mod clients;
+mod cores;
 mod distance;
 mod lobby;
 mod machines;
 mod nodes;
 #[cfg(test)]
 mod tests;
-mod timer;
 mod turns;
 
 use crate::credentials::{Credentials, Tls};
@@ -39,7 +39,6 @@ pub struct Config {
     pub via: BTreeMap<String, String>,
     /// Added to every link between machines.
     pub round_trip: Micros,
-    pub settings: lanternfall_grid::Settings,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,9 +86,8 @@ pub fn run(config: Config) -> Result<()> {
     crate::refuse_huge_pages();
     // Catching SIGXFSZ keeps a log that cannot grow from ending the process.
     let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
-    let poll = mio::Poll::new()?;
-    let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess, poll.registry())?;
-    crate::spawn_essential("switch", move || turns.run(poll).expect("the switch's poller failed"))?;
+    let mut turns = Turns::new(&config, config.bind()?, Housing::OwnProcess)?;
+    crate::spawn_essential("switch", move || turns.run().expect("the switch's poller failed"))?;
     tracing::info!(cluster = config.credentials.cluster_id(), address = config.address, listen = %config.listen, "started");
     crate::announce_ready();
 

@@ -2,19 +2,12 @@
 
 use crate::net::{Pool, Stream, StreamId, TRUSTED_FRAME_BYTES};
 use lanternfall_grid::Switch;
-use lanternfall_model::{MS, Map, Micros, NodeId};
-
-/// A batch that has not passed in this long is stuck behind a paused node.
-const PASSING_TIME: Micros = 20 * MS;
-
-pub struct Attached {
-    node: NodeId,
-    active_at: Micros,
-}
+use lanternfall_model::{Map, Micros, NodeId};
+use rustix::event::{PollFd, PollFlags};
 
 #[derive(Default)]
 pub struct Nodes {
-    pub pool: Pool<Attached>,
+    pub pool: Pool<NodeId>,
     streams: Map<NodeId, StreamId>,
     has_sent: bool,
 }
@@ -27,7 +20,7 @@ impl Nodes {
     /// The node has given up any earlier connection, so what is left in that must not follow the reset.
     pub fn adopt(&mut self, now: Micros, stream: Stream, node: NodeId, grid: &mut Switch) {
         tracing::info!(node, "node attached");
-        if let Some(earlier) = self.streams.insert(node, self.pool.insert(stream, Attached { node, active_at: now })) {
+        if let Some(earlier) = self.streams.insert(node, self.pool.insert(stream, node)) {
             self.pool.remove(earlier);
         }
         grid.attach(now, node);
@@ -36,8 +29,7 @@ impl Nodes {
     pub fn deliver(&mut self, now: Micros, grid: &mut Switch) {
         for id in self.pool.take_stirred() {
             let Some(member) = self.pool.get(id) else { continue };
-            let node = member.tag.node;
-            member.tag.active_at = now;
+            let node = member.tag;
             member.stream.take_frames(TRUSTED_FRAME_BYTES, |batch| grid.handle_commands(now, node, batch));
             if let Some(reason) = &member.stream.failure {
                 tracing::info!(node, reason, "node left");
@@ -48,10 +40,12 @@ impl Nodes {
         }
     }
 
-    /// Whether a batch is half way through some node's socket, in either direction.
-    pub fn is_passing_batch(&self, now: Micros) -> bool {
-        let mut active = self.pool.iter().filter(|(_, member)| now < member.tag.active_at + PASSING_TIME);
-        active.any(|(_, member)| member.stream.has_untaken_input() || member.stream.has_output())
+    /// For `net::sleep`.
+    pub fn files(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.pool.iter().map(|(_, member)| {
+            let room = if member.stream.has_output() { PollFlags::OUT } else { PollFlags::empty() };
+            PollFd::new(member.stream.socket(), PollFlags::IN | room)
+        })
     }
 
     pub fn has_room(&self, node: NodeId) -> bool {

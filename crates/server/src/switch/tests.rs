@@ -22,7 +22,6 @@ fn keys() -> TempDir {
 
 struct Machine {
     config: Config,
-    poll: mio::Poll,
     turns: Turns,
     skipped: Micros,
     /// Its one node's socket, and the bytes on their way in and out.
@@ -35,12 +34,11 @@ impl Machine {
     fn new(keys: &TempDir, host: &str, tls: bool) -> Machine {
         let network = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let (listen, credentials) = (network.local_addr().unwrap(), Credentials::read(keys.path()).unwrap());
-        let (address, (via, round_trip, settings)) = (format!("{host}:{}", listen.port()), Default::default());
-        let config = Config { address, listen, credentials, tls, via, round_trip, settings };
+        let (address, (via, round_trip)) = (format!("{host}:{}", listen.port()), Default::default());
+        let config = Config { address, listen, credentials, tls, via, round_trip };
         let listeners = Listeners { network: network.into(), door: config.door().listen().unwrap() };
-        let poll = mio::Poll::new().unwrap();
-        let turns = Turns::new(&config, listeners, Housing::InNode, poll.registry()).unwrap();
-        Machine { config, poll, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
+        let turns = Turns::new(&config, listeners, Housing::InNode).unwrap();
+        Machine { config, turns, skipped: 0, node: None, read: Vec::new(), unwritten: Vec::new() }
     }
 
     /// One that takes callers.
@@ -55,9 +53,8 @@ impl Machine {
             self.unwritten.drain(..node.write(&self.unwritten).unwrap_or(0));
             let _ = node.read_to_end(&mut self.read);
         }
-        let mut events = mio::Events::with_capacity(64);
-        crate::net::wait_for_events(&mut self.poll, &mut events, Some(MS)).unwrap();
-        self.turns.read(&events);
+        self.turns.sleep(None, clock::now() + MS).unwrap();
+        self.turns.read().unwrap();
         self.turns.turn(clock::now() + self.skipped);
     }
 

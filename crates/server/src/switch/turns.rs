@@ -1,26 +1,24 @@
 //! The switch's turns, and what its parts share.
 
 use super::clients::Clients;
+use super::cores::CoreGauge;
 use super::lobby::{Caller, Lobby};
 use super::machines::Machines;
 use super::nodes::Nodes;
-use super::timer::Timer;
 use super::{Config, Housing, Listeners};
 use crate::clock;
 use crate::credentials::Tls;
 use crate::door::{Answer, Challenge, Door, Purpose, Side};
-use crate::net::{READ_BYTES, Stream, wait_for_events};
+use crate::net::{READ_BYTES, Stream, file_of, sleep, take_events};
 use lanternfall_client::transport::encode_opening;
 use lanternfall_gateway::{ProcessUse, SwitchGauges, SwitchStatus, Tokens};
 use lanternfall_grid::{LinkId, NodeWires, Settings, StationId, Switch, Wires};
 use lanternfall_model::{Code, Error, Micros, NodeId};
 use mio::{Events, Poll, Registry, Token};
 use socket2::Socket;
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{io, sync::Arc};
 
-/// Lower tokens are a node's, where it shares the poller.
-const TIMER: Token = Token(8);
-const LISTENERS: [Token; 2] = [Token(9), Token(10)];
+const LISTENERS: [Token; 2] = [Token(0), Token(1)];
 
 /// How much one turn reads. Clients get less, because leases and commits ride on the others.
 const CLUSTER_BYTES_PER_TURN: usize = 8 << 20;
@@ -76,14 +74,17 @@ pub struct Turns {
     pub lobby: Lobby,
     pub context: Context,
     housing: Housing,
-    timer: Timer,
+    poll: Poll,
+    events: Events,
+    cores: CoreGauge,
     scratch: Vec<u8>,
 }
 
 impl Turns {
-    pub fn new(config: &Config, listeners: Listeners, housing: Housing, registry: &Registry) -> anyhow::Result<Turns> {
-        let link_silence = config.settings.link_silence + config.round_trip;
-        let grid = Switch::new(&config.address, getrandom::u64()?, Settings { link_silence, ..config.settings });
+    pub fn new(config: &Config, listeners: Listeners, housing: Housing) -> anyhow::Result<Turns> {
+        let poll = Poll::new()?;
+        let link_silence = Settings::default().link_silence + config.round_trip;
+        let grid = Switch::new(&config.address, getrandom::u64()?, Settings { link_silence, ..Settings::default() });
         let context = Context {
             machine: grid.id(),
             layout: None,
@@ -91,48 +92,43 @@ impl Turns {
             own_token: config.own_token(),
             tls: config.secure()?,
             door: config.door(),
-            registry: registry.try_clone()?.into(),
+            registry: poll.registry().try_clone()?.into(),
             last_token: LISTENERS[1],
         };
         let connections =
             Connections { machines: Machines::new(config), clients: Clients::new(config), nodes: Nodes::default() };
-        let (lobby, timer) = (Lobby::new(listeners, registry, LISTENERS)?, Timer::new(registry, TIMER)?);
-        let scratch = vec![0; READ_BYTES];
-        Ok(Turns { grid, connections, lobby, context, housing, timer, scratch })
+        let (lobby, cores) = (Lobby::new(listeners, poll.registry(), LISTENERS)?, CoreGauge::default());
+        let (events, scratch) = (Events::with_capacity(1_024), vec![0; READ_BYTES]);
+        Ok(Turns { grid, connections, lobby, context, housing, poll, events, cores, scratch })
     }
 
-    pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
-        let mut events = Events::with_capacity(1_024);
+    pub fn run(&mut self) -> io::Result<()> {
         loop {
-            let may_block = self.rest(Micros::MAX)?;
-            wait_for_events(&mut poll, &mut events, (!may_block).then_some(0))?;
-            self.read(&events);
+            self.sleep(None, Micros::MAX)?;
+            self.read()?;
             self.turn(clock::now());
         }
     }
 
-    /// Sleeps while nothing that arrives could leave, so that arrivals do not each pay to wake the thread. Says whether
-    /// the poller may then block.
-    pub fn rest(&mut self, at_most_until: Micros) -> io::Result<bool> {
+    /// Ends when the switch or the `other` poller has something to do, or at `due`. While there is a beat, packets do not
+    /// each pay to wake the thread.
+    pub fn sleep(&self, other: Option<&Poll>, due: Micros) -> io::Result<()> {
         let Connections { machines, clients, nodes } = &self.connections;
         if machines.pool.has_work() || clients.pool.has_work() || nodes.pool.has_work() || self.lobby.pool.has_work() {
-            return Ok(false);
+            return Ok(());
         }
-        let deadline = self.grid.deadline().min(machines.deadline()).min(self.lobby.deadline());
-        let (mut now, rest_until) = (clock::now(), self.grid.resting_until().min(deadline).min(at_most_until));
-        if now < rest_until && !nodes.is_passing_batch(now) {
-            thread::sleep(Duration::from_micros(rest_until - now));
-            now = clock::now();
+        let mut files = Vec::from_iter(other.map(file_of));
+        match self.grid.period() {
+            Some(_) => files.extend(nodes.files()),
+            None => files.push(file_of(&self.poll)),
         }
-        if now < deadline {
-            self.timer.fire_by(now, deadline)?;
-        }
-        Ok(now < deadline)
+        sleep(&mut files, due.min(self.grid.deadline()).min(machines.deadline()).min(self.lobby.deadline()))
     }
 
-    pub fn read(&mut self, events: &Events) {
+    pub fn read(&mut self) -> io::Result<()> {
+        take_events(&mut self.poll, &mut self.events)?;
         let Connections { machines, clients, nodes } = &mut self.connections;
-        for event in events.iter().filter(|event| !self.timer.note(event.token())) {
+        for event in &self.events {
             if !(machines.pool.note(event) || nodes.pool.note(event) || clients.pool.note(event)) {
                 self.lobby.note(event);
             }
@@ -143,6 +139,7 @@ impl Turns {
         self.lobby.pool.read(&mut self.scratch, LOBBY_BYTES_PER_TURN);
         // Sockets that have drained must show their room before the grid asks.
         self.connections.flush();
+        Ok(())
     }
 
     /// `now` must have been read after the input was. Says whether any node was given a batch.
@@ -164,6 +161,7 @@ impl Turns {
         self.connections.machines.tend(now, &mut self.grid, &mut self.context);
         self.connections.flush();
         self.lobby.tend(now, &mut self.context);
+        self.cores.read(now).into_iter().for_each(|cores| self.grid.set_cores(cores));
         while let Some(line) = self.grid.poll_incident(now) {
             tracing::warn!("{line}");
         }
@@ -213,8 +211,8 @@ impl Turns {
 
 impl Connections {
     fn flush(&mut self) {
-        self.machines.pool.flush();
         self.nodes.pool.flush();
+        self.machines.pool.flush();
         self.clients.pool.flush();
     }
 }

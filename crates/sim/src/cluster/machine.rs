@@ -34,6 +34,7 @@ struct Process {
     switch: Switch,
     inbox: Vec<Input>,
     attached: Map<NodeId, u32>,
+    is_roused: bool,
     wake_at: Micros,
     paused_until: Micros,
 }
@@ -141,10 +142,12 @@ impl Cluster {
         if self.machine(number).process.is_some() || !self.is_kept(number) {
             return;
         }
-        let (seed, settings) = (self.rng.u64(..), self.setup.grid);
+        let (seed, settings, cores) = (self.rng.u64(..), self.setup.grid, self.setup.cores);
         let machine = self.machine_mut(number);
-        let (switch, attached) = (Switch::new(&machine.address, seed, settings), Map::default());
-        let process = Process { switch, inbox: Vec::new(), attached, wake_at: Micros::MAX, paused_until: 0 };
+        let (mut switch, attached) = (Switch::new(&machine.address, seed, settings), Map::default());
+        switch.set_cores(cores);
+        let process =
+            Process { switch, inbox: Vec::new(), attached, is_roused: false, wake_at: Micros::MAX, paused_until: 0 };
         (machine.has_power, machine.process) = (true, Some(Box::new(process)));
         let (life, nodes) = (machine.life, machine.nodes.clone());
         nodes.into_iter().for_each(|node| self.wake(node));
@@ -211,8 +214,10 @@ impl Cluster {
 
     pub(super) fn give_switch(&mut self, number: MachineNumber, input: Input) {
         let Some(process) = &mut self.machine_mut(number).process else { return };
+        // As on a server, a switch that has a beat wakes only for its nodes.
+        let is_heard = process.switch.period().is_none() || !matches!(input, Input::Link(..));
         process.inbox.push(input);
-        if process.inbox.len() == 1 {
+        if is_heard && !std::mem::replace(&mut process.is_roused, true) {
             let time = self.now + self.rng.u64(..=SWITCH_DELAY);
             self.wake_switch_at(number, time);
         }
@@ -241,6 +246,7 @@ impl Cluster {
             return self.wake_switch_at(number, time);
         }
         let (now, mut process) = (machine.clock.monotonic(true_now), machine.process.take().expect("it runs"));
+        process.is_roused = false;
         let Process { switch, inbox, attached, .. } = &mut *process;
         let (mut bytes, mut writers, sent_before) = (0, Vec::new(), switch.counters().bytes_sent);
         for input in inbox.drain(..) {

@@ -106,6 +106,7 @@ impl Cluster {
                     self.contract.note_opened(from_client(client));
                     self.pass(from_client(client), Item::Opened);
                 }
+                Delivery::Beat(beat) => self.give(node, Input::Beat(beat)),
                 Delivery::ResetAll => {
                     self.contract.note_all_reset(node.into());
                     self.give(node, Input::ResetAll);

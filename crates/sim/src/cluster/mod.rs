@@ -34,7 +34,7 @@ use agenda::Agenda;
 use client::Client;
 use contract::{Contract, Tag};
 use fastrand::Rng;
-use lanternfall_grid::{LinkId, Settings, StationId};
+use lanternfall_grid::{Cores, LinkId, Settings, StationId};
 use lanternfall_log::Lane;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Error, MS, Map, Micros, NodeId, NodeInfo, Principal, ShardMap, repeat_hashes_from};
@@ -60,9 +60,11 @@ pub struct Setup {
     pub disk_delay: Micros,
     /// The longest that input waits for a step. Input that arrives meanwhile shares the step.
     pub step_delay: Micros,
-    /// The least time between two steps of a node, as when a busy server lets input gather.
+    /// The least time between two steps of a node, as on a slow core.
     pub step_gap: Micros,
     pub grid: Settings,
+    /// What each switch takes its machine to have. With few or busy cores it beats at a lighter load, and more slowly.
+    pub cores: Cores,
     /// A socket that holds this much has no room.
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
@@ -107,6 +109,7 @@ impl Setup {
             step_delay: 50,
             step_gap: 20,
             grid: Settings::default(),
+            cores: Cores::default(),
             socket_bytes: 256 << 10,
             checks_contract: true,
             witnesses_calls: false,

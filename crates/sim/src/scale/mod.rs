@@ -13,9 +13,8 @@ use lanternfall_world::Counters;
 use serde::Serialize;
 use traffic::{PerMachine, PerNode, Totals};
 
-/// As a server has by default. Only a busy one lets input gather.
+/// As a server has by default.
 const SHARDS_PER_NODE: usize = 4;
-const GATHERING: Micros = 2 * MS;
 const NODES_PER_CLIENT: u32 = 16;
 const WARM_UP: Micros = 2 * SECOND;
 
@@ -36,8 +35,6 @@ pub struct Settings {
     pub machines: u32,
     /// Machines in a row of the grid.
     pub cell_size: u32,
-    #[serde(skip)]
-    pub grid: lanternfall_grid::Settings,
     pub rtt_ms: u64,
     pub seconds: u64,
     pub seed: u64,
@@ -81,16 +78,7 @@ fn counters(cluster: &Cluster, node: NodeId) -> Counters {
 
 pub fn measure(settings: Settings) -> Figures {
     let founding = Setup::on_machines(settings.nodes, settings.machines, SHARDS_PER_NODE).in_cells(settings.cell_size);
-    let step_gap = if matches!(settings.load, Load::Mix(_)) { GATHERING } else { founding.step_gap };
-    let grid = settings.grid;
-    let setup = Setup {
-        seed: settings.seed,
-        snapshot_after_bytes: 1 << 20,
-        step_gap,
-        grid,
-        checks_contract: false,
-        ..founding
-    };
+    let setup = Setup { seed: settings.seed, snapshot_after_bytes: 1 << 20, checks_contract: false, ..founding };
     let mut cluster = Cluster::new(setup);
     cluster.network.delay = (settings.rtt_ms * MS / 2).max(100);
     while !cluster.is_ready() {

@@ -53,14 +53,13 @@ fn a_stalled_stream_grows_old_and_is_not_taken_for_fresh_when_it_arrives() {
 #[test]
 fn an_idle_nodes_traffic_does_not_grow_with_the_cluster() {
     let [small, large] = [9, 49].map(|machines: u32| {
-        let (nodes, cell_size, grid) = (2 * machines, machines.isqrt(), Default::default());
+        let (nodes, cell_size) = (2 * machines, machines.isqrt());
         let load = Load::Idle(0);
         scale::measure(scale::Settings {
             has_changes: false,
             nodes,
             machines,
             cell_size,
-            grid,
             rtt_ms: 0,
             seconds: 2,
             seed: 1,

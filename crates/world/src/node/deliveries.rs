@@ -15,7 +15,9 @@ impl Node {
         delivery: Delivery,
         holder_of: impl FnOnce(&[u8]) -> Result<Principal, Error>,
     ) -> Result<(), Error> {
+        self.cadence.note_input();
         match delivery {
+            Delivery::Beat(beat) => self.begin_beat(beat),
             Delivery::Frame { from, sent_after, frame } => self.handle_peer_frame(from, sent_after, frame)?,
             Delivery::Reset { class, nodes } => {
                 self.empty_inbox();

@@ -1,6 +1,7 @@
 //! One node: its shards, and the order in which a step serves them.
 
 mod bulletins;
+mod cadence;
 mod clients;
 mod deliveries;
 mod peers;
@@ -14,7 +15,8 @@ use crate::context::{Context, Link, Usage};
 use crate::ledger::Ledger;
 use crate::owner::Owner;
 use crate::replica::{Feeds, Replicas, Waiter};
-use crate::{Config, DiskDone, Gauges, Output, PeerMessage, Status, WitnessedCall, WitnessedMove};
+use crate::{Config, DiskDone, DiskJob, Gauges, Output, PeerMessage, Status, WitnessedCall, WitnessedMove};
+use lanternfall_grid::Beat;
 use lanternfall_log::{Disk, Event, Founding, Log};
 use lanternfall_model::{Error, Micros, Reign, Routes, ShardId, ShardInfo, ShardMap};
 use lanternfall_script::{Engine, Script};
@@ -35,6 +37,7 @@ pub struct Node {
     inbox: Vec<Received>,
     /// They count only after the inbox, which may hold updates that came before them.
     watermarks: Vec<(ShardId, Reign, Micros)>,
+    cadence: cadence::Cadence,
     time_shares: TimeShares,
     placement: placement::Placement,
     bulletins: bulletins::Bulletins,
@@ -66,6 +69,7 @@ impl Node {
             redirected: Vec::new(),
             inbox: Vec::new(),
             watermarks: Vec::new(),
+            cadence: Default::default(),
             time_shares: TimeShares::default(),
             placement: Default::default(),
             bulletins: Default::default(),
@@ -106,8 +110,32 @@ impl Node {
         }
     }
 
+    fn begin_beat(&mut self, beat: Beat) {
+        let was_writing = self.log.is_writing();
+        self.empty_inbox();
+        self.log.begin_write(self.cx.link.now);
+        self.cadence.begin(beat, was_writing, self.log.is_writing());
+        self.cx.link.outputs.push_back(Output::Hold);
+    }
+
+    /// A driver that asks after each beat's delivery has the disk work while scripts run. Otherwise the job is an output.
+    pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
+        self.log.poll_disk_job()
+    }
+
     /// Does a few milliseconds of work at most.
     pub fn step(&mut self) {
+        if self.cadence.takes_turn(self.cx.link.now, self.has_work()) {
+            self.take_turn();
+        }
+        self.acknowledge();
+    }
+
+    fn has_work(&self) -> bool {
+        self.shards.owners.iter().any(|owner| owner.has_work())
+    }
+
+    fn take_turn(&mut self) {
         for (sent, message) in std::mem::take(&mut self.cx.link.to_self) {
             self.inbox.push(Received { from: self.cx.link.me, sent_after: sent, message });
         }
@@ -125,20 +153,18 @@ impl Node {
             let shard = owner.shard;
             owner.store.take_entries().for_each(|entry| self.log.propose(shard, entry));
         }
-        self.log.step(self.cx.link.now);
-        self.send_all();
     }
 
-    /// Whether a write of the log is under way.
-    pub fn is_writing(&self) -> bool {
-        self.log.is_writing()
-    }
-
-    /// Sends what a write that has just ended lets out. It runs no script and begins no write.
+    /// The end of a step, for a driver that can take no more frames yet. It runs no script.
     pub fn acknowledge(&mut self) {
-        self.log.advance(self.cx.link.now);
+        let now = self.cx.link.now;
+        self.log.advance(now);
+        if self.cadence.may_write(now, self.log.is_writing()) {
+            self.log.begin_write(now);
+        }
         self.log.seal();
         self.send_all();
+        self.cx.link.outputs.extend(self.cadence.answer(now).map(Output::Answer));
     }
 
     fn send_all(&mut self) {
@@ -258,7 +284,7 @@ impl Node {
     /// The shards take turns, and within each its creators do.
     fn run_scripts(&mut self) {
         let began = self.cx.real_time();
-        let mut allowance = self.time_shares.for_scripts(began);
+        let mut allowance = self.time_shares.for_scripts(began, self.cadence.time_for_scripts(self.cx.link.now));
         while allowance.is_left(self.cx.real_time() - began) {
             let Some(owner) = self.shards.next_with_work(self.cx.link.now) else { break };
             allowance.spend(owner.run_queue(&mut self.engine, &mut self.cx));
@@ -279,6 +305,10 @@ impl Node {
 
     /// When `step` is next needed if nothing arrives. It is not in the future while work is left.
     pub fn deadline(&self) -> Micros {
+        self.cadence.deadline(self.next_due(), self.has_work())
+    }
+
+    fn next_due(&self) -> Micros {
         if !self.cx.link.to_self.is_empty() || !self.cx.abandoned.is_empty() || self.cx.link.has_open_frames() {
             return 0;
         }

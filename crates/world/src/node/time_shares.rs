@@ -42,14 +42,12 @@ impl TimeShares {
 
     /// A flooded node must not spend most of its time on input, so scripts get as long as that took. One large frame is
     /// no flood, so the step before must have had as much.
-    pub fn for_scripts(&mut self, real_time: Micros) -> Allowance {
+    pub fn for_scripts(&mut self, real_time: Micros, left_by_beat: Option<Micros>) -> Allowance {
         let input_time = real_time - self.step_began;
         let flood_time = std::mem::replace(&mut self.last_input_time, input_time).min(input_time);
-        Allowance::of(if self.is_in_wake {
-            flood_time.clamp(SCRIPT_TIME_MIN, SCRIPT_TIME_MAX)
-        } else {
-            SCRIPT_TIME_MAX
-        })
+        let usual = left_by_beat.map_or(SCRIPT_TIME_MAX, |left| left.saturating_sub(input_time));
+        let least = if self.is_in_wake { usual.min(SCRIPT_TIME_MIN) } else { usual };
+        Allowance::of(flood_time.min(SCRIPT_TIME_MAX).max(least))
     }
 }
 
@@ -79,7 +77,7 @@ mod tests {
     /// The time for scripts in a step whose input takes this long.
     fn script_time(shares: &mut TimeShares, input_time: Micros) -> Micros {
         shares.begin_step(SECOND, 0);
-        shares.for_scripts(input_time).time
+        shares.for_scripts(input_time, None).time
     }
 
     #[test]
@@ -96,7 +94,7 @@ mod tests {
         shares.note_takeover(0);
         let times = [SECOND - 1, SECOND].map(|now| {
             shares.begin_step(now, 0);
-            shares.for_scripts(300).time
+            shares.for_scripts(300, None).time
         });
         assert_eq!(times, [MS, 4 * MS]);
     }

@@ -5,7 +5,7 @@ mod steps;
 use super::meddling::Item;
 use super::packet::Flow;
 use super::{ClientIndex, Cluster, Event, MachineNumber, SimDisk, machine, stopwatch};
-use lanternfall_grid::Commands;
+use lanternfall_grid::{Beat, Commands};
 use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{Error, MS, Micros, NodeId, SECOND, Set, ShardMap};
 use lanternfall_script::Script;
@@ -32,6 +32,7 @@ impl fmt::Display for Crash {
 pub(super) enum Input {
     Item(Flow, Item),
     ResetAll,
+    Beat(Beat),
     /// A frame that the node may refuse.
     Raw(ClientIndex, Vec<u8>),
     Disk(Box<DiskDone>),

@@ -143,8 +143,8 @@ impl Cluster {
         let stamp = clock.monotonic(now);
         (process.rests_until, process.unread_bytes) = (now + self.setup.step_gap, 0);
         process.node.set_time(stamp, clock.unix_ms(now));
-        // As on a busy server.
-        let is_resting = matches!(process.inbox[..], [Input::Disk(_)]) && self.rng.bool();
+        // As on a server whose switch is behind.
+        let is_held_back = matches!(process.inbox[..], [Input::Disk(_)]) && self.rng.bool();
         for input in std::mem::take(&mut process.inbox) {
             let credentials = |client: ClientIndex| wire::encode(&self.clients[client].holder);
             match input {
@@ -153,6 +153,7 @@ impl Cluster {
                     process.open_clients.clear();
                     process.take(Delivery::ResetAll).expect("a reset cannot fail");
                 }
+                Input::Beat(beat) => process.take(Delivery::Beat(beat)).expect("a beat cannot fail"),
                 Input::Raw(client, frame) => {
                     let flow = Flow::with_client(Address::Client(client), id);
                     let opening = (!process.open_clients.contains(&client)).then_some(Item::Opened);
@@ -163,7 +164,7 @@ impl Cluster {
                 Input::Compiled(job, script) => process.node.handle_compiled(job, *script),
             }
         }
-        if is_resting {
+        if is_held_back {
             process.node.acknowledge()
         } else {
             process.node.step()
@@ -246,6 +247,7 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
             Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
+            Output::Hold | Output::Answer(_) => {}
             Output::Disk(job) => {
                 let lane = job.lane();
                 let queue = &mut self.process(node).expect("it has just stepped").lanes[lane as usize];

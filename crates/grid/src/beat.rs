@@ -1,0 +1,174 @@
+//! A busy machine's one timer.
+//!
+//! A node's turn and a link's packet each cost about the same however little they carry. So a busy switch works to a
+//! *beat*: it gives every node its input, waits for their answers, and sends one packet on each link. It then reads no
+//! link until the next. Machines do not agree on when their beats fall.
+//!
+//! The machine pays for all that it does in time: for turns and packets from a share of its spare cores, and for bytes at a
+//! fixed rate. While it has time in hand there is no beat, so a lone request and all that it causes never wait. In debt it
+//! beats, with the shortest period that pays for a usual beat.
+
+use lanternfall_model::{MS, Micros};
+use serde::{Deserialize, Serialize};
+
+/// What a node's turn with its write takes of a core, beside its work; and a packet, sent and received.
+const TURN_COST: Micros = 200;
+const PACKET_COST: Micros = 100;
+/// One thread sends all packets, so more cores than this do not make them cheaper.
+const PACKET_CORES_MAX: u64 = 8;
+/// However idle its cores, a machine beats once its nodes' input or its packets come closer together than this.
+const BYTE_TIME: Micros = 2;
+const PACKET_TIME: Micros = 125;
+/// One large value is no crowd, so a frame counts for this much at most.
+pub const FRAME_BYTES_MAX: usize = 500;
+const PERIOD_MIN: Micros = 3 * MS;
+/// Heartbeats and leases must still get through.
+const PERIOD_MAX: Micros = 16 * MS;
+/// The most time that a machine can have in hand, and owe.
+const SAVED_MAX: Micros = 10 * MS;
+const OWED_MAX: Micros = 20 * MS;
+/// How long to leave sockets that had no room, when there is no beat.
+const RETRY: Micros = MS / 2;
+
+/// Follows the `Log` class in each batch of a busy switch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    pub began: Micros,
+    pub period: Micros,
+}
+
+impl Beat {
+    /// A node's scripts may run until then, and its write is waited for as long.
+    pub fn answer_by(&self) -> Micros {
+        self.began + self.period * 55 / 100
+    }
+
+    /// When the switch sends, whoever has yet to answer.
+    pub(crate) fn closes(&self) -> Micros {
+        self.began + self.period * 85 / 100
+    }
+
+    pub fn next(&self) -> Micros {
+        self.began + self.period
+    }
+}
+
+/// The processors that a machine's switch and nodes may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Cores {
+    pub count: u64,
+    pub idle_percent: u64,
+}
+
+impl Default for Cores {
+    fn default() -> Cores {
+        Cores { count: PACKET_CORES_MAX, idle_percent: 100 }
+    }
+}
+
+impl Cores {
+    /// Turns and packets may take half of an idle machine, and an eighth of a full one.
+    fn time_to_pay(&self, work: Work) -> Micros {
+        let cost = work.turns * TURN_COST / self.count + work.packets * PACKET_COST / self.count.min(PACKET_CORES_MAX);
+        cost * 800 / (100 + 3 * self.idle_percent)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Work {
+    pub turns: u64,
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+/// The time until which something has been paid for.
+#[derive(Default)]
+struct Account(Micros);
+
+impl Account {
+    fn pay(&mut self, now: Micros, time: Micros) {
+        self.0 = self.0.max(now.saturating_sub(SAVED_MAX)) + time;
+    }
+
+    fn forgive(&mut self, now: Micros) {
+        self.0 = self.0.min(now + OWED_MAX);
+    }
+}
+
+#[derive(Default)]
+pub struct Rhythm {
+    pub cores: Cores,
+    beat: Option<Beat>,
+    has_sent: bool,
+    for_cores: Account,
+    for_traffic: Account,
+    /// Apart, so that no number of clients can slow the machines.
+    for_clients: Account,
+    /// What this beat has cost so far, and what a beat usually does.
+    cost: Micros,
+    usual_cost: Micros,
+    pub retry_at: Micros,
+}
+
+impl Rhythm {
+    pub fn beat(&self) -> Option<Beat> {
+        self.beat
+    }
+
+    fn period(&self) -> Micros {
+        self.usual_cost.clamp(PERIOD_MIN, PERIOD_MAX)
+    }
+
+    /// Says whether the nodes may be given their input, which begins a beat if the machine is in debt.
+    pub fn begin(&mut self, now: Micros) -> bool {
+        match self.beat {
+            Some(beat) if now < beat.next() => return false,
+            Some(_) => self.usual_cost = (7 * self.usual_cost + self.cost) / 8,
+            None => {}
+        }
+        self.for_cores.forgive(now);
+        self.for_traffic.forgive(now);
+        let is_in_debt = now < self.for_cores.0.max(self.for_traffic.0);
+        self.beat = is_in_debt.then(|| Beat { began: now, period: self.period() });
+        (self.cost, self.has_sent) = (0, false);
+        true
+    }
+
+    /// Says whether the links may be written to, which is once in a beat.
+    pub fn end(&mut self, now: Micros, awaits_nodes: bool) -> bool {
+        let Some(beat) = self.beat else { return true };
+        let is_time = !self.has_sent && (!awaits_nodes || now >= beat.closes());
+        self.has_sent |= is_time;
+        is_time
+    }
+
+    pub fn pay(&mut self, now: Micros, work: Work) {
+        let cost = self.cores.time_to_pay(work);
+        self.cost += cost;
+        self.for_cores.pay(now, cost);
+        self.for_traffic.pay(now, (work.bytes * BYTE_TIME).max(work.packets * PACKET_TIME).min(self.period()));
+    }
+
+    /// A crowd of clients is written to only at some of the beats.
+    pub fn clients_round(&self) -> Micros {
+        self.for_clients.0
+    }
+
+    pub fn pay_for_clients(&mut self, now: Micros, packets: u64) {
+        self.for_clients.pay(now, 2 * self.cores.time_to_pay(Work { packets, ..Work::default() }));
+    }
+
+    /// Notes whether a step has moved anything.
+    pub fn note_progress(&mut self, now: Micros, has_moved: bool) {
+        self.retry_at = if has_moved { 0 } else { now + RETRY };
+    }
+
+    /// When the beat next needs a step.
+    pub fn deadline(&self, awaits_nodes: bool) -> Option<Micros> {
+        self.beat.map(|beat| match (self.has_sent, awaits_nodes) {
+            (true, _) => beat.next(),
+            (false, true) => beat.closes(),
+            (false, false) => 0,
+        })
+    }
+}

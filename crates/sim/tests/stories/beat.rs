@@ -1,0 +1,84 @@
+//! A busy machine's beat: what it bounds, and that no node can hold it.
+
+use crate::world::{World, world_of};
+use lanternfall_grid::Cores;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::json;
+
+/// Nodes 1 and 6 share machine 1.
+fn busy_world(cores: Cores) -> (Cluster, Vec<Name>) {
+    let mut cluster = world_of(Setup { cores, snapshot_after_bytes: 8 << 20, ..Setup::on_machines(10, 5, 1) });
+    let desks = (1..=10).map(|node| cluster.object_on(node, "desk", &[])).collect();
+    (cluster, desks)
+}
+
+/// Changes each desk `count` times in every millisecond, and reads `watched`. Returns the mean time of a read.
+fn work(cluster: &mut Cluster, desks: &[Name], count: usize, span: Micros, watched: &str) -> Micros {
+    let mut reads = Vec::new();
+    for _ in 0..span / MS {
+        desks.iter().for_each(|desk| (0..count).for_each(|_| _ = cluster.begin_event(desk, "add", json!(null))));
+        reads.push(cluster.begin(watched, Op::Get { items: false }));
+        cluster.run_for(MS);
+    }
+    let answered = reads.iter().map(|read| &cluster.requests[*read]).filter(|read| read.answered_at < Micros::MAX);
+    let times = Vec::from_iter(answered.map(|read| read.answered_at - read.sent_at));
+    assert!(times.len() > reads.len() / 2);
+    times.iter().sum::<Micros>() / times.len() as Micros
+}
+
+/// Machine 1's beats and packets in half a second of a load that it has got used to.
+fn beats_and_packets(cluster: &mut Cluster, desks: &[Name], count: usize) -> [u64; 2] {
+    let counted = |cluster: &Cluster| cluster.machine(1).traffic().unwrap().0;
+    work(cluster, desks, count, 200 * MS, &desks[0]);
+    let before = counted(cluster);
+    work(cluster, desks, count, SECOND / 2, &desks[0]);
+    [counted(cluster).beats - before.beats, counted(cluster).packets_sent - before.packets_sent]
+}
+
+fn lone_change(cluster: &mut Cluster, desk: &str) -> Micros {
+    cluster.run_for(200 * MS);
+    let asked = cluster.now();
+    cluster.event(desk, "add", json!(null)).unwrap();
+    cluster.now() - asked
+}
+
+#[test]
+fn a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_wait() {
+    let (mut cluster, desks) = busy_world(Cores::default());
+    assert!(lone_change(&mut cluster, &desks[0]) < 2 * MS);
+    let links = cluster.machine(1).traffic().unwrap().1 as u64;
+    for count in [2, 6] {
+        let [beats, packets] = beats_and_packets(&mut cluster, &desks, count);
+        assert!((160..=340).contains(&beats) && packets <= beats * links, "{beats} beats, {packets} packets");
+    }
+    assert!(lone_change(&mut cluster, &desks[0]) < 2 * MS);
+}
+
+#[test]
+fn a_machine_with_one_full_core_beats_more_slowly() {
+    let (mut cluster, desks) = busy_world(Cores { count: 1, idle_percent: 0 });
+    let [beats, _] = beats_and_packets(&mut cluster, &desks, 2);
+    assert!((50..=100).contains(&beats), "{beats}");
+}
+
+#[test]
+fn neither_a_paused_node_nor_a_slow_disk_holds_the_beat_of_its_neighbour() {
+    let faults: [fn(&mut Cluster); 2] = [|it| it.pause(6, 10 * SECOND), |it| it.host_mut(6).disk_slowness = 20 * MS];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let (mut cluster, desks) = busy_world(Cores::default());
+        let watched = cluster.object_on(1, "sign", &[]);
+        let wait_in_a_beat = |cluster: &mut Cluster| {
+            work(cluster, &desks, 2, 50 * MS, &watched);
+            let before = cluster.machine(1).traffic().unwrap().0;
+            let read_time = work(cluster, &desks, 2, 200 * MS, &watched);
+            let after = cluster.machine(1).traffic().unwrap().0;
+            ((after.beat_wait_us - before.beat_wait_us) / (after.beats - before.beats), read_time)
+        };
+        let usual = wait_in_a_beat(&mut cluster);
+        fault(&mut cluster);
+        let faulty = wait_in_a_beat(&mut cluster);
+        assert!(faulty.0 <= usual.0 + 50 && faulty.1 <= usual.1 + 2 * MS, "fault {number}: {usual:?} {faulty:?}");
+    }
+}
