@@ -6,7 +6,8 @@
 //!
 //! So a node watches how late its peers' frames are, each against the quickest that it has lately had from that peer.
 //! The median is its *lateness*, by which its shards `throttle` their clients and its log tells load from failure.
-//! Distance, a few slow peers and the backlog of an outage do not count. Lateness that no shard can blame on its load is
+//! Distance, a few slow peers and the backlog of an outage do not count. Nor does the wait for a beat at each end, which
+//! a small machine has at any load that keeps it busy. Lateness that no shard can blame on its load is
 //! the network's own, and is put up with.
 
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
@@ -48,6 +49,8 @@ pub struct Intake {
     /// The medians of the last two windows, the latest first, and how much of a median is the network's own.
     medians: [Micros; 2],
     tolerated: Micros,
+    /// The period of this machine's beat in the open window, if it has had one.
+    beat_period: Micros,
     /// When frames were last on time, and when a shard last blamed its load.
     punctual_at: Micros,
     blamed_at: Micros,
@@ -80,11 +83,17 @@ impl Intake {
     }
 
     #[inline]
+    pub fn note_beat(&mut self, period: Micros) {
+        self.beat_period = period;
+    }
+
+    #[inline]
     pub fn lateness(&self) -> Micros {
         // While most peers go unheard, the others show whether that is for congestion.
         let is_overdue = self.now >= self.window_began + 2 * WINDOW;
         let least = if is_overdue { self.votes.iter().min() } else { None };
-        self.medians[0].max(least.copied().unwrap_or(0)).saturating_sub(self.tolerated)
+        let least = least.map_or(0, |least| least.saturating_sub(2 * self.beat_period));
+        self.medians[0].max(least).saturating_sub(self.tolerated)
     }
 
     #[inline]
@@ -120,6 +129,7 @@ impl Intake {
     fn end_window(&mut self, has_quorum: bool) {
         let middle = self.votes.len().saturating_sub(1) / 2;
         let median = if has_quorum { *self.votes.select_nth_unstable(middle).1 } else { 0 };
+        let median = median.saturating_sub(2 * std::mem::take(&mut self.beat_period));
         self.votes.clear();
         (self.window_began, self.medians) = (self.now, [median, self.medians[0]]);
         if median < self.tolerated {
@@ -173,6 +183,19 @@ pub mod tests {
             assert_eq!(run(intake, 200 * MS, |peer| Some(if peer > 7 { MS } else { backlog * SECOND })), (0, false));
         }
         assert_eq!(run(intake, SECOND, |_| Some(MS)), (0, false));
+    }
+
+    #[test]
+    fn the_wait_for_a_long_beat_is_no_congestion() {
+        for (delay, is_congested) in [(70 * MS, false), (90 * MS, true)] {
+            let intake = &mut Intake::default();
+            run(intake, SECOND, |_| Some(MS));
+            for _ in 0..SECOND / STEP {
+                intake.note_beat(16 * MS);
+                step(intake, |_| Some(delay));
+            }
+            assert_eq!(intake.is_congested(), is_congested);
+        }
     }
 
     #[test]

@@ -111,6 +111,7 @@ impl Node {
     }
 
     fn begin_beat(&mut self, beat: Beat) {
+        self.cx.intake.note_beat(beat.period);
         let was_writing = self.log.is_writing();
         self.empty_inbox();
         self.log.begin_write(self.cx.link.now);
