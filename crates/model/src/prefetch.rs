@@ -2,7 +2,7 @@
 
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of a longer value ahead by itself.
-const MOST_BYTES: usize = 8 * LINE_BYTES;
+const MOST_BYTES: usize = 12 * LINE_BYTES;
 
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {

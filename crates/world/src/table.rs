@@ -16,7 +16,7 @@ use std::{fmt, sync::Arc};
 pub const PARTS: usize = 64;
 /// A table with fewer entries lies in few parts, which are probably in the cache already.
 const SMALL: usize = 8;
-const WARMED: usize = 64;
+const WARMED: usize = 32;
 
 /// How many entries' copying a write to a shared part pays for.
 const COPIES_PER_WRITE: usize = 16;
@@ -198,24 +198,19 @@ impl<K: Key, V: Clone> Table<K, V> {
     ///
     /// A large table's cost is its cache misses. Lookups that are spread through other work take them one at a time,
     /// but in these short loops they overlap.
-    pub fn warm<'a>(&self, mut keys: impl Iterator<Item = &'a K>, deeper: impl Fn(&V))
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a K>, deeper: impl Fn(&V))
     where
         K: 'a,
     {
-        if self.len < SMALL {
-            return;
-        }
-        let (mut hashes, mut entries) = ([0; WARMED], [None; WARMED]);
-        loop {
+        let mut keys = keys.peekable();
+        while self.len >= SMALL && keys.peek().is_some() {
+            let (mut hashes, mut entries) = ([0; WARMED], [None; WARMED]);
             let count = hashes.iter_mut().zip(&mut keys).map(|(slot, key)| *slot = key.hashed(&self.hasher)).count();
             // Comparing keys would wait for each entry, and the first that may match nearly always does.
             for (entry, &hash) in entries.iter_mut().zip(&hashes[..count]) {
                 *entry = self.parts[part_of(hash)].base.find(hash, |_| true).inspect(|entry| prefetch(*entry));
             }
             entries[..count].iter().flatten().for_each(|(_, value)| deeper(value));
-            if count < WARMED {
-                return;
-            }
         }
     }
 

@@ -10,7 +10,7 @@ use super::drafts::Draft;
 use super::durable::Logged;
 use super::firings::Firings;
 use super::precedents::Precedents;
-use super::recall::{Opening, Recall};
+use super::recall::{Asked, Opening, Recall};
 use super::redelivery::Retry;
 use super::requests::no_such_object;
 use super::turn::{Actions, Waiting};
@@ -85,6 +85,8 @@ pub struct Handlers {
     pub counts: Counts,
     pub precedents: Precedents,
     pub firings: Firings,
+    /// Lent to each new handler's `recall`.
+    room_for_calls: Vec<Asked>,
 }
 
 impl Handler {
@@ -176,6 +178,7 @@ impl Owner {
 
     pub(super) fn keep(&mut self, mut handler: Box<Handler>) {
         self.watch_deadline(&mut handler);
+        handler.recall.free_room();
         let queue = self.queue_of_handler(&handler);
         self.queues.all[queue].suspended += 1;
         self.handlers.by_life.insert((handler.start.life, handler.id));
@@ -208,9 +211,16 @@ impl Owner {
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].handlers += 1;
         let has_offer = handler.start.event.offer.is_some();
         let (waits, foresight) = if has_offer { self.trade_ahead(&mut handler, engine, cx) } else { (false, 0) };
-        let (is_alive, cost) = if waits { (true, 0) } else { self.first_turn(&mut handler, engine, cx) };
+        if waits {
+            self.keep(Box::new(handler));
+            return foresight;
+        }
+        handler.recall.swap_room(&mut self.handlers.room_for_calls);
+        let (is_alive, cost) = self.first_turn(&mut handler, engine, cx);
         if is_alive {
             self.keep(Box::new(handler));
+        } else {
+            handler.recall.swap_room(&mut self.handlers.room_for_calls);
         }
         foresight + cost
     }

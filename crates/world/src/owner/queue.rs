@@ -4,6 +4,8 @@
 //! of that queue to keep its object to itself, and a creator's slow scripts delay no one else. Other creators'
 //! requests wait as `guests`, who together get half of the queue's time while it has work of its own.
 
+mod warming;
+
 use super::Owner;
 use super::guests::{Guests, Visits};
 use super::handlers::Preempted;
@@ -13,7 +15,7 @@ use super::rounds::Rounds;
 use super::throttle::Backlog;
 use crate::Sender;
 use crate::context::Context;
-use crate::ledger::{Lane, Object, Origin, Plans};
+use crate::ledger::{Lane, Origin};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, wire};
@@ -29,9 +31,6 @@ const OVERHEAD: u64 = 700;
 /// A queue is long if it has this many works, or if its usual works would take this long, beside its rivals'.
 const LONG_QUEUE: usize = 256;
 const LONG_WORK: u64 = 250_000_000;
-/// What was loaded into the processor's cache for a request has left it again by then.
-const COLD_AFTER: Micros = 5 * MS;
-const WARMED_WORKS: usize = 32;
 /// A new owner puts a backlog of this length in order, this often.
 const SORTED_BACKLOG: usize = 64;
 const SORT_INTERVAL: Micros = 10 * MS;
@@ -89,6 +88,7 @@ pub struct Queue {
     guests_lead: i64,
     is_guest_running: bool,
     parked_bytes: usize,
+    warmed: warming::Warmed,
     pub kinds: usize,
     pub suspended: usize,
     is_listed: bool,
@@ -452,15 +452,10 @@ impl Owner {
         position
     }
 
-    /// Starts loading what these requests will need into the processor's cache.
+    /// Starts loading these requests' objects into the processor's cache, as far as it takes to find their queues.
     #[inline]
-    pub(super) fn warm_for<'a>(&self, requests: impl Iterator<Item = (&'a Name, &'a Op)> + Clone, cx: &Context) {
-        self.store.objects.warm(requests.clone().map(|(id, _)| id), Object::touch);
-        self.store.plans.warm(requests.clone().map(|(id, _)| id), Plans::touch);
-        cx.replicas.warm(requests.filter_map(|(_, op)| match op {
-            Op::Event { avatar, offer: None, .. } => avatar.as_ref(),
-            _ => None,
-        }));
+    pub(super) fn warm_for<'a>(&self, requests: impl Iterator<Item = (&'a Name, &'a Op)> + Clone, _: &Context) {
+        self.store.objects.warm(requests.map(|(id, _)| id), |_| ());
     }
 
     /// False for work that was queued for an earlier object with the same id, and another creator.
@@ -502,12 +497,14 @@ impl Owner {
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
             let is_watch_next = pieces % 2 == 1;
+            self.warm_next(position, cx);
             let (queue, logged) = (&mut self.queues.all[position], self.store.unsaved_bytes());
             let before = spent;
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
             } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
+                queue.warmed.resumes = queue.warmed.resumes.saturating_sub(1);
                 self.resume(handler, ticket, engine, cx)
             } else if queue.is_guest_next() {
                 let job = self.queues.pop_guest(position);
@@ -516,15 +513,10 @@ impl Owner {
                 queue.watches.pop_front_if(|_| !is_watch_next || queue.works.is_empty())
             {
                 self.run(Work::Watch { object, target }, engine, cx)
-            } else if let Some((since, work)) = queue.works.pop_front() {
+            } else if let Some((_, work)) = queue.works.pop_front() {
+                queue.warmed.works = queue.warmed.works.saturating_sub(1);
                 (queue.served, queue.returned) = (queue.served + 1, queue.returned.saturating_sub(1));
                 queue.pressure.count_served(cx.link.now);
-                if queue.served.is_multiple_of(WARMED_WORKS as u64) && cx.link.now > since + COLD_AFTER {
-                    let next = self.queues.all[position].works.iter().take(WARMED_WORKS);
-                    let jobs =
-                        next.filter_map(|(_, work)| if let Work::Request(job) = work { Some(job) } else { None });
-                    self.warm_for(jobs.map(|job| (&job.object, &job.op)), cx);
-                }
                 self.run(work, engine, cx)
             } else {
                 return (spent, false);

@@ -125,7 +125,23 @@ impl Recall {
 
     #[inline]
     pub fn forget(&mut self) {
-        (self.asked, self.spare, self.disputed, self.opening, self.rests) = Default::default();
+        self.asked.clear();
+        (self.spare, self.disputed, self.opening, self.rests) = Default::default();
+    }
+
+    /// Trades its empty list of calls for another's, so that handlers which end at once can share one allocation.
+    #[inline]
+    pub fn swap_room(&mut self, room: &mut Vec<Asked>) {
+        std::mem::swap(&mut self.asked, room);
+        room.shrink_to(4);
+    }
+
+    /// Its handler is about to wait, perhaps for long.
+    #[inline]
+    pub fn free_room(&mut self) {
+        if self.asked.is_empty() {
+            self.asked = Vec::new();
+        }
     }
 }
 
