@@ -17,7 +17,7 @@ pub struct PacketHead {
     pub echo_age: Micros,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Head {
     pub class: Class,
     pub hops_left: u8,
@@ -27,7 +27,7 @@ pub struct Head {
 }
 
 /// One channel's part of a bundle. A multicast has several, which part where their paths do.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Target {
     pub station: StationId,
     /// If either station is a client, its machine on this path.

@@ -1,103 +1,123 @@
-//! Writes a bundle's head in about eight bytes, where all its fields would take sixty.
+//! Writes a bundle's head in eight bytes, where all its fields would take sixty.
 //!
-//! In a large cluster most bundles hold one short message, and the same few thousand *routes* cross a link again and
-//! again. So a link's two sides number the routes. A route is spelt out the first time. After that a bundle has only
-//! its number, and how far the channel has moved on since. A link loses nothing and keeps each class in order, so the
+//! In a large cluster most bundles hold a message or two, and the same few hundred *routes* cross a link again and
+//! again. So a link's two sides number the routes. A route's first bundle is spelt out. After that a bundle has only
+//! the number, and how far the channel has moved on since. A link loses nothing and keeps each class in order, so the
 //! sides agree for as long as it is open.
 
 use crate::bundle::{Bundle, Head, Target};
 use crate::{Class, StationId};
 use lanternfall_model::{Code, Error, Map, Micros, wire};
-use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{I32, U16};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// For each class. When the numbers run out they are given afresh, which also forgets the routes that are out of use.
-const ROUTES_MAX: usize = 4_096;
+const ROUTES_MAX: usize = 1 << 12;
 
-/// A bundle begins with one number: these bits, its class, and then the size of its payload.
-const HAS_STAMP: usize = 1;
-const IS_MULTICAST: usize = 2;
+/// The low bits of `Short::route` are these, and above them are the class and the route's number.
+const IS_SHORT: u16 = 1;
+const HAS_STAMP: u16 = 2;
 const CLASS_SHIFT: u32 = 2;
-const SIZE_SHIFT: u32 = 4;
-/// A target begins with its route's number, and below that this bit.
-const IS_SPELT_OUT: usize = 1;
+const NUMBER_SHIFT: u32 = 4;
+
+/// A head for one target on a known route. If it has a stamp, the change of that follows in four bytes.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Short {
+    route: U16,
+    payload_bytes: U16,
+    flags: u8,
+    kept: u8,
+    seq_change: i8,
+    ack_change: i8,
+}
+
+/// Any other head. Its first byte is 0. With one target, it gives that route this number.
+type Long<Targets> = (u8, u16, Head, Targets, usize);
 
 /// What stays the same from one of a channel's bundles to the next, on one path.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Hash)]
 struct Route {
-    from: StationId,
-    station: StationId,
-    way: StationId,
-    epoch: u32,
-    ack_epoch: u32,
-    path: u8,
-    hops_left: u8,
+    stations: [StationId; 3],
+    epochs: u64,
+    path_and_hops: u16,
 }
 
-/// As of a route's last bundle.
-#[derive(Clone, Copy, Default)]
-struct Progress {
-    seq: u32,
-    ack: u32,
-}
-
-/// A target's flags and `kept`, and the changes of its `seq` and `ack`.
-type Step = (u8, u16, i32, i32);
+/// A route's number, and its last bundle's `seq` and `ack`.
+#[derive(Clone, Copy)]
+struct Numbered(u16, u32, u32);
 
 /// One class of what a link sends.
 #[derive(Default)]
 pub struct Writer {
-    routes: Map<Route, (u16, Progress)>,
+    routes: Map<Route, Numbered>,
     stamp: Micros,
 }
 
 /// All that a link receives.
 #[derive(Default)]
 pub struct Reader {
-    routes: [Vec<(Route, Progress)>; 4],
+    /// Each route's last bundle.
+    routes: [Vec<(Head, Target)>; 4],
     stamps: [Micros; 4],
+}
+
+impl Route {
+    #[inline]
+    fn of(head: Head, target: &Target) -> Route {
+        Route {
+            stations: [head.from, target.station, target.way],
+            epochs: u64::from(target.epoch) << 32 | u64::from(target.ack_epoch),
+            path_and_hops: u16::from_le_bytes([target.path, head.hops_left]),
+        }
+    }
 }
 
 impl Writer {
     #[inline]
     pub fn put(&mut self, bytes: &mut Vec<u8>, head: Head, targets: &[Target], payload: &[u8]) {
-        let (has_stamp, is_multicast) = (head.stamp != 0, targets.len() != 1);
-        let bits = if has_stamp { HAS_STAMP } else { 0 } | if is_multicast { IS_MULTICAST } else { 0 };
-        wire::put(bytes, &(payload.len() << SIZE_SHIFT | (head.class as usize) << CLASS_SHIFT | bits));
-        if has_stamp {
-            wire::put(bytes, &(head.stamp.wrapping_sub(std::mem::replace(&mut self.stamp, head.stamp)) as i64));
+        if self.put_short(bytes, head, targets, payload.len()).is_none() {
+            self.put_long(bytes, head, targets, payload.len());
         }
-        if is_multicast {
-            wire::put(bytes, &targets.len());
-        }
-        targets.iter().for_each(|target| self.put_target(bytes, head, target));
+        self.stamp = if head.stamp == 0 { self.stamp } else { head.stamp };
         bytes.extend_from_slice(payload);
     }
 
+    /// Writes nothing unless every field fits.
     #[inline]
-    fn put_target(&mut self, bytes: &mut Vec<u8>, Head { from, hops_left, .. }: Head, target: &Target) {
-        let Target { station, way, path, flags, kept, epoch, seq, ack_epoch, ack } = *target;
-        let (route, progress) =
-            (Route { from, station, way, epoch, ack_epoch, path, hops_left }, Progress { seq, ack });
-        let last = match self.routes.get_mut(&route) {
-            Some((number, last)) => {
-                wire::put(bytes, &(usize::from(*number) << 1));
-                std::mem::replace(last, progress)
-            }
-            None => self.spell_out(bytes, route, progress),
+    fn put_short(&mut self, bytes: &mut Vec<u8>, head: Head, targets: &[Target], payload_bytes: usize) -> Option<()> {
+        let [target] = targets else { return None };
+        let Numbered(number, seq, ack) = self.routes.get_mut(&Route::of(head, target))?;
+        let (stamp_change, bits) = match head.stamp {
+            0 => (None, IS_SHORT),
+            stamp => (Some(i32::try_from(stamp.wrapping_sub(self.stamp) as i64).ok()?), IS_SHORT | HAS_STAMP),
         };
-        let step: Step = (flags, kept, seq.wrapping_sub(last.seq) as i32, ack.wrapping_sub(last.ack) as i32);
-        wire::put(bytes, &step);
+        let short = Short {
+            route: (*number << NUMBER_SHIFT | (head.class as u16) << CLASS_SHIFT | bits).into(),
+            payload_bytes: u16::try_from(payload_bytes).ok()?.into(),
+            flags: target.flags,
+            kept: target.kept.try_into().ok()?,
+            seq_change: (target.seq.wrapping_sub(*seq) as i32).try_into().ok()?,
+            ack_change: (target.ack.wrapping_sub(*ack) as i32).try_into().ok()?,
+        };
+        (*seq, *ack) = (target.seq, target.ack);
+        bytes.extend_from_slice(short.as_bytes());
+        bytes.extend(stamp_change.iter().flat_map(|change| change.to_le_bytes()));
+        Some(())
     }
 
     #[cold]
-    fn spell_out(&mut self, bytes: &mut Vec<u8>, route: Route, progress: Progress) -> Progress {
-        if self.routes.len() == ROUTES_MAX {
-            self.routes.clear();
+    fn put_long(&mut self, bytes: &mut Vec<u8>, head: Head, targets: &[Target], payload_bytes: usize) {
+        let mut number = 0;
+        if let [target] = targets {
+            let route = Route::of(head, target);
+            if self.routes.len() == ROUTES_MAX && !self.routes.contains_key(&route) {
+                self.routes.clear();
+            }
+            number = self.routes.get(&route).map_or(self.routes.len() as u16, |known| known.0);
+            self.routes.insert(route, Numbered(number, target.seq, target.ack));
         }
-        let number = self.routes.len();
-        self.routes.insert(route, (number as u16, progress));
-        wire::put(bytes, &(number << 1 | IS_SPELT_OUT, route));
-        Progress::default()
+        wire::put::<Long<&[Target]>>(bytes, &(0, number, head, targets, payload_bytes));
     }
 }
 
@@ -109,44 +129,53 @@ impl Reader {
         bytes: &mut &'b [u8],
         targets: &'a mut Vec<Target>,
     ) -> Result<Bundle<'a>, Error> {
-        let lead: usize = wire::take(bytes)?;
-        let class = Class::ALL[(lead >> CLASS_SHIFT) % Class::ALL.len()];
-        let mut head = Head { class, hops_left: 0, from: 0, stamp: 0 };
-        if lead & HAS_STAMP != 0 {
-            head.stamp = self.stamps[class as usize].wrapping_add_signed(wire::take(bytes)?);
-            self.stamps[class as usize] = head.stamp;
+        let is_short = bytes.first().is_some_and(|byte| u16::from(*byte) & IS_SHORT != 0);
+        let taken = if is_short { self.take_short(bytes, targets) } else { self.take_long(bytes, targets) };
+        let Some((head, payload)) = taken.and_then(|(head, size)| Some((head, bytes.split_off(..size)?))) else {
+            return Err(Code::Invalid.because("malformed packet"));
+        };
+        if head.stamp != 0 {
+            self.stamps[head.class as usize] = head.stamp;
         }
-        targets.clear();
-        for _ in 0..if lead & IS_MULTICAST != 0 { wire::take::<u16>(bytes)? } else { 1 } {
-            let (route, progress) = take_route(&mut self.routes[class as usize], bytes)?;
-            let (flags, kept, seq, ack): Step = wire::take(bytes)?;
-            let (seq, ack) = (progress.seq.wrapping_add_signed(seq), progress.ack.wrapping_add_signed(ack));
-            *progress = Progress { seq, ack };
-            let Route { from, station, way, epoch, ack_epoch, path, hops_left } = *route;
-            (head.from, head.hops_left) = (from, hops_left);
-            targets.push(Target { station, way, path, flags, kept, epoch, seq, ack_epoch, ack });
-        }
-        let payload = bytes.split_off(..lead >> SIZE_SHIFT).ok_or_else(malformed)?;
         Ok(Bundle { head, targets, payload })
+    }
+
+    #[inline]
+    fn take_short(&mut self, bytes: &mut &[u8], targets: &mut Vec<Target>) -> Option<(Head, usize)> {
+        let short: Short = take_fixed(bytes)?;
+        let route = short.route.get();
+        let class = usize::from(route >> CLASS_SHIFT) % Class::ALL.len();
+        let stamp = match route & HAS_STAMP {
+            0 => 0,
+            _ => self.stamps[class].wrapping_add_signed(take_fixed::<I32>(bytes)?.into()),
+        };
+        let (head, last) = self.routes[class].get_mut(usize::from(route >> NUMBER_SHIFT))?;
+        let seq = last.seq.wrapping_add_signed(short.seq_change.into());
+        let ack = last.ack.wrapping_add_signed(short.ack_change.into());
+        targets.clear();
+        targets.push(Target { flags: short.flags, kept: short.kept.into(), seq, ack, ..*last });
+        (last.seq, last.ack) = (seq, ack);
+        Some((Head { stamp, ..*head }, short.payload_bytes.into()))
+    }
+
+    #[cold]
+    fn take_long(&mut self, bytes: &mut &[u8], targets: &mut Vec<Target>) -> Option<(Head, usize)> {
+        let (_, number, head, all, payload_bytes): Long<Vec<Target>> = wire::take(bytes).ok()?;
+        if let [target] = all[..] {
+            let routes = &mut self.routes[head.class as usize];
+            if usize::from(number) == routes.len() && routes.len() < ROUTES_MAX {
+                routes.push((head, target));
+            }
+            *routes.get_mut(usize::from(number))? = (head, target);
+        }
+        *targets = all;
+        Some((head, payload_bytes))
     }
 }
 
 #[inline]
-fn take_route<'a>(
-    routes: &'a mut Vec<(Route, Progress)>,
-    bytes: &mut &[u8],
-) -> Result<&'a mut (Route, Progress), Error> {
-    let word: usize = wire::take(bytes)?;
-    let number = word >> 1;
-    if word & IS_SPELT_OUT != 0 && number < ROUTES_MAX {
-        routes.truncate(number);
-        routes.push((wire::take(bytes)?, Progress::default()));
-    }
-    routes.get_mut(number).ok_or_else(malformed)
-}
-
-fn malformed() -> Error {
-    Code::Invalid.because("malformed packet")
+fn take_fixed<T: FromBytes>(bytes: &mut &[u8]) -> Option<T> {
+    T::read_from_bytes(bytes.split_off(..size_of::<T>())?).ok()
 }
 
 #[cfg(test)]
@@ -175,23 +204,30 @@ mod tests {
     #[test]
     fn bundles_come_back_whole_though_the_numbers_for_routes_run_out() {
         let (mut random, mut writers, mut reader) = (Rng::with_seed(1), <[Writer; 4]>::default(), Reader::default());
-        for _ in 0..100_000 {
-            let (class, stamp) = (random.usize(..4), [0, random.u64(..)][random.usize(..2)]);
-            let any = |_| target(random.u64(..2 * ROUTES_MAX as u64), random.u32(..), random.u32(..));
-            let targets: Vec<_> = (0..1 + stamp % 3).map(any).collect();
-            let payload = vec![class as u8; random.usize(..20)];
-            carry(&mut writers[class], &mut reader, head(Class::ALL[class], stamp), &targets, &payload);
+        let mut short = 0;
+        for _ in 0..200_000 {
+            // Most fields fit a short head, and some only just.
+            let (class, stamp) = (random.usize(..4), [0, random.u64(..1 << 32)][random.usize(..2)]);
+            let any = |_| Target {
+                kept: random.u16(..300),
+                ..target(random.u64(..ROUTES_MAX as u64 + 10), random.u32(..200), random.u32(..200))
+            };
+            let targets: Vec<_> = (0..1 + stamp % 2).map(any).collect();
+            let payload = vec![class as u8; if random.u16(..1_000) == 0 { 1 << 16 } else { random.usize(..20) }];
+            let size = carry(&mut writers[class], &mut reader, head(Class::ALL[class], stamp), &targets, &payload);
+            short += usize::from(size - payload.len() <= 12);
         }
-        assert!(reader.routes.iter().all(|routes| routes.len() <= ROUTES_MAX));
+        assert!(short > 10_000, "{short}");
+        assert!(reader.routes.iter().all(|routes| routes.len() == ROUTES_MAX));
     }
 
     #[test]
-    fn a_known_route_costs_seven_bytes_also_as_its_numbers_wrap() {
+    fn a_known_route_costs_eight_bytes_also_as_its_numbers_wrap() {
         let (mut writer, mut reader) = (Writer::default(), Reader::default());
         let mut size =
             |seq| carry(&mut writer, &mut reader, head(Class::Requests, 0), &[target(5, seq, seq)], &[0; 100]);
         size(u32::MAX - 1);
-        assert_eq!([u32::MAX, 0, 1].map(size), [107; 3]);
+        assert_eq!([u32::MAX, 0, 1].map(size), [108; 3]);
     }
 
     #[test]

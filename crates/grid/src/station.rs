@@ -59,6 +59,8 @@ pub struct Station {
     next_check: Micros,
     early_bytes: usize,
     shared: Vec<SharedCopy>,
+    /// Kept for its memory.
+    targets: Vec<Target>,
 }
 
 impl Station {
@@ -75,6 +77,7 @@ impl Station {
             next_check: 0,
             early_bytes: 0,
             shared: Vec::new(),
+            targets: Vec::new(),
         }
     }
 
@@ -141,7 +144,7 @@ impl Station {
         inbox: &mut impl Inbox,
     ) -> Result<(), Error> {
         let Some(key) = self.router.link_with_id(link) else { return Ok(()) };
-        let (link, mut targets) = (self.router.link(key), Vec::new());
+        let (link, mut targets) = (self.router.link(key), std::mem::take(&mut self.targets));
         let conversion = link.handle_packet(now, wire::take(&mut packet)?, !packet.is_empty());
         let (sender, answer_at) = (link.peer, link.answer_at());
         self.router.check_by(answer_at);
@@ -171,6 +174,7 @@ impl Station {
                 }
             }
         }
+        self.targets = targets;
         Ok(())
     }
 
