@@ -4,8 +4,8 @@
 //! A *machine* is the nodes that share a [`Switch`]. A client has an [`Uplink`]. Both are *stations*.
 //!
 //! - A **link** is a standing connection between two stations. A machine has one to each machine of its row and column,
-//!   and to those that share its logs (`topology`). A client has two. A switch's `beat` and a client's
-//!   `pacer` bound the packets on them.
+//!   and to those that share its logs (`topology`). A client has two, or more if it is busy.
+//!   A switch's `beat` and a client's `pacer` bound the packets on them.
 //! - A **channel** joins any two stations, once for each [`Class`]. It seals what gathered since the last packet into a
 //!   numbered *bundle*, and keeps it until it is acknowledged. Machines on the way forward bundles unread, and may drop
 //!   them. So all recovery is between a channel's two stations. With no direct link, each bundle takes two paths that
@@ -89,13 +89,15 @@ pub struct Settings {
     pub uplink_packets_per_s: u64,
     /// A busy client sends no more often than this.
     pub gap: Micros,
+    /// A client links to every row and column of the grid once it sends this much for each link that it would have.
+    pub shortcut_frames_per_s: u64,
     /// A link that has answered nothing for this long is closed, since a new connection recovers sooner than TCP does.
     pub link_silence: Micros,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { uplink_packets_per_s: 2_000, gap: MS, link_silence: SECOND }
+        Settings { uplink_packets_per_s: 2_000, gap: MS, shortcut_frames_per_s: 4_000, link_silence: SECOND }
     }
 }
 

@@ -81,6 +81,13 @@ impl Topology {
         self.positions.get(&id).map(|position| &self.machines[*position])
     }
 
+    /// How many rows or columns there are, whichever is more, if the grid has two dimensions.
+    pub fn side(&self) -> Option<usize> {
+        let [rows] = &self.planes[..] else { return None };
+        let columns = rows.iter().map(Vec::len).max()?;
+        (rows.len().min(columns) > 1).then_some(rows.len().max(columns))
+    }
+
     fn at(&self, [x, y, z]: Place) -> &Machine {
         let plane = &self.planes[z];
         let row = &plane[y % plane.len()];

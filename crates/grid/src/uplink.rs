@@ -1,4 +1,7 @@
-//! A client's station. It keeps links to two machines, and reaches every node through them.
+//! A client's station. It keeps links to two machines, and reaches every node through them. A busy client adds
+//! `shortcuts`.
+
+mod shortcuts;
 
 use crate::pacer::Pacer;
 use crate::port::read_all;
@@ -11,12 +14,15 @@ use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
 use crate::{Class, Counters, LinkId, Opening, Settings, StationId, Wires};
 use lanternfall_model::{Error, MS, Map, Micros, NodeId, SECOND, Set, ShardMap};
+use shortcuts::Shortcuts;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What may wait for one node's credit. Past it, that node is reset.
 const WAITING_BYTES_MAX: usize = 256 << 20;
 /// So it is once a frame has waited this long. Its requests have since ended, or been sent again behind it.
 const WAITING_TIME_MAX: Micros = 10 * SECOND;
+/// With shortcuts, a round takes only twice as long as with two links. A longer wait would undo what they save.
+const PAID_PACKETS_MAX: u64 = 4;
 /// How often a machine is asked for a sign of life while frames wait for its credit.
 const KNOCK_INTERVAL: Micros = 100 * MS;
 
@@ -58,6 +64,7 @@ pub struct Uplink {
     homes: Map<NodeId, StationId>,
     /// The machine on each path.
     ways: [StationId; 2],
+    shortcuts: Shortcuts,
     slow_ways: SlowWays,
     is_pinned: bool,
     /// A pinned client's machine, which it keeps even if that is drained.
@@ -85,6 +92,7 @@ impl Uplink {
             topology: Topology::of(&ShardMap::default()),
             homes: Map::default(),
             ways: [first; 2],
+            shortcuts: Shortcuts::new(settings.shortcut_frames_per_s),
             slow_ways: SlowWays::default(),
             is_pinned,
             pinned_address: None,
@@ -98,7 +106,7 @@ impl Uplink {
         self.station.router.counters
     }
 
-    /// The machines that it links to, or is trying to.
+    /// The machines that it always links to, or is trying to.
     pub fn ways(&self) -> [StationId; 2] {
         self.ways
     }
@@ -125,7 +133,8 @@ impl Uplink {
         let fitness = |machine: &&Machine| {
             let is_apart = [machine.place[0] != other[0], machine.place[1..] != other[1..]];
             let is_fresh = [!self.ways.contains(&machine.id), !self.slow_ways.is_shunned(machine.id)];
-            (is_fresh, is_apart.into_iter().filter(|it| *it).count(), random.u32(..))
+            let is_linked = self.shortcuts.machines.contains(&machine.id);
+            (is_fresh, is_apart.into_iter().filter(|it| *it).count(), is_linked, random.u32(..))
         };
         if let Some(machine) = self.topology.machines.iter().max_by_key(fitness).filter(|_| !self.is_pinned) {
             self.ways[path] = machine.id;
@@ -134,34 +143,47 @@ impl Uplink {
     }
 
     /// It looks only in steps that are taken anyway, so an idle client stays idle.
-    fn leave_slow_way(&mut self, now: Micros) {
-        if self.slow_ways.is_time_to_look(now) && !self.is_pinned && self.topology.machines.len() > 2 {
-            let round_trips = self.ways.map(|way| self.station.router.take_round_trip(now, way));
-            if let Some(path) = self.slow_ways.look(now, self.ways, round_trips) {
-                self.replace_way(now, path);
-                self.set_neighbours(now);
-            }
+    fn review_ways(&mut self, now: Micros) {
+        if !self.slow_ways.is_time_to_look(now) || self.is_pinned || self.topology.machines.len() <= 2 {
+            return;
+        }
+        let ways = self.ways.iter().chain(&self.shortcuts.machines);
+        let round_trips = ways.filter_map(|way| Some((self.station.router.take_round_trip(now, *way)?, *way)));
+        let slow = self.slow_ways.look(now, round_trips.collect());
+        if let Some(path) = self.ways.iter().position(|way| Some(*way) == slow) {
+            self.replace_way(now, path);
+        }
+        if self.shortcuts.look(now, &self.topology) || slow.is_some() {
+            self.set_neighbours(now);
         }
     }
 
     fn set_neighbours(&mut self, now: Micros) {
-        let ways = self.ways.iter().filter_map(|way| self.topology.machine(*way));
+        let (topology, router) = (&self.topology, &mut self.station.router);
+        self.shortcuts.choose(topology, self.ways, |it| !self.slow_ways.is_shunned(it), &mut router.random);
+        let ways = self.ways.iter().chain(&self.shortcuts.machines).filter_map(|way| topology.machine(*way));
+        let is_open = |way: &&Machine| !self.shortcuts.machines.is_empty() && router.link_to(way.id).is_some();
+        let open: Vec<_> = ways.clone().filter(is_open).collect();
         let mut wanted: BTreeMap<_, _> = ways.map(|machine| (machine.id, machine.address.clone())).collect();
         if self.is_pinned {
             self.pinned_address = wanted.remove(&self.ways[0]).or(self.pinned_address.take());
             wanted.extend(self.pinned_address.clone().map(|address| (self.ways[0], address)));
         }
-        let neighbours = Neighbours {
-            wanted,
-            first_hops: self.topology.machines.iter().map(|machine| (machine.id, self.ways)).collect(),
-            addresses: Map::default(),
-        };
-        self.station.router.set_neighbours(now, neighbours);
+        let first_hops = topology.machines.iter().map(|to| (to.id, shortcuts::ways_to(to, self.ways, &open))).collect();
+        router.set_neighbours(now, Neighbours { wanted, first_hops, addresses: Map::default() });
+    }
+
+    /// A link has come or gone, and every machine must learn the ways back.
+    fn note_links(&mut self, now: Micros) {
+        self.next_heartbeat = now;
+        if !self.shortcuts.machines.is_empty() {
+            self.set_neighbours(now);
+        }
     }
 
     pub fn link_opened(&mut self, now: Micros, link: LinkId, machine: StationId) {
         self.station.router.link_opened(now, link, machine, Opening::Dialled);
-        self.next_heartbeat = now;
+        self.note_links(now);
         // What was sent while there was no link must not wait for a timeout.
         if self.station.router.link_count() == 1 {
             let machines = self.machines_in_use();
@@ -171,6 +193,7 @@ impl Uplink {
 
     pub fn link_closed(&mut self, now: Micros, link: LinkId) {
         self.station.router.link_closed(now, link);
+        self.note_links(now);
     }
 
     /// Tries another machine in its place.
@@ -180,6 +203,9 @@ impl Uplink {
             self.replace_way(now, path);
             self.set_neighbours(now);
             self.station.router.put_off_dial(now, self.ways[path]);
+        } else if self.shortcuts.machines.contains(&machine) {
+            self.slow_ways.shun(now, machine);
+            self.set_neighbours(now);
         }
     }
 
@@ -196,6 +222,7 @@ impl Uplink {
     pub fn send(&mut self, now: Micros, node: NodeId, frame: &[u8]) {
         let Some(&machine) = self.homes.get(&node) else { return };
         self.tell_of_gaps(now);
+        self.shortcuts.note_frame();
         let talk = self.talks.by_node.entry(node).or_default();
         talk.machine = machine;
         if talk.waiting.is_empty() && talk.used_credit < CREDIT_BYTES {
@@ -283,7 +310,7 @@ impl Uplink {
         if now >= self.next_knock {
             self.knock(now);
         }
-        self.leave_slow_way(now);
+        self.review_ways(now);
         // It goes on both paths, so each machine also learns the ways back.
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + CLIENT_SILENCE_MAX / 3;
@@ -296,7 +323,7 @@ impl Uplink {
         self.station.tend(now, wires, &mut self.talks);
         if self.has_output() && now >= self.next_round() {
             let (packets, bytes) = self.station.send_round(now, Group::Machines, wires, &mut self.talks);
-            self.pacer.pay(now, packets, bytes);
+            self.pacer.pay(now, packets.min(PAID_PACKETS_MAX), bytes);
             if packets == 0 && self.station.router.has_listed(Group::Machines) {
                 self.pacer.back_off(now);
             }

@@ -4,7 +4,7 @@ use crate::chance::spread;
 use crate::cluster::{Cluster, Setup};
 use crate::reshaping::LONG_DEATH;
 use fastrand::Rng;
-use lanternfall_grid::Cores;
+use lanternfall_grid::{Cores, Settings};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -62,6 +62,7 @@ pub struct Scenario {
     pub capacities: Capacities,
     pub has_stopwatch: bool,
     pub cores: Cores,
+    pub grid: Settings,
 }
 
 /// Shrinks about a third of the capacities to what a run fills.
@@ -149,6 +150,8 @@ impl Scenario {
                 true => Cores { count: rng.u64(1..=3), idle_percent: rng.u64(..50) },
                 false => Cores::default(),
             },
+            // At the lower rates, clients always have shortcuts, or have them in bursts.
+            grid: Settings { shortcut_frames_per_s: [0, 5, 4_000, 4_000][seed as usize % 4], ..Settings::default() },
         }
     }
 
@@ -168,7 +171,7 @@ impl Scenario {
     pub fn build(&self, trace: bool) -> Cluster {
         let Scenario { seed, snapshot_after_bytes, disk_delay, step_delay, capacities, has_stopwatch, .. } = *self;
         let founding = Setup::on_machines(self.nodes, self.machines, self.shards_per_node).in_cells(self.cell_size);
-        let founding = Setup { socket_bytes: self.socket_bytes, cores: self.cores, ..founding };
+        let founding = Setup { socket_bytes: self.socket_bytes, cores: self.cores, grid: self.grid, ..founding };
         let mut cluster = Cluster::new(Setup {
             seed,
             snapshot_after_bytes,

@@ -3,4 +3,5 @@
 mod ends;
 mod local_failure;
 mod net;
+mod shortcuts;
 mod stories;

@@ -71,7 +71,10 @@ fn frames_arrive_in_order_or_both_ends_are_reset_whatever_fails() {
     let mut resets = 0;
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, Settings::default());
+        // At 20, shortcuts come and go.
+        let settings =
+            Settings { shortcut_frames_per_s: [0, 20, 20, 4_000, 4_000][seed as usize % 5], ..Settings::default() };
+        let mut net = Net::new(seed, 2 + seed as usize % 9, 1 + seed as usize % 4, 2, settings);
         net.delay = [200, 3 * MS, 20 * MS][seed as usize % 3];
         for _ in 0..12 {
             make_trouble(&mut net);
