@@ -192,7 +192,7 @@ impl Station {
         let key = self.key(now, peer, class);
         let is_same_life = self.channels[key].peer_epoch() == Some(target.epoch);
         if !is_same_life {
-            self.stir_outdated(peer, class, target.epoch);
+            self.stir_outdated(key, target.epoch);
         }
         let channel = &mut self.channels[key];
         self.early_bytes -= channel.early_bytes();
@@ -221,13 +221,15 @@ impl Station {
         }
     }
 
-    /// If the peer has restarted, its other channels must find out too, though they may have nothing to send.
-    fn stir_outdated(&mut self, peer: StationId, heard_in: Class, epoch: u32) {
-        for key in self.keys_of(peer) {
-            let channel = &mut self.channels[key];
-            if channel.class != heard_in && channel.peer_epoch().is_some_and(|known| known != epoch) {
-                channel.put_empty();
-                self.mark_dirty(key);
+    /// If the peer has restarted, all its channels must find out, though they may have nothing to send. Either epoch may
+    /// be the old one, since a bundle can outlive its switch.
+    fn stir_outdated(&mut self, heard_in: usize, epoch: u32) {
+        for key in self.keys_of(self.channels[heard_in].peer) {
+            if self.channels[key].peer_epoch().is_some_and(|known| known != epoch) {
+                for doubted in [key, heard_in] {
+                    self.channels[doubted].put_empty();
+                    self.mark_dirty(doubted);
+                }
             }
         }
     }

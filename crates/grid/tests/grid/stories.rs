@@ -258,3 +258,23 @@ fn large_bundles_of_streams_take_one_path_and_the_other_soon_after_that_stalls()
     assert_eq!((passed_on(&mut net), net.ends.delays.len(), net.ends.resets), ([10, 31], 30, 0));
     assert_eq!(net.switch(0).1.counters().timeouts, 0);
 }
+
+#[test]
+fn a_frame_from_before_a_restart_that_comes_after_the_news_of_it_is_followed_by_a_reset() {
+    // Machines 1 and 3 are between 0 and 4.
+    let mut net = Net::new(11, 9, 3, 0, Settings::default());
+    net.cuts.extend([(1, 4), (3, 4)]);
+    net.send(Node(1), &[Node(9)], Class::Requests, 100);
+    net.run(10 * MS, |_| {});
+    net.send(Node(1), &[Node(9)], Class::Requests, 100);
+    net.restart(0);
+    net.send(Node(1), &[Node(9)], Class::Log, 100);
+    net.run(800 * MS, |_| {});
+    assert_eq!(net.ends.delays.len(), 1, "the new switch is heard first, by a detour");
+
+    net.ends.resets = 0;
+    net.cuts.clear();
+    net.run(SECOND, |_| {});
+    assert_eq!(net.ends.delays.len(), 2);
+    assert!(net.ends.resets > 0, "the second request was lost in silence");
+}
