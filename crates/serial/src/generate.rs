@@ -7,7 +7,7 @@ use crate::lines::{
 };
 use crate::market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, WHO};
 use fastrand::Rng;
-use lanternfall_model::Name;
+use lanternfall_model::{Name, limits};
 
 const STAGE: Place = "players.$.stage";
 const FIELDS: [Place; 6] = ["stock", "busy", "hall.price", "seats.$", "balances.$", STAGE];
@@ -82,7 +82,16 @@ impl Market {
         let route = [Route::Send, Route::Timer].get(rng.usize(..12)).filter(|_| !may_destroy).unwrap_or(&Route::Event);
         let raises = ["exists", "overloaded", "refused", "stale"][rng.usize(..4)];
         let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
-        let visit = Visit { shop: rng.usize(..2), handler, buyer, route: *route, raises, bound_ms: TIGHT_BOUND_MS };
+        let patience_ms = *[2, 8, 30, 100].get(rng.usize(..16)).unwrap_or(&limits::DEFAULT_TIMEOUT_MS);
+        let visit = Visit {
+            shop: rng.usize(..2),
+            handler,
+            buyer,
+            route: *route,
+            raises,
+            bound_ms: TIGHT_BOUND_MS,
+            patience_ms,
+        };
         let visit = if *route == Route::Event { visit } else { visit.sincere() };
         let is_transfer = self.has_transfers && rng.u8(..4) == 0;
         let visit = if is_transfer { Visit { handler: 1, route: Route::Transfer, ..visit } } else { visit };

@@ -52,6 +52,8 @@ pub struct Visit {
     pub raises: &'static str,
     /// The bound of one of the reads that they make.
     pub bound_ms: u64,
+    /// The timeout of their calls to each other. A short one leaves calls back running beside their callers.
+    pub patience_ms: u32,
 }
 
 impl Shop {
@@ -142,7 +144,13 @@ impl Market {
             "name": name,
             "here": cast(here),
             "there": cast(&self.shops[1 - visit.shop]),
-            "common": { "who": WHO[visit.buyer], "raises": visit.raises, "bound": visit.bound_ms, "blank": "" },
+            "common": {
+                "who": WHO[visit.buyer],
+                "raises": visit.raises,
+                "bound": visit.bound_ms,
+                "patience": visit.patience_ms,
+                "blank": "",
+            },
         });
         match visit.route {
             Route::Event => event(&name, args, Some(&here.buyers[visit.buyer])),

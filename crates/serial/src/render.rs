@@ -274,9 +274,10 @@ impl Writer {
                     Way::Back => "book, \"relay\"".into(),
                     Way::Across => format!("visit.there.id, \"h{handler}\""),
                 };
+                let arguments = format!("{target}, {{ {run}, {cast} }}, {{ timeout_ms = common.patience }}");
                 let call = match style {
-                    Style::Direct => format!("pcall(world.call, {target}, {{ {run}, {cast} }})"),
-                    _ => format!("pcall(function() return world.call({target}, {{ {run}, {cast} }}) end)"),
+                    Style::Direct => format!("pcall(world.call, {arguments})"),
+                    _ => format!("pcall(function() return world.call({arguments}) end)"),
                 };
                 let log = log_text(&id.to_string(), "(if ok then \">\" else \"!\")");
                 let keep = format!("{} = if ok then 1 else 0", LOCAL_NAMES[local]);

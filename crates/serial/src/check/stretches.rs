@@ -358,7 +358,8 @@ mod tests {
         };
         let mut book = vec!["<7 0 8:0=6;1?0;>", "<7/1 0 4:0?0;>", "<7 8 17:1!9:timeout x2?0;>", "<7/1 16 4:2=0;>"];
         book.insert(place, "<7/1 4 12:0=0;1=1;2?0;>");
-        let visit = Visit { shop: 0, handler: 0, buyer: 0, route: Route::Event, raises: "", bound_ms: 0 };
+        let visit =
+            Visit { shop: 0, handler: 0, buyer: 0, route: Route::Event, raises: "", bound_ms: 0, patience_ms: 0 };
         let answer = Ok("<7 0 29:0=6;1?0;1!9:timeout x2?0;2=0;>".into());
         let sent = Sent { tag: 7, visit, tries: vec![Try { began: 0, ended: 1, answer }], place_in_line: None };
         let runs = runs::gather(&market, &[sent], &[book.concat()]).unwrap();
