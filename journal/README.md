@@ -68,6 +68,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Links between nodes](peer-links.md) | Datagrams straight to the owner, since replaced by the grid |
 | [The grid](grid.md) | A switch on each machine, linked to its row and column, with a budget of packets |
 | [One path or two](grid-paths.md) | Every bundle takes both, for about 1% of a machine |
+| [Fewer bytes and bundles](bytes-and-bundles.md) | Short heads, streams on one path, and shortcuts for busy clients. A third fewer bytes, and no less CPU |
 | [Where a request waits](grid-pacing.md) | On commits in a row and on starved machines, not on nodes' turns |
 | [The switch](switch.md) | Unix sockets, and a lone node's switch on its core's thread. A lone purchase got slower |
 | [The event loop](event-loop.md) | A busy node lets its input gather for 2 ms |

@@ -4,6 +4,7 @@
 When that machine is paused, nothing tells its neighbours. Promise 5 says that those who only pass through must not notice.
 
 **Choice.** Every bundle takes both paths, and the first copy counts. Commit 008ae4a has both designs, behind `--paths`.
+Large bundles of streams have since become [an exception](bytes-and-bundles.md).
 
 | Design | How it works |
 |---|---|

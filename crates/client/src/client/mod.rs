@@ -31,7 +31,7 @@ pub struct Options {
     pub home: Option<NodeId>,
     /// Addresses to dial in place of those in the cluster's map, for tunnels and address translation.
     pub via: Map<String, String>,
-    /// The address of the only machine to link to, such as this one. Without it, the client keeps two links.
+    /// The address of the only machine to link to, such as this one. Without it, the client keeps two or more.
     pub machine: Option<String>,
     /// The pace of packets.
     pub grid: Settings,
