@@ -1,10 +1,14 @@
 //! The data folder: who may use it, and the real `Disk` on it.
 
+mod ring;
+
 use crate::mailbox::{Mail, Mailer};
 use crate::{loads, spawn_essential};
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_log::{Disk, Lane};
 use lanternfall_world::DiskJob;
+use mio::{Registry, Token};
+use ring::Ring;
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
@@ -191,25 +195,52 @@ pub struct Lanes {
     bulk: mpsc::Sender<DiskJob>,
     folder: Folder,
     mailer: Mailer,
+    /// Unless the kernel refuses one.
+    ring: Option<Ring>,
 }
 
 impl Lanes {
-    pub fn start(folder: &Folder, mailer: &Mailer) -> io::Result<Lanes> {
-        let lane = |name: &str| {
+    pub fn start(folder: &Folder, mailer: &Mailer, registry: &Registry, token: Token) -> io::Result<Lanes> {
+        let refused =
+            |error: &io::Error| tracing::info!(%error, "io_uring is not available, so a thread writes the log");
+        let (ring, opener) = Ring::new(folder, registry, token).inspect_err(refused).ok().unzip();
+        let lane = |name: &str, mut opener: Option<ring::Opener>| {
             let (jobs, queue) = mpsc::channel::<DiskJob>();
             let (mut folder, mailer) = (folder.clone(), mailer.clone());
-            let work = move || queue.into_iter().for_each(|job| mailer.send(Mail::Disk(job.run(&mut folder))));
-            spawn_essential(name, work).map(|_| jobs)
+            let run = move |job: DiskJob| {
+                let segment = job.new_segment();
+                let done = job.run(&mut folder);
+                if let Some((opener, (number, name))) = opener.as_mut().zip(segment) {
+                    opener.open(number, folder.path.join(name));
+                }
+                mailer.send(Mail::Disk(done));
+            };
+            spawn_essential(name, move || queue.into_iter().for_each(run)).map(|_| jobs)
         };
         Ok(Lanes {
-            commit: lane("disk-commit")?,
-            bulk: lane("disk-bulk")?,
+            commit: lane("disk-commit", opener)?,
+            bulk: lane("disk-bulk", None)?,
             folder: folder.clone(),
             mailer: mailer.clone(),
+            ring,
         })
     }
 
-    pub fn submit(&self, job: DiskJob) {
+    pub fn submit(&mut self, job: DiskJob) {
+        let left = if let Some(ring) = &mut self.ring { ring.submit(job) } else { Some(job) };
+        left.into_iter().for_each(|job| self.hand_to_thread(job));
+    }
+
+    /// Call it after each wait.
+    pub fn collect(&mut self, into: &mut Vec<Mail>) {
+        match self.ring.as_mut().and_then(Ring::collect) {
+            Some(Ok(done)) => into.push(Mail::Disk(done)),
+            Some(Err(job)) => self.hand_to_thread(job),
+            None => {}
+        }
+    }
+
+    fn hand_to_thread(&self, job: DiskJob) {
         let lane = match job.lane() {
             Lane::Commit => &self.commit,
             Lane::Bulk => &self.bulk,

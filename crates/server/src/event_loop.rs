@@ -63,6 +63,7 @@ impl EventLoop {
             }
             self.port.read();
             self.mailer.collect(&mut mail);
+            self.lanes.collect(&mut mail);
 
             let now = clock::now();
             let may_turn = now >= self.port.holds_turn_until(now);

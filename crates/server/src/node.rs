@@ -19,6 +19,7 @@ use tokio::{runtime, sync::mpsc, sync::oneshot};
 
 const MAIL: Token = Token(0);
 const PORT: Token = Token(1);
+const RING: Token = Token(2);
 const INQUIRIES_WAITING: usize = 1_024;
 const BLOCKING_THREADS: usize = 8;
 
@@ -96,6 +97,7 @@ pub fn run(config: Config) -> Result<()> {
     };
     let inquiries = start_gateway(http_listener, gateway)?;
     let port = Port::start(switch.door(), node, layout, poll.registry().try_clone()?, PORT, mailer.clone())?;
+    let lanes = Lanes::start(&folder, &mailer, poll.registry(), RING)?;
     // Never dropped: freeing a large world piece by piece would only delay the exit.
     let mut event_loop = ManuallyDrop::new(EventLoop {
         node,
@@ -104,7 +106,7 @@ pub fn run(config: Config) -> Result<()> {
         port,
         switch: inner_switch,
         admission: Admission::new(tokens),
-        lanes: Lanes::start(&folder, &mailer)?,
+        lanes,
         compiler: Compiler::start(config.compiler, &mailer)?,
         mailer,
         logs,

@@ -132,6 +132,24 @@ impl<M: Machine> DiskJob<M> {
         Some(DiskJob(Job::Load { shard: *shard, recipe: recipe.clone(), is_urgent: is_urgent.clone() }))
     }
 
+    /// If the job only adds a frame to a segment: that segment's number, the offset, and whole blocks to put there.
+    pub fn as_append(&mut self) -> Option<(u64, u64, &[u8])> {
+        let Job::Write(write @ Write { offset: 1.., .. }) = &mut self.0 else { return None };
+        let start = write.segment.seal_frame(false, write.sequence, write.count, &mut write.records, write.len);
+        Some((write.segment.number, write.offset, &write.records[start..]))
+    }
+
+    /// In place of `run`, once the `bytes` of `as_append` are durable.
+    pub fn appended(self, bytes: u64) -> DiskDone<M> {
+        DiskDone(Done::Written { bytes })
+    }
+
+    /// The number and name of the segment that the job begins, if any.
+    pub fn new_segment(&self) -> Option<(u64, String)> {
+        let Job::Write(Write { offset: 0, segment, .. }) = &self.0 else { return None };
+        Some((segment.number, segment_name(segment.number)))
+    }
+
     /// Runs beside the core. The result, failures included, goes to `Log::disk_done`.
     pub fn run(self, disk: &mut dyn Disk) -> DiskDone<M> {
         DiskDone(match self.0 {
