@@ -2,7 +2,7 @@
 //!
 //! The core has one thread (`event_loop`), and one socket: its `port` to the `switch`, which alone uses the network.
 //! Whatever can block has a thread beside the core and reports through the `mailbox`: the two disk lanes, the compiler,
-//! the port's `door`, and the HTTP gateway. `node` puts them together.
+//! the port's `door`, and the HTTP gateway. Only the log's writes go straight to the kernel. `node` puts them together.
 
 mod admission;
 mod clock;

@@ -76,3 +76,25 @@ fn every_acknowledged_change_outlives_all_the_nodes() {
     assert_eq!(game.get("/v1/objects/ann")["items"], json!({ "coins": 800, "apple": 20, "key": 1 }));
     assert_eq!(game.send(BUY, PURCHASE).ok()["result"], 21);
 }
+
+#[test]
+fn a_write_that_is_torn_on_every_node_costs_nothing_that_was_acknowledged() {
+    const BLOCK: usize = 4 << 10;
+    let mut cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    (1..=20).for_each(|sold| assert_eq!(operator.send(BUY, PURCHASE).ok()["result"], sold));
+    cluster.kill_all();
+    for id in cluster.ids() {
+        let folder = cluster.dir().join(format!("node-{id}"));
+        let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let segment = files.filter(|path| path.extension().is_some_and(|it| it == "log")).max().unwrap();
+        // A young log ends with its last frame. The next write garbles every block that it touches.
+        let mut bytes = std::fs::read(&segment).unwrap();
+        bytes.truncate(bytes.len() / BLOCK * BLOCK);
+        bytes.extend([0xA5; 2 * BLOCK]);
+        std::fs::write(segment, bytes).unwrap();
+    }
+    cluster.kill_all_and_restart();
+    assert_eq!(Visitor::operator(&cluster, 2).send(BUY, PURCHASE).ok()["result"], 21);
+    cluster.ids().into_iter().for_each(|id| assert!(!cluster.log(id).contains("damaged"), "node {id}"));
+}

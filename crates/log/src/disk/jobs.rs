@@ -158,7 +158,9 @@ impl<M: Machine> DiskJob<M> {
                 Err(error) => Done::NotWritten(write, error),
             },
             Job::PrepareSpare { bytes } => {
-                Done::SparePrepared(write_afresh(disk, SPARE_NAME, vec![0; bytes].chunks(ZEROED_BYTES)))
+                let zeros = vec![0; ZEROED_BYTES];
+                let parts = (0..bytes).step_by(ZEROED_BYTES).map(|at| &zeros[..ZEROED_BYTES.min(bytes - at)]);
+                Done::SparePrepared(write_afresh(disk, SPARE_NAME, parts))
             }
             Job::Remove(files) => {
                 // What cannot be removed now is found and removed at the next start.

@@ -3,7 +3,7 @@
 //! The commit thread still begins each segment, and repeats any write that fails here. Where the kernel has no rings, or
 //! the file system no direct writes, it does them all. The bytes on disk are the same either way.
 
-use super::{BLOCK_BYTES, Folder};
+use super::{BLOCK_BYTES, Folder, READ_AHEAD_BYTES};
 use crate::spawn_essential;
 use io_uring::{IoUring, opcode, squeue::Flags, types::Fd};
 use lanternfall_world::{DiskDone, DiskJob};
@@ -14,7 +14,6 @@ use std::{fs::File, io, path::PathBuf, sync::mpsc, time::Instant};
 
 /// A larger frame goes to the commit thread.
 const FRAME_BYTES_MAX: usize = 1 << 20;
-const READ_BACK_BYTES: usize = 128 << 10;
 
 pub struct Ring {
     ring: IoUring,
@@ -36,10 +35,9 @@ pub struct Opener {
 impl Ring {
     /// The end of a write wakes `registry`'s poller.
     pub fn new(folder: &Folder, registry: &Registry, token: Token) -> io::Result<(Ring, Opener)> {
-        if trial() == "thread" {
-            return Err(io::ErrorKind::Unsupported.into());
-        }
         let ring = IoUring::builder().setup_coop_taskrun().build(1)?;
+        // A sandbox may allow a ring to be made, and not used.
+        ring.submit()?;
         // A write can outlive a killed node. The ring then holds the folder's lock until that write has ended.
         ring.submitter().register_files(&[folder.handle.as_raw_fd()])?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
@@ -61,7 +59,7 @@ impl Ring {
         self.buffer[..len].copy_from_slice(frame);
         let write = opcode::Write::new(Fd(file.as_raw_fd()), self.buffer.as_ptr(), len as u32).offset(offset).build();
         // A worker of the kernel must start it. Noting the file's new time waits for the journal, and so for a slow disk.
-        let write = if trial() == "inline" { write } else { write.flags(Flags::ASYNC) };
+        let write = write.flags(Flags::ASYNC);
         // SAFETY: the kernel only reads the buffer, which is never freed, and is not changed while there is `writing`.
         #[allow(unsafe_code)]
         let pushed = unsafe { self.ring.submission().push(&write) };
@@ -101,18 +99,12 @@ impl Opener {
         let flags = (OFlags::DIRECT | OFlags::DSYNC).bits() as i32;
         if let Ok(file) = File::options().write(true).custom_flags(flags).open(&path) {
             drop(self.opened.send((number, file)));
-            self.open = Some(path).filter(|_| trial() != "cold");
+            self.open = Some(path);
         }
     }
 }
 
 /// A takeover reads the log, and direct writes leave none of it in the page cache.
 fn read_back(segment: PathBuf) -> io::Result<u64> {
-    io::copy(&mut io::BufReader::with_capacity(READ_BACK_BYTES, File::open(segment)?), &mut io::sink())
-}
-
-/// Picks a rival, for measuring: `thread`, `inline`, or `cold` for no reading back.
-fn trial() -> &'static str {
-    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    TRIAL.get_or_init(|| std::env::var("LANTERNFALL_TRIAL_WRITES").unwrap_or_default())
+    io::copy(&mut io::BufReader::with_capacity(READ_AHEAD_BYTES, File::open(segment)?), &mut io::sink())
 }

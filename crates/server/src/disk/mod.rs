@@ -1,19 +1,19 @@
 //! The data folder: who may use it, and the real `Disk` on it.
 
+mod lanes;
 mod ring;
 
-use crate::mailbox::{Mail, Mailer};
-use crate::{loads, spawn_essential};
+pub use lanes::Lanes;
+
 use anyhow::{Context, Result, bail, ensure};
-use lanternfall_log::{Disk, Lane};
-use lanternfall_world::DiskJob;
-use mio::{Registry, Token};
-use ring::Ring;
+use lanternfall_log::Disk;
+use rustix::fs::{Advice, fadvise};
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::{Arc, Mutex, Weak};
 use std::{io, thread, time::Duration};
 
 /// An empty file whose name says whose folder this is. Damage to files' contents cannot change a name.
@@ -21,6 +21,8 @@ const OWNER_PREFIX: &str = "owner.";
 const OPEN_FILES_MAX: usize = 64;
 /// The usual block of a file system, and the largest usual sector.
 const BLOCK_BYTES: usize = 4 << 10;
+/// Linux may read no more than this ahead for one request.
+const READ_AHEAD_BYTES: usize = 128 << 10;
 
 /// A locked data folder. Clones share the open files, so that one lane's rename or removal is seen by the other.
 #[derive(Clone)]
@@ -123,6 +125,15 @@ fn lock(folder: &File) -> Result<(), TryLockError> {
     folder.try_lock()
 }
 
+/// The open segment is not in the page cache, and a shard's records in it would each wait for the disk in turn.
+fn read_ahead(file: &File, spans: &[(u64, usize)]) {
+    if let [(first, _), .., (last, _)] = *spans {
+        for offset in (first..=last).step_by(READ_AHEAD_BYTES) {
+            fadvise(file, offset, NonZero::new(READ_AHEAD_BYTES as u64), Advice::WillNeed).ok();
+        }
+    }
+}
+
 /// Adds the file's name to an error, and logs it: the core only sees that the job failed.
 fn report<T>(action: &str, file: &str, outcome: io::Result<T>) -> io::Result<T> {
     outcome.map_err(|error| {
@@ -149,6 +160,7 @@ impl Disk for Folder {
             return Err(io::Error::other("the job has been given up"));
         }
         let read = |open: File| {
+            read_ahead(&open, spans);
             let mut bytes = vec![0; spans.iter().map(|(_, len)| len).sum()];
             let mut rest = bytes.as_mut_slice();
             for &(offset, len) in spans {
@@ -186,72 +198,6 @@ impl Disk for Folder {
 
     fn sync_folder(&mut self) -> io::Result<()> {
         report("sync", "the folder", self.handle.sync_all())
-    }
-}
-
-/// One thread for each lane, and for each load. The log limits how many jobs it has out, so the queues need no bound of their own.
-pub struct Lanes {
-    commit: mpsc::Sender<DiskJob>,
-    bulk: mpsc::Sender<DiskJob>,
-    folder: Folder,
-    mailer: Mailer,
-    /// Unless the kernel refuses one.
-    ring: Option<Ring>,
-}
-
-impl Lanes {
-    pub fn start(folder: &Folder, mailer: &Mailer, registry: &Registry, token: Token) -> io::Result<Lanes> {
-        let refused =
-            |error: &io::Error| tracing::info!(%error, "io_uring is not available, so a thread writes the log");
-        let (ring, opener) = Ring::new(folder, registry, token).inspect_err(refused).ok().unzip();
-        let lane = |name: &str, mut opener: Option<ring::Opener>| {
-            let (jobs, queue) = mpsc::channel::<DiskJob>();
-            let (mut folder, mailer) = (folder.clone(), mailer.clone());
-            let run = move |job: DiskJob| {
-                let segment = job.new_segment();
-                let done = job.run(&mut folder);
-                if let Some((opener, (number, name))) = opener.as_mut().zip(segment) {
-                    opener.open(number, folder.path.join(name));
-                }
-                mailer.send(Mail::Disk(done));
-            };
-            spawn_essential(name, move || queue.into_iter().for_each(run)).map(|_| jobs)
-        };
-        Ok(Lanes {
-            commit: lane("disk-commit", opener)?,
-            bulk: lane("disk-bulk", None)?,
-            folder: folder.clone(),
-            mailer: mailer.clone(),
-            ring,
-        })
-    }
-
-    pub fn submit(&mut self, job: DiskJob) {
-        let left = if let Some(ring) = &mut self.ring { ring.submit(job) } else { Some(job) };
-        left.into_iter().for_each(|job| self.hand_to_thread(job));
-    }
-
-    /// Call it after each wait.
-    pub fn collect(&mut self, into: &mut Vec<Mail>) {
-        match self.ring.as_mut().and_then(Ring::collect) {
-            Some(Ok(done)) => into.push(Mail::Disk(done)),
-            Some(Err(job)) => self.hand_to_thread(job),
-            None => {}
-        }
-    }
-
-    fn hand_to_thread(&self, job: DiskJob) {
-        let lane = match job.lane() {
-            Lane::Commit => &self.commit,
-            Lane::Bulk => &self.bulk,
-            // A thread that ends also leaves the ledger's memory to the core's own heap.
-            Lane::Load => {
-                let (folder, mailer) = (self.folder.clone(), self.mailer.clone());
-                let load = move || mailer.send(Mail::Disk(loads::run(job, folder)));
-                return spawn_essential("disk-load", load).expect("a node can start a thread");
-            }
-        };
-        lane.send(job).expect("disk threads outlive the core");
     }
 }
 
