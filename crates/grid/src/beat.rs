@@ -119,6 +119,11 @@ impl Rhythm {
         self.usual_cost.clamp(PERIOD_MIN, PERIOD_MAX)
     }
 
+    /// The last beat, if the next is due and its packets have yet to leave.
+    pub fn take_overdue(&mut self, now: Micros) -> Option<Beat> {
+        self.beat.filter(|beat| now >= beat.next() && !std::mem::replace(&mut self.has_sent, true))
+    }
+
     /// Says whether the nodes may be given their input, which begins a beat if the machine is in debt.
     pub fn begin(&mut self, now: Micros) -> bool {
         match self.beat {
@@ -134,10 +139,9 @@ impl Rhythm {
         true
     }
 
-    /// Says whether the links may be written to, which is once in a beat.
+    /// Says whether it is time for the beat's packets.
     pub fn end(&mut self, now: Micros, awaits_nodes: bool) -> bool {
-        let Some(beat) = self.beat else { return true };
-        let is_time = !self.has_sent && (!awaits_nodes || now >= beat.closes());
+        let is_time = !self.has_sent && (!awaits_nodes || self.beat.is_some_and(|beat| now >= beat.closes()));
         self.has_sent |= is_time;
         is_time
     }

@@ -242,6 +242,8 @@ impl Switch {
         if now >= self.next_client_check {
             self.remove_silent_clients(now);
         }
+        // A switch that wakes late has two beats to serve, and the nodes of the next can work while it sends.
+        let overdue = self.rhythm.take_overdue(now);
         let mut work = Work::default();
         if self.rhythm.begin(now) {
             work = self.ports.write_round(self.rhythm.beat(), wires);
@@ -249,13 +251,14 @@ impl Switch {
         self.send_notices(now);
         self.station.tend(now, wires, &mut self.ports);
         let mut other_packets = 0;
-        if self.rhythm.end(now, self.ports.awaits_answers()) {
-            if let Some(beat) = self.rhythm.beat() {
-                let counters = &mut self.station.router.counters;
-                counters.beats += 1;
-                counters.beats_cut_short += u64::from(self.ports.awaits_answers());
-                counters.beat_wait_us += now - beat.began;
-            }
+        let ending = self.rhythm.beat().filter(|_| self.rhythm.end(now, self.ports.awaits_answers()));
+        if let Some(beat) = overdue.or(ending) {
+            let counters = &mut self.station.router.counters;
+            counters.beats += 1;
+            counters.beats_cut_short += u64::from(now >= beat.closes());
+            counters.beat_wait_us += now - beat.began;
+        }
+        if overdue.or(ending).is_some() || self.rhythm.beat().is_none() {
             work.packets = self.station.send_round(now, Group::Machines, wires, &mut self.ports).0;
             if now >= self.rhythm.clients_round() {
                 other_packets = self.station.send_round(now, Group::Clients, wires, &mut self.ports).0;

@@ -37,23 +37,25 @@ fn beats_and_packets(cluster: &mut Cluster, desks: &[Name], count: usize) -> [u6
     [counted(cluster).beats - before.beats, counted(cluster).packets_sent - before.packets_sent]
 }
 
-fn lone_change(cluster: &mut Cluster, desk: &str) -> Micros {
+fn assert_lone_change_meets_no_beat(cluster: &mut Cluster, desk: &str) {
+    let beats = |cluster: &Cluster| (1..=5).map(|it| cluster.machine(it).traffic().unwrap().0.beats).sum::<u64>();
     cluster.run_for(200 * MS);
-    let asked = cluster.now();
+    let (asked, before) = (cluster.now(), beats(cluster));
     cluster.event(desk, "add", json!(null)).unwrap();
-    cluster.now() - asked
+    assert_eq!(beats(cluster), before);
+    assert!(cluster.now() - asked < 3 * MS, "{} µs", cluster.now() - asked);
 }
 
 #[test]
 fn a_busy_machine_sends_one_packet_a_link_in_each_beat_and_an_idle_one_does_not_wait() {
     let (mut cluster, desks) = busy_world(Cores::default());
-    assert!(lone_change(&mut cluster, &desks[0]) < 2 * MS);
+    assert_lone_change_meets_no_beat(&mut cluster, &desks[0]);
     let links = cluster.machine(1).traffic().unwrap().1 as u64;
     for count in [2, 6] {
         let [beats, packets] = beats_and_packets(&mut cluster, &desks, count);
         assert!((160..=340).contains(&beats) && packets <= beats * links, "{beats} beats, {packets} packets");
     }
-    assert!(lone_change(&mut cluster, &desks[0]) < 2 * MS);
+    assert_lone_change_meets_no_beat(&mut cluster, &desks[0]);
 }
 
 #[test]
@@ -80,5 +82,22 @@ fn neither_a_paused_node_nor_a_slow_disk_holds_the_beat_of_its_neighbour() {
         fault(&mut cluster);
         let faulty = wait_in_a_beat(&mut cluster);
         assert!(faulty.0 <= usual.0 + 50 && faulty.1 <= usual.1 + 2 * MS, "fault {number}: {usual:?} {faulty:?}");
+    }
+}
+
+#[test]
+fn a_switch_that_wakes_after_its_next_beat_is_due_still_sends() {
+    let (mut cluster, desks) = busy_world(Cores::default());
+    work(&mut cluster, &desks, 2, 50 * MS, &desks[0]);
+    let packets = |cluster: &Cluster| cluster.machine(1).traffic().unwrap().0.packets_sent;
+    // After the first, each step finds one beat unsent and the next due.
+    for round in 0..10 {
+        let before = packets(&cluster);
+        cluster.pause_switch(1, SECOND);
+        desks.iter().for_each(|desk| (0..20).for_each(|_| _ = cluster.begin_event(desk, "add", json!(null))));
+        cluster.run_for(4 * MS);
+        cluster.resume_switch(1);
+        cluster.run_for(1);
+        assert!(round < 2 || packets(&cluster) > before, "round {round}");
     }
 }
