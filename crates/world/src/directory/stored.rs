@@ -50,7 +50,7 @@ pub fn encode(state: Option<&Packed>, change: &Change, changed: &Directory) -> D
     let sizes = Vec::from_iter(state.into_iter().flat_map(Packed::fields).map(|(_, value)| FIELD_BYTES + value.len()));
     match sizes.split_first() {
         Some((whole, later)) if later.iter().sum::<usize>() + change.len() < *whole => {
-            Delta::Patch(field(sizes.len(), &change))
+            Delta::Patch(field(sizes.len(), &change), None)
         }
         _ => Delta::Whole(field(0, &wire::encode(changed))),
     }

@@ -187,20 +187,22 @@ pub enum Effect {
 #[derive(Serialize, Deserialize)]
 pub enum Delta {
     Whole(Packed),
-    /// These top-level fields, of which a nil is removed.
-    Patch(Packed),
+    /// These top-level fields, of which a nil is removed. The owner may have the result at hand, and does not log that.
+    Patch(Packed, #[serde(skip)] Option<Packed>),
     Splices(Splices),
 }
 
 /// Looking for a shorter way to log this much would cost more than it saves.
 const SMALL_CHANGE_BYTES: usize = 128;
+/// A whole state replays sooner than a patch, which is worth this much more log.
+const REPEATED_BYTES_MAX: usize = 16;
 
 impl Delta {
     #[inline]
     pub fn applied_to(self, old: &Packed) -> Option<Packed> {
         match self {
             Delta::Whole(state) => Some(state),
-            Delta::Patch(patch) => Some(old.patched(&patch)),
+            Delta::Patch(patch, result) => result.or_else(|| Some(old.patched(&patch))),
             Delta::Splices(splices) => splices.apply(old),
         }
     }
@@ -212,8 +214,8 @@ impl Delta {
         let splices = (patch_bytes > SMALL_CHANGE_BYTES).then(|| Splices::between(old, &new));
         match splices {
             Some(splices) if splices.bytes() < patch_bytes => Delta::Splices(splices),
-            _ if new.bytes().len() <= SMALL_CHANGE_BYTES + patch_bytes => Delta::Whole(new),
-            _ => Delta::Patch(patch.clone()),
+            _ if new.bytes().len() <= patch_bytes + REPEATED_BYTES_MAX => Delta::Whole(new),
+            _ => Delta::Patch(patch.clone(), Some(new)),
         }
     }
 }

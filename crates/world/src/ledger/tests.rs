@@ -42,7 +42,7 @@ fn entries() -> [Vec<u8>; 2] {
         Effect::Key { hash: 1, key },
     ];
     let using = [
-        Effect::State { id: id(), change: Delta::Patch(Packed::map([("by", Packed::text("me"))])) },
+        Effect::State { id: id(), change: Delta::Patch(Packed::map([("by", Packed::text("me"))]), None) },
         Effect::Release { id: id(), hold: 3, committed: true },
         Effect::Commit { id: id(), trade, with: other(), hold: 1, give: coins(3), take: coins(1), transfer: None },
         Effect::Items { id: id(), items: coins(7) },
@@ -102,4 +102,16 @@ fn a_damaged_snapshot_is_an_error() {
     let snapshot = replay(empty(), &[&filling]).unwrap().encode();
     replay(Machine::decode(&snapshot).unwrap(), &[&using]).unwrap();
     assert_most_are_refused(|seed| replay(Machine::decode(&damaged(&snapshot, seed))?, &[&using]));
+}
+
+#[test]
+fn a_patch_is_logged_as_it_always_was_and_without_its_result() {
+    let old = Packed::map([("name", Packed::text("a name that no move changes")), ("step", Packed::number(1.0))]);
+    let patch = Packed::map([("step", Packed::number(2.0))]);
+    let new = old.patched(&patch);
+    let change = Delta::between(&old, new.clone(), &patch);
+    let logged = wire::encode(&change);
+    assert_eq!(logged, wire::encode(&(1_u8, &patch)));
+    assert_eq!(wire::decode::<Delta>(&logged).unwrap().applied_to(&old), Some(new.clone()));
+    assert_eq!(change.applied_to(&old), Some(new));
 }

@@ -76,7 +76,7 @@ impl Owner {
         let amendment = register.answer(request, &mut cx.link.random)?;
         let (patch, new) = (amendment.patch(), revoked.add(&amendment.ended));
         if patch.has_fields() {
-            self.amend_own_object(TOKENS_ID, Delta::Patch(patch), cx);
+            self.amend_own_object(TOKENS_ID, Delta::Patch(patch, None), cx);
         }
         if !new.is_empty() {
             self.save_change(Change::Revoked(new), cx);
