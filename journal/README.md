@@ -53,6 +53,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 |---|---|
 | [The replicated log](replicated-log.md) | raft-rs behind five guards, with staggered elections |
 | [The log on disk](log-on-disk.md) | Segments of our own, which tell a torn write from damage |
+| [Writing the log](writing-the-log.md) | Whole blocks through io_uring, started by a kernel worker. It saves about 5%, not the 15% hoped for |
 | [Founding, replacing and splitting](replacing-members.md) | A member is a seat on one disk, and no seat is used twice |
 | [Pacing and syncs](pacing-and-syncs.md) | More spare segments and full link-time optimisation. Staggered snapshots changed nothing |
 | [Pacing snapshots](snapshot-pacing.md) | The next waits until the log has grown by half the size of the last |
