@@ -3,14 +3,17 @@
 import json
 import os
 import ssl
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
 
+from . import loads
 from .keys import BriefKeys, lasting_key
 from .transport import FIRST_ATTEMPT_S, Transport
 from .values import Delivery, Emit, Items, LanternfallError, Missed, Object, Offer, Reply, Transfer, View
+
+IDS_PER_REQUEST = 1_000
 
 
 def _present(**values: Any) -> dict[str, Any]:
@@ -29,6 +32,16 @@ def _plain(value: object) -> dict[Any, Any]:
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} has no JSON form")
+
+
+def _encode(body: Mapping[str, Any]) -> bytes:
+    return json.dumps(body, allow_nan=False, default=_plain).encode()
+
+
+def _listed(ids: Iterable[str]) -> list[str]:
+    if isinstance(ids, str):
+        raise TypeError("ids must be a collection of ids, not one string")
+    return list(ids)
 
 
 class Client:
@@ -118,6 +131,20 @@ class Client:
         body = _present(script=script, state=state, items=items, creator=creator)
         return int(self._change("PUT", _path("/v1/objects/{}", id), body, key, id)["version"])
 
+    def load(self, objects: Iterable[Mapping[str, Any]], *, key: str | None = None) -> int:
+        """Makes many objects, each given by an `id` and the arguments of `create`, and returns how many.
+
+        It stops after the batch in which one fails. After a timeout, load them again with `key=error.key`.
+        """
+        key, made = lasting_key() if key is None else key, 0
+        for lines in loads.batches(map(_encode, objects)):
+            try:
+                self._change("POST", "/v1/objects", b"\n".join(lines), f"{key}#{made}")
+            except LanternfallError as error:
+                raise LanternfallError(error.code, loads.explain(error.message, made, len(lines)), key) from None
+            made += len(lines)
+        return made
+
     def get(self, id: str, *, max_age_ms: int | None = None, min_version: int | None = None) -> Object:
         """Reads the object afresh, or from a replica if given `max_age_ms` and the last version seen, or 0."""
         path = _path("/v1/objects/{}", id)
@@ -188,6 +215,13 @@ class Client:
             yield from ids
             after = ids[-1]
 
+    def announce(self, region: str, ids: Iterable[str]) -> None:
+        """Says that the region's scripts will soon read these objects, so that its owner fetches them ahead."""
+        path, ids = _path("/v1/regions/{}/announce", region), _listed(ids)
+        for at in range(0, len(ids), IDS_PER_REQUEST):
+            body = _encode({"ids": ids[at : at + IDS_PER_REQUEST]})
+            self._transport.request("POST", path, {}, body, None, self._timeout_s)
+
     def owner(self, id: str) -> int:
         """The id of the node that owns the object now."""
         return int(self._read(_path("/v1/objects/{}/owner", id))["node"])
@@ -201,17 +235,26 @@ class Client:
 
         Versions may be skipped but never go back. `Missed` marks each place where emits may have been lost.
         """
-        newest, exists = -1, False
-        for kind, data in self._transport.events(_path("/v1/objects/{}/watch", id), self._timeout_s):
+        return (update for _, update in self._updates(_path("/v1/objects/{}/watch", id), None))
+
+    def watch_all(self, ids: Iterable[str]) -> Iterator[tuple[str, View | Emit | Missed]]:
+        """Like `watch`, for up to 1,000 objects on one connection. It waits for those that do not exist yet."""
+        return self._updates("/v1/watch", _encode({"ids": _listed(ids)}))
+
+    def _updates(self, path: str, body: bytes | None) -> Iterator[tuple[str, View | Emit | Missed]]:
+        shown: dict[str, tuple[int, bool]] = {}
+        for kind, data in self._transport.events(path, body, self._timeout_s):
             if kind == "emit":
-                yield Emit.from_json(data)
+                yield data["id"], Emit.from_json(data)
             elif kind == "missed":
-                yield Missed()
+                yield data["id"], Missed()
             elif kind == "error":
                 raise LanternfallError(data["error"]["code"], data["error"]["message"])
-            elif kind == "view" and data["version"] > newest and (exists or "state" in data):
-                newest, exists = data["version"], "state" in data
-                yield View(newest, Object.from_json(data) if exists else None)
+            elif kind == "view":
+                (newest, existed), exists = shown.get(data["id"], (-1, False)), "state" in data
+                if data["version"] > newest and (existed or exists):
+                    shown[data["id"]] = data["version"], exists
+                    yield data["id"], View(data["version"], Object.from_json(data) if exists else None)
 
     def _read(self, path: str, **query: Any) -> Any:
         return self._transport.request("GET", path, _present(**query), None, None, self._timeout_s)
@@ -230,7 +273,7 @@ class Client:
         **query: str | None,
     ) -> Any:
         if isinstance(body, Mapping):
-            body = json.dumps(body, allow_nan=False, default=_plain).encode()
+            body = _encode(body)
         if key is None:
             key = lasting_key() if id is None else self._keys.make(id)
         return self._transport.request(method, path, _present(**query), body, key, self._timeout_s)

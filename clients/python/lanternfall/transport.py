@@ -108,14 +108,14 @@ class Transport:
             time.sleep(pause_s * random.uniform(0.5, 1))
             pause_s = min(pause_s * 2, PAUSE_S_MAX)
 
-    def events(self, path: str, timeout_s: float) -> Iterator[tuple[str, Any]]:
+    def events(self, path: str, body: bytes | None, timeout_s: float) -> Iterator[tuple[str, Any]]:
         """Server-sent events without end, from whichever node has them. Gives up after `timeout_s` with no node."""
         failing_since, headers = None, self._headers
         for node in itertools.count(self._preferred):
             connection = self._connect(node % len(self._nodes), FIRST_ATTEMPT_S)
             problem = "the stream ended"
             try:
-                connection.request("GET", path, headers=headers)
+                connection.request("GET" if body is None else "POST", path, body, headers)
                 socket = connection.sock
                 response = connection.getresponse()
                 if response.status != 200:

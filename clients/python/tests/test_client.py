@@ -44,6 +44,28 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(self.client.retry_failed("yard:depot"), 1)
         self.assertEqual((self.client.get("yard:depot").state, self.client.failed("yard:depot")), ({"n": 10}, []))
 
+    def test_a_load_names_its_bad_object_and_goes_on_under_its_key(self) -> None:
+        crates = [{"id": f"dock{n % 7}:crate{n}", "items": {"nails": n}} for n in range(1, 10_101)]
+        self.client.create("dock3:crate5001")
+        with self.assertRaisesRegex(LanternfallError, r"^exists: object 5001: .*after object 10000 ") as caught:
+            self.client.load(iter(crates))
+        self.assertEqual(self.client.get("dock4:crate5002").items, {"nails": 5002})
+        self.assertEqual(self.client.load(crates[:5000], key=caught.exception.key), 5000)
+        self.assertEqual(self.client.load(crates[10_000:]), 100)
+        self.assertEqual(sum(len(list(self.client.list_region(f"dock{n}"))) for n in range(7)), 10_100)
+
+    def test_many_objects_are_announced_and_watched_together(self) -> None:
+        ids = [f"choir-{n}" for n in range(1_200)]
+        self.client.load({"id": id, "state": {"note": 0}} for id in ids)
+        self.client.announce("hall", ids)
+        updates = self.client.watch_all(ids[:1_000])
+        self.assertEqual({next(updates)[0] for _ in range(1_000)}, set(ids[:1_000]))
+        version = self.client.write(ids[7], set={"note": 1})
+        id, view = next(updates)
+        assert isinstance(view, View) and view.object
+        self.assertEqual((id, view.version, view.object.state), (ids[7], version, {"note": 1}))
+        self.assertRaises(TypeError, self.client.watch_all, "choir-1")
+
     def test_objects_are_made_changed_listed_and_deleted(self) -> None:
         made = self.client.create("shed:lamp", state={"colour": "red", "old": 1})
         self.client.create("shed:axe")

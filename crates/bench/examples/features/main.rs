@@ -1,4 +1,4 @@
-//! Times each feature, one request at a time, through the client library and HTTP, at a usual size and ten times that.
+//! Times each feature, one request at a time, through the client library, HTTP and Python, at a usual size and ten times that.
 //!
 //! `cargo run --release -p lanternfall-bench --example features -- CLUSTER_FILE [PART_OF_A_NAME]`
 //!
@@ -11,7 +11,7 @@ use lanternfall_client::ClusterFile;
 use lanternfall_model::ShardMap;
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
-use ways::{Http, Library, Way};
+use ways::{Http, Library, Python, Way};
 
 const ROUNDS: usize = 100;
 /// Slow features get fewer rounds, but no fewer than three.
@@ -99,7 +99,7 @@ fn same<T: PartialEq + std::fmt::Debug>(got: T, wanted: T) -> Result<()> {
 }
 
 fn expect(updates: &mut ways::Updates, name: &str, count: usize) -> Result<()> {
-    (0..count).try_for_each(|_| same(updates()?.as_str(), name))
+    updates(count)?.iter().try_for_each(|update| same(update.as_str(), name))
 }
 
 impl Trial<'_> {
@@ -187,16 +187,21 @@ fn listing(trial: &Trial, count: usize) -> Result<Vec<Duration>> {
 
 fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
-    let cluster = ClusterFile::read(arguments.next().context("name a cluster file")?)?;
+    let file = arguments.next().context("name a cluster file")?;
+    let (cluster, python) = (ClusterFile::read(&file)?, Python::start(&file)?);
     let wanted = arguments.next().unwrap_or_default();
     let (library, http) = (Library::connect(&cluster)?, Http::connect(&cluster));
     library.deploy("probe", PROBE)?;
     let map = library.client.map();
-    println!("| Feature | N | Library | HTTP | Library, 10 N | HTTP, 10 N |\n|---|---|---|---|---|---|");
+    println!(
+        "| Feature | N | Library | HTTP | Python | Library, 10 N | HTTP, 10 N | Python, 10 N |\n{}|",
+        "|---".repeat(8)
+    );
     for (title, usual, feature) in FEATURES.iter().filter(|(title, ..)| title.contains(&wanted)) {
         print!("| {title} | {usual} |");
-        for (size, way) in
-            [*usual, usual * 10].into_iter().flat_map(|size| [(size, &library as &dyn Way), (size, &http)])
+        for (size, way) in [*usual, usual * 10]
+            .into_iter()
+            .flat_map(|size| [(size, &library as &dyn Way), (size, &http), (size, &python)])
         {
             let name = format!("t{:x}", rand::random::<u32>());
             let trial = Trial { way, map: &map, hub: format!("{name}:hub"), name };

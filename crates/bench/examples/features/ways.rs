@@ -1,15 +1,21 @@
-//! The two ways into a cluster, behind one blocking interface.
+//! The three ways into a cluster, behind one blocking interface.
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternfall_client::{Client, ClusterFile, Event, Peek, Update};
 use lanternfall_model::{Items, Packed};
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader};
+use std::cell::RefCell;
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
-/// Gives the next `view` or `emit` of the followed objects, by that name.
-pub type Updates<'a> = Box<dyn FnMut() -> Result<String> + 'a>;
+/// Gives the names of so many more updates of the followed objects: `view` or `emit`.
+pub type Updates<'a> = Box<dyn FnMut(usize) -> Result<Vec<String>> + 'a>;
+
+fn one_by_one<'a>(mut next: impl FnMut() -> Result<String> + 'a) -> Updates<'a> {
+    Box::new(move |count| (0..count).map(|_| next()).collect())
+}
 
 pub trait Way {
     fn deploy(&self, name: &str, source: &str) -> Result<()>;
@@ -94,7 +100,7 @@ impl Way for Library {
     fn follow(&self, ids: &[String]) -> Result<Updates<'_>> {
         let mut following = self.client.follow(&ids[0]);
         ids.iter().for_each(|id| following.add(id));
-        Ok(Box::new(move || {
+        Ok(one_by_one(move || {
             match self.runtime.block_on(async { tokio::time::timeout(PATIENCE, following.next()).await })?? {
                 Update::View { .. } => Ok("view".into()),
                 Update::Emit { .. } => Ok("emit".into()),
@@ -176,6 +182,68 @@ impl Way for Http {
         let lines =
             BufReader::new(self.open("GET", &format!("watch?ids={}", ids.join(",")), "")?.into_reader()).lines();
         let mut names = lines.map_while(Result::ok).filter_map(|line| Some(line.strip_prefix("event:")?.trim().into()));
-        Ok(Box::new(move || names.next().context("the stream ended")))
+        Ok(one_by_one(move || names.next().context("the stream ended")))
+    }
+}
+
+/// A child process with the Python client. Its times include a trip through two pipes, as JSON.
+pub struct Python(RefCell<(ChildStdin, Lines<BufReader<ChildStdout>>)>);
+
+impl Python {
+    pub fn start(cluster_file: &str) -> Result<Python> {
+        let mut python = Command::new("python3");
+        python.args(["-B", "-c", include_str!("python.py"), cluster_file]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let child = python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python")).spawn()?;
+        let (input, output) = child.stdin.zip(child.stdout).context("both are piped")?;
+        Ok(Python(RefCell::new((input, BufReader::new(output).lines()))))
+    }
+
+    fn ask(&self, call: &str, arguments: Value) -> Result<Value> {
+        let (input, output) = &mut *self.0.borrow_mut();
+        input.write_all(format!("{}\n", json!([call, arguments])).as_bytes())?;
+        Ok(serde_json::from_str(&output.next().context("Python has ended")??)?)
+    }
+}
+
+impl Way for Python {
+    fn deploy(&self, name: &str, source: &str) -> Result<()> {
+        self.ask("deploy", json!([name, source])).map(drop)
+    }
+
+    fn load(&self, ids: &[String], shape: &Value) -> Result<()> {
+        self.ask("load", json!([ids, shape])).map(drop)
+    }
+
+    fn event(&self, id: &str, name: &str, args: &Value) -> Result<Value> {
+        self.ask("event", json!([id, name, args]))
+    }
+
+    fn state(&self, id: &str, max_age_ms: Option<u32>) -> Result<Value> {
+        self.ask("state", json!([id, max_age_ms]))
+    }
+
+    fn write(&self, id: &str, write: &Value) -> Result<()> {
+        self.ask("write", json!([id, write])).map(drop)
+    }
+
+    fn transfer(&self, from: &str, to: &str, give: &Value) -> Result<()> {
+        self.ask("transfer", json!([from, to, give])).map(drop)
+    }
+
+    fn transfers(&self, id: &str, limit: usize) -> Result<usize> {
+        Ok(serde_json::from_value(self.ask("transfers", json!([id, limit]))?)?)
+    }
+
+    fn list(&self, region: &str, after: &str) -> Result<Vec<String>> {
+        Ok(serde_json::from_value(self.ask("list", json!([region, after]))?)?)
+    }
+
+    fn announce(&self, region: &str, ids: &[String]) -> Result<()> {
+        self.ask("announce", json!([region, ids])).map(drop)
+    }
+
+    fn follow(&self, ids: &[String]) -> Result<Updates<'_>> {
+        self.ask("follow", json!([ids]))?;
+        Ok(Box::new(|count| Ok(serde_json::from_value(self.ask("updates", json!([count]))?)?)))
     }
 }
