@@ -672,6 +672,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Whether this node has caught up, and all of its shards have owners.
+      description: After a start it also waits, for 10 s at most, until the node has taken its own shards back.
       security: []
       responses:
         "200": { $ref: "#/components/responses/Done" }

@@ -71,8 +71,10 @@ impl Http {
         self.to(node, Method::GET, path).timeout(QUERY_TIME).send().await?.error_for_status()
     }
 
+    /// Sooner than `/readyz`, so that the next fault may strike while the node takes its shards back.
     pub async fn is_ready(&self, node: NodeId) -> bool {
-        self.query(node, "/readyz").await.is_ok()
+        let Ok(page) = self.query(node, "/metrics").await else { return false };
+        page.text().await.is_ok_and(|page| page.lines().any(|line| line == "lanternfall_ready 1"))
     }
 
     /// Who owns the object, as `node` has it.

@@ -7,7 +7,7 @@ use crate::{Gateway, Shared, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role};
+use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role, ShardInfo};
 use lanternfall_world::Status;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 
 /// How long a large cluster's overview is served again, however many consoles are open.
 const OVERVIEW_LIFE: Duration = Duration::from_secs(2);
+/// A node that has started is ready without its own shards once it has waited this long for them.
+const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Counts are totals since the node started.
 #[derive(Serialize, Deserialize)]
@@ -129,8 +131,14 @@ pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {
 }
 
 pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
-    if !gateway.status().await?.ready {
+    let Status { node, ready, map, owned, .. } = gateway.status().await?;
+    if !ready {
         Err(Code::Refused.because("this node is catching up, or one of its shards has no owner"))?;
+    }
+    // A rolling restart that went on before then would heap several machines' shards on one.
+    let is_away = |shard: &ShardInfo| shard.members[0] == node && owned.iter().all(|own| own.shard != shard.id);
+    if gateway.caught_up_at.get_or_init(Instant::now).elapsed() < RETURN_PATIENCE && map.shards.iter().any(is_away) {
+        Err(Code::Refused.because("this node is taking its shards back"))?;
     }
     Ok(Json(json!({})))
 }

@@ -74,6 +74,8 @@ struct Gateway {
     sessions: sessions::Sessions,
     gatherer: gather::Gatherer,
     overview: cluster::Overview,
+    /// When a probe first found the node caught up.
+    caught_up_at: std::sync::OnceLock<std::time::Instant>,
     latency: latency::Latency,
     errors: metrics::HttpErrors,
     streams: streams::Streams,
@@ -104,6 +106,7 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     let gateway = Gateway {
         gatherer: Default::default(),
         overview: Default::default(),
+        caught_up_at: Default::default(),
         latency: Default::default(),
         errors: Default::default(),
         streams: Default::default(),

@@ -98,3 +98,21 @@ fn a_write_that_is_torn_on_every_node_costs_nothing_that_was_acknowledged() {
     assert_eq!(Visitor::operator(&cluster, 2).send(BUY, PURCHASE).ok()["result"], 21);
     cluster.ids().into_iter().for_each(|id| assert!(!cluster.log(id).contains("damaged"), "node {id}"));
 }
+
+#[test]
+fn a_restarted_node_is_ready_only_with_its_shards() {
+    let mut cluster = world::start();
+    let owned = |cluster: &crate::cluster::Cluster| {
+        let page = cluster.request(2, "GET", "/metrics", &[], "").1;
+        page.as_str()
+            .unwrap()
+            .lines()
+            .find_map(|line| line.strip_prefix("lanternfall_owned_shards "))
+            .unwrap()
+            .to_owned()
+    };
+    cluster.end(2, rustix::process::Signal::TERM);
+    cluster.restart(2);
+    wait_for("the node to be ready", || (cluster.request(2, "GET", "/readyz", &[], "").0 == 200).then_some(()));
+    assert_eq!(owned(&cluster), "4");
+}
