@@ -69,6 +69,15 @@ pub enum ToClient {
         clock_ms: u64,
         answers: Vec<(u64, Outcome)>,
     },
+    /// An event's result, from the owner of the object that its handler last wrote or called. It counts only this
+    /// soon after the event was first sent. The usual answer follows.
+    Shortcut {
+        shard: ShardId,
+        seq: u64,
+        within_ms: u32,
+        result: Packed,
+        version: u64,
+    },
     /// The sender owns the shard. Also the answer to a batch for another reign, of which nothing was run.
     Owner {
         shard: ShardId,

@@ -203,6 +203,11 @@ impl Engine {
         handler.0.run.catches(&self.store.heaps[self.store.modules[handler.0.module].heap], ticket)
     }
 
+    /// Whether a suspended handler returns the answer that it waits for, or else nothing, if that is all it has left to do.
+    pub fn returns_after(&self, handler: &Handler) -> Option<bool> {
+        handler.0.run.returns_after(&self.store.heaps[self.store.modules[handler.0.module].heap])
+    }
+
     pub fn discard(&mut self, handler: Handler) {
         assert_eq!(handler.0.engine, self.id, "a handler must go back to its own engine");
         self.retire(handler, false);

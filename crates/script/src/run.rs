@@ -3,6 +3,7 @@
 //! A handler starts as one branch, and `world.all` adds more. Each is a coroutine. Branches run one at a time, in
 //! list order, until all of them wait. That ends the turn, unless the host says that it only pauses.
 
+use crate::bytecode::op::{self, Instruction};
 use crate::context::{self, Context};
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::keyed::Stores;
@@ -141,6 +142,24 @@ impl Run {
         let waiting = self.waiting.iter().find(|(waited, _)| *waited == ticket).map(|(_, branch)| *branch);
         let mut branches = std::iter::successors(waiting, |branch| Some(self.branches[*branch].parent?.0));
         branches.any(|branch| self.stack(heap, branch).is_protected())
+    }
+
+    /// Whether it returns its one call's answer, or else nothing, if each of its functions returns as soon as it goes on.
+    pub fn returns_after(&self, heap: &Heap) -> Option<bool> {
+        let [(_, 0)] = self.waiting[..] else { return None };
+        let (stack, mut returns_answer) = (self.stack(heap, 0), true);
+        let [sites @ .., outermost] = stack.sites();
+        for site in sites.iter().take_while(|site| site.is_frame()) {
+            let (code, at) = site.code()?;
+            let (call, next) = (Instruction(code[at]), Instruction(*code.get(at + 1)?));
+            // Both count their values plus one, or give 0 for all that there are.
+            returns_answer &= match (call.op(), next.op(), call.c(), next.b()) {
+                (op::CALL, op::RETURN, _, 1) => false,
+                (op::CALL, op::RETURN, 0, 0) | (op::CALL, op::RETURN, 2, 2) if call.a() == next.a() => true,
+                _ => return None,
+            };
+        }
+        (!outermost.is_frame() && !stack.is_protected()).then_some(returns_answer)
     }
 
     /// Readies the first branch to call the event's handler.

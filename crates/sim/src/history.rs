@@ -5,7 +5,7 @@ use crate::backups::Taken;
 use crate::cluster::{ClientIndex, Cluster, RequestId, true_time_of};
 use crate::faults::Victim;
 use crate::scenario::Scenario;
-use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, LANE_SUPPLY, Part, Plan, SECRET, Tag, registry};
+use crate::workload::{Action, Bound, CLIENT_TIMEOUT_MS, Handler, LANE_SUPPLY, Part, Plan, SECRET, Tag, registry};
 use lanternfall_client::session;
 use lanternfall_model::backup::{Object, Row};
 use lanternfall_model::protocol::{ObjectView, Reply};
@@ -320,6 +320,16 @@ impl<'a> History<'a> {
             (Err(error), _) => attempt.error = Some(error.clone()),
             (Ok(Reply::Result { result, .. }), Action::Visit(_)) => {
                 attempt.result = parse::<Option<Name>>(result).unwrap_or_default()
+            }
+            // Its write counts as done when the client hears so.
+            (Ok(Reply::Result { result, version }), Action::Handler(Handler { passes: true, steps, .. })) => {
+                let written = plan.marked_object(steps[0]).expect("it is a write").clone();
+                let (by, versions) = (Party::Object(object.clone()), vec![(written, parse(result))]);
+                let calls = self.asks[&tag].values().flatten().filter(|it| it.call.is_some());
+                let began = calls.map(|it| true_time_of(it.unix_ms)).filter(|at| *at <= ended).max();
+                let (tag, began) = (steps[0], began.expect("it was witnessed"));
+                self.attempts[tag].push(Attempt { tag, by, began, versions, ..attempt.clone() });
+                attempt.versions.push((object, *version));
             }
             (Ok(Reply::Result { result, version }), _) => {
                 let mut notes: Vec<Note> = parse(result);

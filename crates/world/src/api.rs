@@ -161,6 +161,7 @@ pub struct Counters {
     pub updates_sent: u64,
     pub trades_committed: u64,
     pub trades_foreseen: u64,
+    pub shortcuts_sent: u64,
     pub takeovers: u64,
     pub depositions: u64,
     /// Ages of the replicas that scripts and watches got. Bucket `i` counts those from `10 * i` ms; the last has no end.

@@ -3,7 +3,7 @@
 //! Messages of one class arrive in order, or both nodes get a reset. Those from before a reset may still arrive after
 //! it, even twice. `resends` says when one is repeated.
 
-use crate::Strain;
+use crate::{ClientId, Strain};
 use lanternfall_grid::Class;
 use lanternfall_model::backup::Callers;
 use lanternfall_model::directory::{Bulletin, Tally};
@@ -317,8 +317,22 @@ pub struct Letters {
     /// How often the sender has begun again from its oldest letter.
     pub round: u64,
     pub letters: Vec<(u64, Arc<Letter>)>,
+    pub shortcuts: Vec<(u64, Shortcut)>,
     /// The sender has no room for more until it hears that these are taken.
     pub fills_window: bool,
+}
+
+/// Asks a letter's receiver to answer the request whose handler wrote it, if the letter succeeds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shortcut {
+    pub client: ClientId,
+    pub shard: ShardId,
+    pub seq: u64,
+    /// Of the handler's object.
+    pub version: u64,
+    pub within_ms: u32,
+    /// If not, the handler returns nothing.
+    pub returns_answer: bool,
 }
 
 /// Only the reign that made a trade can commit it.

@@ -56,6 +56,10 @@ impl Queue {
         if self.first_seq() >= Some(seq) { 0 } else { self.slots.partition_point(|(other, _)| *other < seq) }
     }
 
+    pub fn get(&self, seq: u64) -> Option<&Pending> {
+        self.slots.get(self.position(seq)).filter(|(found, _)| *found == seq)?.1.as_ref()
+    }
+
     pub fn remove(&mut self, seq: u64) -> Option<Pending> {
         let at = self.position(seq);
         let pending = self.slots.get_mut(at).filter(|(found, _)| *found == seq)?.1.take()?;

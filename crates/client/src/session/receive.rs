@@ -4,8 +4,8 @@ use super::lane::Lane;
 use super::reads::Wanted;
 use super::{Event, Session, WANT_MAP_INTERVAL};
 use lanternfall_model::directory::MapNews;
-use lanternfall_model::protocol::{ObjectView, Outcome, ToClient, ToNode};
-use lanternfall_model::{Error, Micros, Name, NodeId, Reign, ShardId, wire};
+use lanternfall_model::protocol::{ObjectView, Outcome, Reply, ToClient, ToNode};
+use lanternfall_model::{Error, MS, Micros, Name, NodeId, Reign, ShardId, wire};
 
 impl Session {
     /// After an error, the rest of the frame is lost.
@@ -47,6 +47,13 @@ impl Session {
         match message {
             ToClient::Answers { shard, reign, clock_ms, answers } if self.is_current(shard, reign) => {
                 self.handle_answers(now, shard, clock_ms, answers);
+            }
+            ToClient::Shortcut { shard, seq, within_ms, result, version } => {
+                let sent = self.lanes.get(shard as usize).and_then(|lane| lane.queue.get(seq)?.first_sent);
+                if sent.is_some_and(|sent| now < sent + u64::from(within_ms) * MS) {
+                    self.touch(shard);
+                    self.handle_answer(now, shard, seq, Ok(Reply::Result { result, version }));
+                }
             }
             ToClient::Owner { shard, reign, clock_ms, .. } => {
                 if self.routes.learn(shard, from, reign) {
@@ -119,14 +126,22 @@ impl Session {
     fn handle_answers(&mut self, now: Micros, shard: ShardId, clock_ms: u64, answers: Vec<(u64, Outcome)>) {
         self.touch(shard).hear(now);
         for (seq, outcome) in answers {
-            let lane = &mut self.lanes[shard as usize];
-            if let Some(pending) = lane.queue.remove(seq) {
-                lane.restraint.note_answered(pending.weight, now);
-                lane.set_clock(clock_ms, pending.first_sent.unwrap_or(0));
-                self.reports.want(now, shard, &mut lane.report);
-                self.finish(now, pending, outcome);
+            if let Some(sent) = self.handle_answer(now, shard, seq, outcome) {
+                self.lanes[shard as usize].set_clock(clock_ms, sent);
             }
         }
+    }
+
+    /// Returns when the request was first sent, if it was still open.
+    #[inline]
+    fn handle_answer(&mut self, now: Micros, shard: ShardId, seq: u64, outcome: Outcome) -> Option<Micros> {
+        let lane = &mut self.lanes[shard as usize];
+        let pending = lane.queue.remove(seq)?;
+        let sent = pending.first_sent;
+        lane.restraint.note_answered(pending.weight, now);
+        self.reports.want(now, shard, &mut lane.report);
+        self.finish(now, pending, outcome);
+        sent
     }
 
     fn handle_view(&mut self, now: Micros, from: NodeId, id: Name, version: u64, object: Option<Box<ObjectView>>) {

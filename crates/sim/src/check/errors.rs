@@ -42,6 +42,8 @@ fn is_explained(history: &History, attempt: &Attempt, error: &Error) -> bool {
                 || claims::lines::explain_timeout(history, attempt)
         }
         (Code::Timeout | Code::Refused | Code::Overloaded, _) => true,
+        // It catches no error, and its write may be refused.
+        (Code::Partial, Action::Handler(handler)) if handler.passes => error.message.contains("overloaded"),
         (Code::Expired, _) => history.scenario.trouble == Trouble::LongStorm,
         // `serial` judges these.
         (_, Action::Visit(_)) => true,

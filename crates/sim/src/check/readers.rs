@@ -46,6 +46,10 @@ pub fn check(history: &History) -> Verdict {
         let known = known.entry((reader, &sight.object)).or_default();
         let handler = history.plan.handler_of(sight.tag);
         let came_first = |it: &&Knowledge| {
+            // Only its client has seen such a write end, which says nothing of a read that was already under way.
+            if history.plan.steps[it.step].parent.and_then(|it| history.plan.handler(it)).is_some_and(|it| it.passes) {
+                return it.at < history.first_asked_at(sight.tag, sight.began);
+            }
             let in_one_handler = || handler.is_some() && history.plan.handler_of(it.step) == handler;
             it.at < sight.got_at || (it.at == sight.got_at && it.order < sight.order && in_one_handler())
         };

@@ -255,6 +255,12 @@ function actor.sell(self: Self, event: Event): { Note }
     return run_handler(self, event, { began = began, ok = ok, problem = problem })
 end
 
+-- For a handler whose one step is a write. It takes no notes, so that the receiver can answer the client.
+function actor.pass(_: Self, event: Event): number
+    local step = event.args.steps[1]
+    return world.write(step.id, { add = step.add })
+end
+
 actor.run = run_handler
 actor._alarm = run_handler
 actor._bell = run_handler

@@ -127,6 +127,9 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     if scenario.trouble != Trouble::LongStorm && generator.chance(0.15) {
         generator.plan.add_rollbacks(scenario, generator.rng);
     }
+    if !scenario.has_roles && generator.chance(0.5) {
+        generator.plan.add_passes(scenario, generator.rng);
+    }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
     generator.plan
 }
@@ -476,7 +479,7 @@ impl Generator<'_> {
             steps.extend(self.read_back(trades[0], tag));
         }
         let (closes, offer) = (self.holds_lock(tag) || self.rng.bool(), Some((buyer.clone(), offer)));
-        self.plan.steps[tag].action = Action::Handler(Handler { steps, closes, doomed: Vec::new(), offer });
+        self.plan.steps[tag].action = Action::Handler(Handler { steps, closes, offer, ..Handler::default() });
         tag
     }
 }

@@ -8,6 +8,7 @@ mod duel;
 mod flood;
 mod generate;
 pub mod market;
+mod passes;
 pub mod registry;
 mod render;
 mod roles;
@@ -140,6 +141,8 @@ pub struct Handler {
     pub doomed: Vec<Tag>,
     /// With the object that makes it.
     pub offer: Option<(Name, Offer)>,
+    /// Whether it only returns what its one write does, and no notes.
+    pub passes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

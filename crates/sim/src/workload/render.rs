@@ -49,6 +49,9 @@ impl Plan {
 
     /// The function that runs a handler's steps. Three in four sales that begin with their trade say so plainly.
     fn name_of(&self, tag: Tag) -> &'static str {
+        if self.handler(tag).is_some_and(|handler| handler.passes) {
+            return "pass";
+        }
         let first = self.handler(tag).filter(|handler| handler.offer.is_some()).and_then(|sale| sale.steps.first());
         let trades_first = first.is_some_and(|step| matches!(self.action(*step), Action::Trade { .. }));
         if trades_first && !tag.is_multiple_of(4) { "sell" } else { "run" }

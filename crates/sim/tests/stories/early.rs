@@ -32,7 +32,7 @@ fn with_an_unsaved_end(handler: &str, key: Option<Key>) -> (Cluster, RequestId, 
 #[test]
 fn an_early_answer_stands_though_the_next_owner_times_out() {
     for gets_receipt in [true, false] {
-        let (mut cluster, request, [caller, other]) = with_an_unsaved_end("call_add", None);
+        let (mut cluster, request, [caller, other]) = with_an_unsaved_end("call_and_sum", None);
         assert!(cluster.outcome(request).is_some());
         if !gets_receipt {
             cluster.hold(is_receipt);
@@ -53,4 +53,82 @@ fn an_answer_waits_if_a_pcall_or_a_key_could_see_a_timeout_in_its_place() {
         let (cluster, request, _) = with_an_unsaved_end(handler, key);
         assert!(cluster.outcome(request).is_none(), "{handler}");
     }
+}
+
+const BELL: &str = r#"
+    local bell = {}
+    local function write(id, opts) return world.write(id, { add = { n = 1 } }, opts) end
+    function bell.write(_, event) return write(event.args.id, event.args.opts) end
+    function bell.call(_, event) local n = world.call(event.args.id, "add") return n end
+    function bell.quiet(_, event) write(event.args.id) end
+    function bell.constant(_, event) write(event.args.id) return 7 end
+    function bell.sum(_, event) return 1 + write(event.args.id) end
+    function bell.second(_, event) return event.args.id, write(event.args.id) end
+    function bell.guarded(_, event) return pcall(write, event.args.id) end
+    function bell.direct(_, event) return pcall(world.call, event.args.id, "add") end
+    function bell.branch(_, event) return world.all({ function() return write(event.args.id) end }) end
+    function bell.locked(_, event) world.lock("rope") return write(event.args.id) end
+    function bell.fails(_, event) return world.call(event.args.id, "missing") end
+    function bell.read(_, event) return world.read(event.args.id, event.args.opts).state.n end
+    return bell"#;
+
+/// The client has talked to both owners.
+fn with_a_bell() -> (Cluster, Name, Name) {
+    let mut cluster = world();
+    cluster.deploy("bell", BELL).unwrap();
+    let (bell, other) = (cluster.id_on(1, "bell"), cluster.object_on(5, "other", &[]));
+    cluster.create(&bell, Some("bell"), json!({}), &[]).unwrap();
+    (cluster, bell, other)
+}
+
+#[test]
+fn the_receiver_answers_only_for_a_handler_that_passes_its_receipt_on() {
+    let (mut cluster, bell, other) = with_a_bell();
+    let mut answer = |handler| {
+        cluster.hold(is_receipt);
+        let request = cluster.begin_event(&bell, handler, json!({ "id": other }));
+        cluster.run_for(100 * MS);
+        let early = cluster.outcome(request).is_some().then(|| cluster.wait_for_result(request).unwrap());
+        cluster.let_go();
+        (early, cluster.get(&other).unwrap().version)
+    };
+    let (result, version) = answer("write");
+    assert_eq!(result, Some(json!(version)));
+    assert_eq!([answer("call").0, answer("quiet").0], [Some(json!(2)), Some(json!(null))]);
+    for handler in ["constant", "sum", "second", "guarded", "direct", "branch", "locked", "fails"] {
+        assert_eq!(answer(handler).0, None, "{handler}");
+    }
+}
+
+#[test]
+fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
+    for fails_over in [false, true] {
+        let (mut cluster, bell, other) = with_a_bell();
+        let loose = json!({ "max_age_ms": 60_000 });
+        cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+        let write = cluster.begin_event(&bell, "write", json!({ "id": other, "opts": { "timeout_ms": 30_000 } }));
+        cluster.await_held();
+        if fails_over {
+            cluster.crash(1, Crash::PowerLoss);
+            cluster.run_for(SECOND);
+        }
+        assert_eq!(cluster.read_n(&bell, &other, loose.clone()), Ok(json!(0)));
+        cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. } | PeerMessage::Feed(_)));
+        cluster.release_held();
+        cluster.run_for(20 * MS);
+        assert!(cluster.outcome(write).is_some_and(Result::is_ok));
+        assert_eq!(cluster.read_n(&bell, &other, loose), Ok(json!(1)));
+    }
+}
+
+#[test]
+fn a_client_ignores_a_receiver_whose_caller_may_have_timed_out() {
+    let (mut cluster, bell, other) = with_a_bell();
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    let write = cluster.begin_event(&bell, "write", json!({ "id": other, "opts": { "timeout_ms": 400 } }));
+    cluster.run_for(250 * MS);
+    cluster.hold(is_receipt);
+    cluster.release_held();
+    assert_eq!(cluster.wait(write).map_err(|error| error.code), Err(lanternfall_model::Code::Timeout));
+    assert_eq!(cluster.field(&other, "n"), json!(1));
 }

@@ -67,6 +67,11 @@ function kit.call_add(_: any, event: any)
     return world.call(event.args, "add", nil, { timeout_ms = 10000 })
 end
 
+-- The sum is left to do after the call, so only its own owner can answer.
+function kit.call_and_sum(_: any, event: any)
+    return world.call(event.args, "add", nil, { timeout_ms = 10000 }) + 0
+end
+
 function kit.call_or_note(self: any, event: any)
     local ok, result = pcall(world.call, event.args, "add")
     if not ok then

@@ -74,7 +74,7 @@ fn history_13_a_caller_that_crashes_before_logging_a_reply_gets_it_again() {
     let mut cluster = world_of(Setup::new(8, 1));
     let (caller, callee) = (cluster.object_on(1, "caller", &[]), cluster.object_on(5, "callee", &[]));
     cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
-    let call = cluster.begin_event(&caller, "call_add", json!(callee));
+    let call = cluster.begin_event(&caller, "call_and_sum", json!(callee));
     cluster.await_held();
 
     // The caller hears the reply and keeps its lease, but can save nothing more.

@@ -110,6 +110,7 @@ impl Owner {
         if batch.letters.is_empty() {
             self.free_heard(id, cx);
         }
+        self.shortcuts.take(id, batch.shortcuts, cx.link.now);
         let window_end = batch.letters.last().map(|(seq, _)| *seq).filter(|_| batch.fills_window);
         for (seq, letter) in batch.letters {
             let is_send = letter.waiter.is_none();

@@ -147,7 +147,10 @@ impl Owner {
                         cx.link.send_to_client(to, &ToClient::Gap { shard, reign, round: session.round });
                     }
                 }
-                Address::Shard(to, shard) => cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers }),
+                Address::Shard(to, shard) => {
+                    self.shortcuts.answer(id, &answers, &mut cx.link);
+                    cx.link.send(to, PeerMessage::Receipts { shard, outcomes: answers });
+                }
             }
         }
         self.has_more_to_send |= !self.sessions.answering.is_empty();

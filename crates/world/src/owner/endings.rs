@@ -156,10 +156,13 @@ impl Owner {
         }
         // The turn's calls carry it.
         self.set_claim(handler, claim);
-        if let Err(error) = self.commit_turn(handler, patch, actions, cx) {
-            engine.discard(frame);
-            self.fail(handler, error, None, cx);
-            return false;
+        match self.commit_turn(handler, patch, actions, cx) {
+            Ok(version) => self.offer_shortcut(handler, &frame, version, engine),
+            Err(error) => {
+                engine.discard(frame);
+                self.fail(handler, error, None, cx);
+                return false;
+            }
         }
         if handler.draft.is_some() {
             self.wake_for_votes(handler);

@@ -54,6 +54,7 @@ mod restore_letters;
 mod rounds;
 mod scripts;
 mod sessions;
+mod shortcuts;
 mod stalls;
 mod store;
 mod throttle;
@@ -118,6 +119,7 @@ pub struct Owner {
     watches: watches::Watches,
     redelivery: redelivery::Redelivery,
     outbox: outbox::Outbox,
+    shortcuts: shortcuts::Shortcuts,
     trades: trades::Trades,
     readers: readers::Readers,
     backups: backup::Backups,
@@ -156,6 +158,7 @@ impl Owner {
             watches: Default::default(),
             redelivery: Default::default(),
             outbox: Default::default(),
+            shortcuts: Default::default(),
             trades: Default::default(),
             readers: Default::default(),
             backups: Default::default(),
@@ -266,6 +269,7 @@ impl Owner {
             self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
             self.expire_sessions(cx);
             self.remind_senders(cx);
+            self.shortcuts.expire(cx.link.now);
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);

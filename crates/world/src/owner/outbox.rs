@@ -112,6 +112,9 @@ impl Owner {
     pub(super) fn restore_outbox(&mut self, cx: &Context) {
         for (number, letter) in self.store.outbox.clone().iter() {
             self.add_letter(*number, letter, cx);
+            if letter.waiter.is_some() {
+                self.shortcuts.open(*number, letter, None);
+            }
         }
     }
 
@@ -138,13 +141,17 @@ impl Owner {
     /// The handler is about to get its letter's answer, so from now on its object must see what the letter did.
     pub(super) fn close_letter(&mut self, number: u64, version: Option<u64>, cx: &mut Context) {
         if let Some(letter) = self.store.outbox.get(&number) {
+            self.shortcuts.close(number, letter);
             cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
         }
         self.remove_letter(number, cx);
     }
 
-    pub(super) fn remove_letter(&mut self, number: u64, cx: &Context) {
+    pub(super) fn remove_letter(&mut self, number: u64, cx: &mut Context) {
         let Some(letter) = self.store.outbox.get(&number) else { return };
+        if self.shortcuts.close(number, letter) {
+            cx.replicas.raise(&letter.sender.object, &letter.to, None, cx.link.now);
+        }
         let (session, bytes) = self.outbox.creators.get_mut(&letter.sender.creator).expect("counted when it was added");
         *bytes -= size_of(letter);
         let key = (*session, cx.link.routes.shard_of(&letter.to));
@@ -279,6 +286,7 @@ impl Owner {
             after: 0,
             round: channel.round,
             letters: Vec::new(),
+            shortcuts: Vec::new(),
             fills_window: false,
         };
         // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
@@ -301,6 +309,7 @@ impl Owner {
             bytes += size_of(letter_at(number));
             channel.note_sent(number);
             batch.letters.push((number, letter_at(number).clone()));
+            batch.shortcuts.extend(self.shortcuts.send(number));
         }
         batch.fills_window = channel.on_the_way >= self.capacities.letter_window;
         (!batch.letters.is_empty()).then_some(batch)
@@ -327,6 +336,7 @@ impl Owner {
                 after: 0,
                 round: 0,
                 letters: Vec::new(),
+                shortcuts: Vec::new(),
                 fills_window: false,
             };
             self.store.emit(Gated::ToShard(to, PeerMessage::Letters(report)));

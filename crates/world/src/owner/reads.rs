@@ -179,6 +179,7 @@ impl Owner {
         let mut awaits_change = false;
         let mut bytes = 0;
         let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
+            let since = if self.shortcuts.is_open(reader.object, id) { asked } else { since };
             let unready = match self.look(
                 id,
                 Need { reader: Some((reader.object, asked)), part, max_age_ms, since, is_new },
