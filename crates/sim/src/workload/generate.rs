@@ -130,6 +130,9 @@ pub fn generate(scenario: &Scenario, rng: &mut Rng) -> Plan {
     if !scenario.has_roles && generator.chance(0.5) {
         generator.plan.add_passes(scenario, generator.rng);
     }
+    for _ in 0..if scenario.has_roles { 0 } else { generator.rng.u8(..6).saturating_sub(2) } {
+        generator.rush(scenario);
+    }
     generator.plan.sendings.sort_by_key(|sending| sending.at);
     generator.plan
 }
@@ -205,6 +208,18 @@ impl Generator<'_> {
         for _ in 0..if keyed { self.rng.u8(2..4) } else { 1 } {
             self.plan.sendings.push(Sending { at, client: self.rng.usize(..clients), tag });
             at += spread(self.rng, 10, 2000 * MS);
+        }
+    }
+
+    /// One client buys from one stall again and again, which is when its offers go beside its events.
+    fn rush(&mut self, scenario: &Scenario) {
+        let (stall, client) = (self.actor(), self.rng.usize(..scenario.clients));
+        let mut at = self.rng.u64(..scenario.storm);
+        for _ in 0..self.rng.u8(4..20) {
+            let buyer = self.other(&stall);
+            let tag = self.sale(&stall, &buyer, None);
+            self.plan.sendings.push(Sending { at, client, tag });
+            at += spread(self.rng, MS, 100 * MS);
         }
     }
 
@@ -464,6 +479,10 @@ impl Generator<'_> {
                 1 if !wanted.is_empty() => (take, goods),
                 _ => (take, give),
             };
+            // Only an offer that is taken whole can be sent beside its event.
+            if tries == 1 && self.chance(0.7) {
+                offer.want = offer.want.plus(&give.minus(&offer.want));
+            }
             self.plan.steps[trade].action = Action::Trade { with: buyer.clone(), give, take };
             self.maybe_hurry(trade);
         }

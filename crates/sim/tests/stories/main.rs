@@ -13,6 +13,7 @@ mod grid;
 mod growth;
 mod keys;
 mod lines;
+mod offers;
 mod order;
 mod overload;
 mod quiet;

@@ -111,6 +111,20 @@ impl Node {
                     Some(_) => self.redirect_client(client, shard),
                 }
             }
+            // Its event is told what is wrong with it.
+            ToNode::Offer(sent) => {
+                let checks = [
+                    check_id(&sent.object),
+                    check_id(&sent.avatar),
+                    sent.offer.give.check("give"),
+                    sent.offer.want.check("want"),
+                ];
+                let is_sound =
+                    holder.role != Role::Creator && sent.object != sent.avatar && checks.iter().all(Result::is_ok);
+                if let Some(owner) = self.shards.owner_of(&sent.avatar).filter(|_| is_sound) {
+                    owner.handle_offer(*sent, &mut self.cx);
+                }
+            }
             ToNode::Locate { shard } => self.locate(client, shard),
             ToNode::WantNews => _ = self.clients.listeners.insert(client),
             ToNode::Inquire { number, question } if holder.role == Role::Operator => {

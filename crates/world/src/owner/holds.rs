@@ -7,7 +7,7 @@ use super::gate::Gated;
 use super::requests::no_such_object;
 use super::trades::Resend;
 use crate::context::Context;
-use crate::ledger::Effect;
+use crate::ledger::{Effect, Hold};
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::{Code, Error, Items, Name, NodeId, limits};
 
@@ -18,6 +18,14 @@ const HOLD_BYTES: usize = 1 << 10;
 fn totals<'a>(held: impl Iterator<Item = &'a Items>, reserved: Option<&'a Items>) -> impl FnMut(&[u8]) -> u64 {
     let (mut held, mut reserved) = (Vec::from_iter(held.map(Items::counter)), reserved.map(Items::counter));
     move |item| held.iter_mut().chain(&mut reserved).map(|counter| counter.count(item)).sum()
+}
+
+fn vote_for(id: &Name, Hold { number, trade, coordinator, debit, credit }: &Hold) -> PeerMessage {
+    let vote = match trade.is_offered() {
+        true => Vote::Held(Box::new((*number, coordinator.clone(), debit.clone(), credit.clone()))),
+        false => Vote::Yes { hold: *number },
+    };
+    PeerMessage::Vote { trade: *trade, coordinator: coordinator.clone(), participant: id.clone(), vote }
 }
 
 impl Owner {
@@ -67,54 +75,62 @@ impl Owner {
     }
 
     pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, cx: &mut Context) {
-        let Prepare { trade, coordinator, participant: id, debit, credit, wanted, offered_by, priority } = prepare;
-        let holds = self.store.holds_on(&id);
-        if let Some(hold) = holds.iter().find(|hold| hold.trade == trade).map(|hold| hold.number) {
-            let vote = PeerMessage::Vote { trade, coordinator, participant: id, vote: Vote::Yes { hold } };
-            return self.store.emit_after(hold, Gated::ToNode(from, vote));
+        let id = &prepare.participant;
+        if let Some(hold) = self.store.holds_on(id).iter().find(|hold| hold.trade == prepare.trade) {
+            // The vote for a client's offer has gone by the route, and goes again if it is lost.
+            let route = cx.link.routes.route(cx.link.routes.shard_of(&hold.coordinator));
+            if !prepare.trade.is_offered() || route.node != from {
+                let (number, vote) = (hold.number, vote_for(id, hold));
+                self.store.emit_after(number, Gated::ToNode(from, vote));
+            }
+        } else if let Err(refused) = self.try_hold(from, prepare, cx) {
+            let (Prepare { trade, coordinator, participant, .. }, vote) = *refused;
+            let needs = self.store.revision_of(&participant);
+            self.store
+                .emit_after(needs, Gated::ToNode(from, PeerMessage::Vote { trade, coordinator, participant, vote }));
         }
+    }
+
+    /// Makes a hold and sends its vote to this node, or else gives the trade back with the vote against it.
+    pub(super) fn try_hold(
+        &mut self,
+        node: NodeId,
+        prepare: Prepare,
+        cx: &mut Context,
+    ) -> Result<(), Box<(Prepare, Vote)>> {
+        let Prepare { participant: id, debit, credit, wanted, .. } = &prepare;
+        let holds = self.store.holds_on(id);
         let weight =
             holds.iter().map(|hold| 1 + (hold.debit.0.bytes().len() + hold.credit.0.bytes().len()) / HOLD_BYTES);
-        let is_crowded = weight.sum::<usize>() >= self.capacities.holds_per_object / if wanted { 1 } else { 2 }
+        let is_crowded = weight.sum::<usize>() >= self.capacities.holds_per_object / if *wanted { 1 } else { 2 }
             || self.is_log_full();
-        let to = cx.link.routes.shard_of(&coordinator);
-        let creator = || self.store.objects.get(&id).map(|object| &self.store.kind_of(object).creator);
-        let is_ready = match offered_by {
-            Some(by) if creator().is_some_and(|creator| *creator != by) => {
+        let creator = || self.store.objects.get(id).map(|object| &self.store.kind_of(object).creator);
+        let is_ready = match &prepare.offered_by {
+            Some(by) if creator().is_some_and(|creator| creator != by) => {
                 Err(Code::Denied.because(format!("the offer was made by an earlier object named {id}")))
             }
             _ if is_crowded => Ok(false),
-            _ => self.can_exchange(&id, &debit, &credit, wanted),
+            _ => self.can_exchange(id, debit, credit, *wanted),
         };
-        let vote = match is_ready {
-            Ok(true) => {
-                self.record(
-                    Effect::Hold { id: id.clone(), trade, coordinator: coordinator.clone(), debit, credit },
-                    cx,
-                );
-                self.trades.await_answer(to, Resend::Vote(id.clone(), self.store.revision), &mut cx.link);
-                Vote::Yes { hold: self.store.revision }
-            }
+        if is_ready != Ok(true) {
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
-            Ok(false) => {
-                Vote::Busy { release: self.trades.reserved.get(&id).is_some_and(|own| own.has_older_trade(priority)) }
-            }
-            Err(error) => Vote::No(error),
-        };
-        let needs = if matches!(vote, Vote::Yes { .. }) { self.store.revision } else { self.store.revision_of(&id) };
-        self.store
-            .emit_after(needs, Gated::ToNode(from, PeerMessage::Vote { trade, coordinator, participant: id, vote }));
+            let release = self.trades.reserved.get(id).is_some_and(|own| own.has_older_trade(prepare.priority));
+            return Err(Box::new((prepare, is_ready.map_or_else(Vote::No, |_| Vote::Busy { release }))));
+        }
+        let Prepare { trade, coordinator, participant: id, debit, credit, .. } = prepare;
+        let to = cx.link.routes.shard_of(&coordinator);
+        self.record(Effect::Hold { id: id.clone(), trade, coordinator, debit, credit }, cx);
+        let vote = vote_for(&id, self.store.holds_on(&id).last().expect("just made"));
+        self.trades.await_answer(to, Resend::Vote(id, self.store.revision), &mut cx.link);
+        self.store.emit_after(self.store.revision, Gated::ToNode(node, vote));
+        Ok(())
     }
 
     /// Votes for a hold again, if it is still undecided.
     pub(super) fn send_vote(&mut self, id: &Name, number: u64, cx: &mut Context) {
         let Some(hold) = self.store.holds_on(id).iter().find(|hold| hold.number == number) else { return };
-        let (trade, coordinator, vote) = (hold.trade, hold.coordinator.clone(), Vote::Yes { hold: number });
-        let to = cx.link.routes.shard_of(&coordinator);
-        self.store.emit_after(
-            number,
-            Gated::ToShard(to, PeerMessage::Vote { trade, coordinator, participant: id.clone(), vote }),
-        );
+        let (to, vote) = (cx.link.routes.shard_of(&hold.coordinator), vote_for(id, hold));
+        self.store.emit_after(number, Gated::ToShard(to, vote));
         self.trades.await_answer(to, Resend::Vote(id.clone(), number), &mut cx.link);
     }
 

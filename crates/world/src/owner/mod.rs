@@ -35,6 +35,7 @@ mod keyed;
 mod keyed_backup;
 mod keys;
 mod listing;
+mod offers;
 mod order;
 mod outbox;
 mod pace;
@@ -121,6 +122,7 @@ pub struct Owner {
     outbox: outbox::Outbox,
     shortcuts: shortcuts::Shortcuts,
     trades: trades::Trades,
+    offers: offers::Offers,
     readers: readers::Readers,
     backups: backup::Backups,
 }
@@ -160,6 +162,7 @@ impl Owner {
             outbox: Default::default(),
             shortcuts: Default::default(),
             trades: Default::default(),
+            offers: Default::default(),
             readers: Default::default(),
             backups: Default::default(),
         };
@@ -270,6 +273,7 @@ impl Owner {
             self.expire_sessions(cx);
             self.remind_senders(cx);
             self.shortcuts.expire(cx.link.now);
+            self.forget_old_ranges();
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.expire_settling(cx);

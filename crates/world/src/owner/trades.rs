@@ -200,11 +200,12 @@ impl Owner {
     ) -> u64 {
         let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
         let offered_by = handler.start.event.from.as_ref().filter(|_| !take.is_empty()).map(|from| from.1.clone());
+        let offered_as = self.number_of_offer(handler, (&with, &give, &take), cx);
         self.open_trade(
             (own, handler.start.life),
             with,
             (give, take),
-            (wanted, offered_by),
+            (wanted, offered_by, offered_as),
             Asker::Handler(handler.id, ticket),
             cx,
         )
@@ -224,7 +225,7 @@ impl Owner {
         let asker = Asker::Transfer { origin: job.origin, deadline };
         let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
         let life = self.life_of(&job.object).expect("the request found it");
-        self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None), asker, cx);
+        self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None, None), asker, cx);
     }
 
     fn open_trade(
@@ -232,14 +233,18 @@ impl Owner {
         (own, life): (Name, u32),
         with: Name,
         (give, take): (Items, Items),
-        (wanted, offered_by): (bool, Option<Name>),
+        (wanted, offered_by, offered_as): (bool, Option<Name>, Option<u64>),
         asker: Asker,
         cx: &mut Context,
     ) -> u64 {
         self.trades.last_number += 1;
         let number = self.trades.last_number;
+        // The vote for a trade that has yet to reserve its own side is aborted, so that one needs a number of its own.
+        let offered_as = offered_as
+            .filter(|_| self.life_of(&own) == Some(life) && self.can_exchange(&own, &give, &take, true) == Ok(true));
+        self.trades.renumbered.extend(offered_as.map(|offered_as| (offered_as, number)));
         let prepare = Prepare {
-            trade: TradeId { shard: self.shard, reign: self.reign, number },
+            trade: TradeId { shard: self.shard, reign: self.reign, number: offered_as.unwrap_or(number) },
             coordinator: own,
             participant: with,
             debit: without_zeros(take),
@@ -329,6 +334,21 @@ impl Owner {
         } else {
             *self.trades.renumbered.get(&id.number).unwrap_or(&id.number)
         };
+        let vote = match vote {
+            Vote::Held(held) => {
+                let (hold, coordinator, debit, credit) = *held;
+                let terms = self.trades.live.get(&number).map(|trade| &trade.prepare).filter(|it| it.trade == id);
+                let given = (&coordinator, &participant, &debit, &credit);
+                if terms.is_some_and(|it| (&it.coordinator, &it.participant, &it.debit, &it.credit) != given) {
+                    let abort = PeerMessage::Abort { trade: id, participant: participant.clone(), hold: Some(hold) };
+                    self.store.emit(Gated::ToNode(from, abort));
+                    Vote::Busy { release: true }
+                } else {
+                    Vote::Yes { hold }
+                }
+            }
+            vote => vote,
+        };
         let live =
             self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
         let Some(trade) = live else {
@@ -336,6 +356,7 @@ impl Owner {
             if let Vote::Yes { hold } = vote
                 && self.store.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
             {
+                self.spurn(id, cx);
                 self.store.emit(Gated::ToNode(from, PeerMessage::Abort { trade: id, participant, hold: Some(hold) }));
             }
             return;
@@ -349,6 +370,7 @@ impl Owner {
                     Asker::Transfer { .. } => _ = self.commit_trade(number, cx),
                 }
             }
+            Vote::Held(_) => unreachable!("its terms have been compared"),
             Vote::No(error) => {
                 let trade = self.trades.remove(number).expect("just seen");
                 self.fail_trade(trade, error, cx);
