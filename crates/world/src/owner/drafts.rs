@@ -30,9 +30,9 @@ pub struct Draft {
     pub paused: Option<Actions>,
     /// The line in which its sender's later requests wait.
     line: Option<Name>,
-    /// Its entry in `precedents`, and whether it waits for an earlier event there.
+    /// Its entry in `precedents`.
     pub sequence: Option<u64>,
-    pub is_behind: bool,
+    pub obstacle: Option<Obstacle>,
     /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
     furthest: Ticket,
     setbacks: u32,
@@ -45,7 +45,25 @@ pub struct Draft {
     pub has_old_count: bool,
 }
 
+/// What an undone turn waits for. Nothing of its handler runs until that wakes it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Obstacle {
+    Claims,
+    /// An earlier event for the same avatar.
+    Precedent,
+}
+
 impl Handler {
+    #[inline]
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.draft.as_ref()?.obstacle
+    }
+
+    #[inline]
+    pub fn is_waiting(&self) -> bool {
+        self.obstacle() == Some(Obstacle::Claims)
+    }
+
     /// Whether a branch still waits for a read, and not for a hold that could be the handler's own. A first trade returns
     /// only after those, as it would if they were warm.
     pub fn is_reading(&self) -> bool {
@@ -77,16 +95,22 @@ impl Owner {
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
         actions.is_interleaved |= frame.is_forked() && is_reading() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
-        self.note_counts(handler);
-        self.handlers.precedents.begin(handler);
+        self.keep_open(handler, cx);
         // Each draft could pin another version of a large state.
         actions.state = Packed::NIL;
-        self.log_start(handler, cx);
-        self.handlers.firings.begin(handler);
         handler.frame = Frame::Suspended(frame);
         let draft = handler.draft.get_or_insert_default();
         draft.paused = Some(actions);
         draft.paused_ms.get_or_insert(self.clock_ms);
+    }
+
+    /// A turn has paused or been undone, so others will run before it ends.
+    #[inline]
+    pub(super) fn keep_open(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.note_counts(handler);
+        self.handlers.precedents.begin(handler);
+        self.log_start(handler, cx);
+        self.handlers.firings.begin(handler);
     }
 
     /// Has the handler take the votes that it has kept or put off, before any rival can outdate it.

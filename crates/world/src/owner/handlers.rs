@@ -6,7 +6,7 @@
 use super::Owner;
 use super::claims::Claims;
 use super::counts::Counts;
-use super::drafts::Draft;
+use super::drafts::{Draft, Obstacle};
 use super::durable::Logged;
 use super::firings::Firings;
 use super::precedents::Precedents;
@@ -242,10 +242,14 @@ impl Owner {
         self.work_on(id, |owner, handler| match ticket {
             _ if owner.drop_if_overdue(handler, cx) => (false, 0),
             START_AGAIN => owner.unshelve(handler, engine, cx),
-            RUN_AGAIN if handler.draft.as_mut().is_some_and(|draft| std::mem::take(&mut draft.is_behind)) => {
-                owner.run_again(handler, engine, cx)
-            }
-            RUN_AGAIN => owner.leave_or_run(handler, engine, cx),
+            RUN_AGAIN => match handler.obstacle() {
+                Some(Obstacle::Claims) => owner.leave_or_run(handler, engine, cx),
+                Some(Obstacle::Precedent) => {
+                    handler.draft.iter_mut().for_each(|draft| draft.obstacle = None);
+                    owner.run_again(handler, engine, cx)
+                }
+                None => (true, 0),
+            },
             _ if handler.is_waiting() || handler.wait(ticket).is_none() => (true, 0),
             _ if handler.is_foreseen() => owner.run_foreseen(handler, engine, cx),
             _ if matches!(&handler.frame, Frame::Suspended(frame) if !frame.is_replaying()) => {

@@ -4,6 +4,7 @@
 //! purchases get their votes as they asked for them. One that would end ahead of an earlier one is undone, and runs after it.
 
 use super::Owner;
+use super::drafts::Obstacle;
 use super::handlers::{Handler, Lived};
 use super::waits::RUN_AGAIN;
 use crate::context::Context;
@@ -62,7 +63,7 @@ impl Owner {
         self.drop_calls(handler, cx);
         self.handlers.precedents.begin(handler);
         self.leave_contest(handler, cx);
-        handler.draft.get_or_insert_default().is_behind = true;
+        handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Precedent);
         (true, 0)
     }
 
@@ -76,7 +77,7 @@ impl Owner {
         }
         let Some(next) = later.pop_front() else { return drop(entry.remove()) };
         *first = next;
-        if self.handlers.by_id.get(&next).and_then(|it| it.draft.as_ref()).is_some_and(|draft| draft.is_behind) {
+        if self.handlers.by_id.get(&next).is_some_and(|it| it.obstacle() == Some(Obstacle::Precedent)) {
             self.wake(next, RUN_AGAIN);
         }
     }

@@ -1,0 +1,160 @@
+//! Turns that wait for claims: how they join their object's line, and how they leave it.
+//!
+//! The last to wait in a circle fails, or only its trade does, if the circle is over an item that one of them is short of.
+//! Circles that span objects cannot be seen here, so a call whose caller holds a claim gives up early.
+
+use super::{LAPSING, key};
+use crate::context::Context;
+use crate::ledger::{Awaited, Start};
+use crate::owner::Owner;
+use crate::owner::contest::Want;
+use crate::owner::drafts::{Draft, Obstacle};
+use crate::owner::handlers::{Handler, Lived};
+use crate::owner::recall::Opening;
+use crate::owner::waits::RUN_AGAIN;
+use crate::witness::Move;
+use lanternfall_model::{Code, Error, Items, MS, Micros, Name, limits};
+use lanternfall_script::Engine;
+
+fn too_many(id: &Name) -> Error {
+    Code::Overloaded.because(format!("too many events wait their turn at {id}"))
+}
+
+/// Refuses a trade that would have to wait for a handler that waits for this one.
+pub fn check_undisputed(disputed: &[Name], start: &Start, sides: [&Items; 2]) -> Result<(), Error> {
+    let is_traded = |item: &&Name| sides.iter().any(|side| side.count(item.as_bytes()) > 0);
+    let Some(item) = disputed.iter().find(is_traded) else { return Ok(()) };
+    let id = &start.event.object;
+    Err(Code::Conflict.because(format!("two handlers of {id} are part way through trading its last {item}")))
+}
+
+impl Owner {
+    /// Puts a handler whose turn is undone in its object's line, or fails it.
+    pub fn wait_in_line(&mut self, handler: &mut Handler, want: Want, cx: &mut Context) -> Lived {
+        self.let_lapse(handler);
+        let circle =
+            self.contest(handler).filter(|it| handler.progress.claim.is_some() && it.would_deadlock(handler.id, &want));
+        if circle.is_some_and(|contest| handler.recall.dispute(contest.items_in_the_way(&want))) {
+            if let Some(Opening { wait, .. }) = handler.recall.opening.as_deref_mut()
+                && let Awaited::Trade { give, take, .. } = &wait.on
+                && let Err(error) = check_undisputed(&handler.recall.disputed, &handler.start, [give, take])
+            {
+                wait.on = Awaited::Turn(Err(error));
+            }
+            self.reopen(handler, cx);
+            return (true, 0);
+        }
+        if let Err(error) = self.may_suspend(handler).and_then(|()| self.may_wait(handler, circle.is_some())) {
+            self.end_waiter(handler, error, cx);
+            return (false, 0);
+        }
+        self.witness(handler, cx, || Move::Waits(want.uses.clone()));
+        let contest = self.handlers.claims.contests.entry(key(&handler.start)).or_default();
+        // Its vote holds another's items, which must not stay held for as long as a claim may last.
+        let is_brief = contest.blockers(&want).next().is_some() && contest.blockers(&want).all(|it| it & LAPSING != 0);
+        contest.wait(handler.id, want, cx.link.now);
+        if is_brief {
+            contest.yielded.push(handler.id);
+        } else {
+            self.drop_calls(handler, cx);
+        }
+        // One that has already waited with no changes in hand has no place to keep.
+        if handler.draft.is_none() && handler.notes.is_empty() {
+            self.keep_place(handler);
+        }
+        self.keep_open(handler, cx);
+        let patience_ms = self.patience_ms(handler, cx);
+        let Draft { obstacle, standing, .. } = &mut **handler.draft.get_or_insert_default();
+        *obstacle = Some(Obstacle::Claims);
+        if let Some(patience_ms) = patience_ms {
+            let gives_up_ms = *standing.gives_up_ms.get_or_insert(self.clock_ms + patience_ms);
+            self.handlers.deadlines.insert((gives_up_ms, handler.id, RUN_AGAIN));
+        }
+        self.wake_next(&handler.start);
+        (true, 0)
+    }
+
+    pub fn drop_calls(&mut self, handler: &mut Handler, cx: &mut Context) {
+        self.drop_spare_trades(&mut handler.recall, cx);
+        handler.recall.forget_calls(|_| true);
+    }
+
+    /// Whether a handler could still be refused, and its caller will have given up within this time.
+    fn is_due_within(&self, handler: &Handler, span: Micros) -> bool {
+        let is_due = |due_ms: u64| due_ms < self.clock_ms + span / MS;
+        !handler.progress.had_effect && handler.start.origin.is_some() && handler.due_ms.is_some_and(is_due)
+    }
+
+    /// How long a handler may wait in a line. One that has had an effect must finish.
+    fn patience_ms(&self, handler: &Handler, cx: &mut Context) -> Option<u64> {
+        let timeout_ms = handler.progress.callers.as_ref().map(|callers| u64::from(callers.timeout_ms));
+        let patience_ms = || timeout_ms.map_or(limits::LOCK_WAIT_MS, |ms| cx.link.random.u64(ms / 4..=ms / 2));
+        (!handler.progress.had_effect).then(patience_ms)
+    }
+
+    fn may_wait(&self, handler: &Handler, is_in_circle: bool) -> Result<(), Error> {
+        let (id, Some(contest)) = (&handler.start.event.object, self.contest(handler)) else { return Ok(()) };
+        if is_in_circle {
+            let advice = "read each key before the first call, write or trade, or use world.lock";
+            return Err(Code::Conflict.because(format!("two handlers of {id} each need what the other has; {advice}")));
+        }
+        // With no margin, a line that is always full would serve each caller just as it gives up.
+        if !contest.is_in_line(handler.id) && self.is_due_within(handler, 2 * contest.expected_wait()) {
+            return Err(too_many(id));
+        }
+        Ok(())
+    }
+
+    /// Nothing was wrong with a script that is only refused, so its log gets no line.
+    fn end_waiter(&mut self, handler: &mut Handler, error: Error, cx: &mut Context) {
+        match handler.start.origin {
+            Some(_) if error.code == Code::Overloaded => {
+                self.count_refusal(&error, cx);
+                self.end(handler, Err(error), cx);
+            }
+            _ => self.fail(handler, error, None, cx),
+        }
+    }
+
+    /// The line has woken a handler, or its patience has run out.
+    pub fn leave_or_run(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let standing = &handler.draft.as_ref().expect("it waits").standing;
+        let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("it is in the line");
+        if !contest.confirm(handler.id) {
+            if standing.gives_up_ms.is_some_and(|ms| ms <= self.clock_ms) {
+                let message = format!("another handler of {} has kept what this one needs", handler.start.event.object);
+                self.fail(handler, Code::Conflict.because(message), None, cx);
+                return (false, 0);
+            }
+            self.drop_calls(handler, cx);
+            self.wake_next(&handler.start);
+            return (true, 0);
+        }
+        let turn_time = contest.turn_time();
+        if self.is_due_within(handler, 2 * turn_time) {
+            self.end_waiter(handler, too_many(&handler.start.event.object), cx);
+            return (false, 0);
+        }
+        handler.draft.iter_mut().for_each(|draft| draft.obstacle = None);
+        let lived = self.run_with_precedence(handler, engine, cx);
+        if handler.draft.is_some() && !handler.is_waiting() {
+            self.wake_next(&handler.start);
+        }
+        lived
+    }
+
+    /// A draft is over.
+    pub fn leave_contest(&mut self, handler: &mut Handler, cx: &mut Context) {
+        if let Some(gives_up_ms) = handler.draft.as_ref().and_then(|draft| draft.standing.gives_up_ms) {
+            self.handlers.deadlines.remove(&(gives_up_ms, handler.id, RUN_AGAIN));
+        }
+        if self.handlers.claims.are_on(&handler.start) {
+            let contest = self.handlers.claims.contests.get_mut(&key(&handler.start)).expect("just seen");
+            if contest.leave(handler.id, (!handler.is_waiting()).then_some(cx.link.now)) {
+                self.witness(handler, cx, || Move::Leaves);
+                self.wake_next(&handler.start);
+            }
+            self.let_lapse(handler);
+        }
+    }
+}
