@@ -69,6 +69,11 @@ Direct writes leave the log out of the page cache, and a takeover reads the log.
 | **io_uring, and each closed segment is read back** | 449, 434 |
 
 Reading back takes 0.3 to 0.5% of the CPU. The open segment stays cold, so a load now asks for all of it at once, and not for one record after another.
+With that and the smaller patches below, one host gave 422 ms against `76422ca`'s 425, and after half a minute of load, 428 against 478.
+
+**A scare.** That longer run had a p99 of 113 to 290 ms for seven seconds before its fault, on a host whose disk was shared with builds. We have not found the cause.
+The ring also looked worse than the thread when the two ran side by side, with a usual p99 of about 53 ms against 43. But it had the core that takes the disk's interrupts. With the
+cores swapped it had 39 ms, and the thread 50.
 
 ## What else the log costs
 
