@@ -168,6 +168,10 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/timeout"
+        - name: first_try
+          in: query
+          description: No request has carried this key, and none will if this one is answered. An event that changes nothing then leaves no key.
+          schema: { type: boolean, default: false }
       requestBody:
         content:
           application/json:

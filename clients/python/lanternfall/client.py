@@ -180,7 +180,9 @@ class Client:
     ) -> Reply:
         """Runs one of the object's handlers."""
         body = _present(args=args, avatar=avatar, offer=offer and {"give": offer.give, "want": offer.want})
-        return Reply.from_json(self._change("POST", _path("/v1/objects/{}/events/{}", id, event), body, key, id))
+        # If it changes nothing, a key that only this call knows need not be saved.
+        path, first_try = _path("/v1/objects/{}/events/{}", id, event), "true" if key is None else None
+        return Reply.from_json(self._change("POST", path, body, key, id, first_try=first_try))
 
     def transfer(
         self, from_id: str, to_id: str, give: Items, *, take: Items | None = None, key: str | None = None

@@ -83,6 +83,7 @@ class Transport:
             node = self._preferred
             wait_s = max(0.001, min(attempt_s, deadline - time.monotonic(), 60))
             target = f"{path}?{urlencode({**query, 'timeout_ms': round(wait_s * 1000)})}"
+            query = {name: value for name, value in query.items() if name != "first_try"}
             sent_at = time.monotonic()
             try:
                 return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S)

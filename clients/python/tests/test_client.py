@@ -137,6 +137,18 @@ class HealthyCluster(unittest.TestCase):
         self.assertEqual(reply.result, "enjoy")
         self.assertEqual(self.client.get(buyer).items, {"coins": 9990, "apple": 1})
 
+    def test_a_resent_event_keeps_its_outcome_though_it_changed_nothing(self) -> None:
+        self.client.deploy("gauge", "return { look = function(self) return self.state.n end }")
+        self.client.create("lossy:gauge", script="gauge", state={"n": 1})
+        with (
+            answer_losing_proxy(self.cluster.nodes[0]["http"]) as (url, _),
+            Client([url], self.cluster.token, timeout_s=3) as unlucky,
+            self.assertRaisesRegex(LanternfallError, "^timeout: ") as raised,
+        ):
+            unlucky.send("lossy:gauge", "look")
+        self.client.write("lossy:gauge", set={"n": 2})
+        self.assertEqual(self.client.send("lossy:gauge", "look", key=raised.exception.key).result, 1)
+
     def test_a_handlers_own_refusal_is_not_resent_until_the_deadline(self) -> None:
         self.client.deploy("sulk", 'return { go = function() error({ code = "stale", message = "no" }) end }')
         self.client.create("den:sulk", script="sulk")

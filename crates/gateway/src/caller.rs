@@ -28,13 +28,17 @@ pub struct Caller {
     pub token_id: TokenId,
     pub asker: Option<TokenId>,
     pub key: Option<Key>,
+    /// No request has carried that key, and none will if this one is answered.
+    is_first_try: bool,
     timeout_ms: Option<u32>,
     upload: OnceLock<Box<Upload>>,
 }
 
 #[derive(Deserialize)]
-struct Deadline {
+struct Terms {
     timeout_ms: Option<u64>,
+    #[serde(default)]
+    first_try: bool,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -59,11 +63,10 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 impl Caller {
     pub fn of(uri: &Uri, headers: &HeaderMap, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        let Query::<Deadline>(deadline) =
-            Query::try_from_uri(uri).map_err(|bad| Code::Invalid.because(bad.body_text()))?;
+        let Query::<Terms>(terms) = Query::try_from_uri(uri).map_err(|bad| Code::Invalid.because(bad.body_text()))?;
         let (holder, token_id) = identify(headers, gateway)?;
         let grant = Grant::new(holder, token_id)?;
-        let timeout_ms = match deadline.timeout_ms {
+        let timeout_ms = match terms.timeout_ms {
             Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,
             Some(ms) if ms > limits::TIMEOUT_MS.into() => {
                 Err(Code::Limit.because(format!("timeout_ms can be at most {}", limits::TIMEOUT_MS)))?
@@ -77,6 +80,7 @@ impl Caller {
             holder: grant.holder,
             token_id: grant.id,
             key,
+            is_first_try: terms.first_try,
             timeout_ms,
             upload: OnceLock::new(),
         })
@@ -141,7 +145,8 @@ impl Caller {
         op: Op,
         show: impl FnOnce(Reply) -> Option<T>,
     ) -> Answer {
-        let call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
+        let mut call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
+        call.extra.get_or_insert_default().is_first_try = self.is_first_try;
         let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;
         let is_kept = self.key.is_none() && !matches!(outcome, Ok(Reply::Unchanged { .. }));
         let header = is_kept.then(|| [(keys::HEADER, keys::format(&made_key.unwrap_or_else(keys::unused)))]);

@@ -65,9 +65,9 @@ impl Sessions {
             return (outcome, made_key);
         };
         let mut call = made_key.iter().cloned().fold(call, Call::key);
-        if first == Code::Timeout {
-            call.extra.get_or_insert_default().relay = Relay::Second(number);
-        }
+        let extra = call.extra.get_or_insert_default();
+        (extra.is_first_try, extra.relay) =
+            (false, if first == Code::Timeout { Relay::Second(number) } else { Relay::None });
         // Boxed, so that the common case moves a small future about.
         let (outcome, later_key) = Box::pin(self.ask_again(call, first, needs_key && made_key.is_none())).await;
         (outcome, made_key.or(later_key))

@@ -57,7 +57,7 @@ fn a_slow_request_holds_back_no_other_and_applies_once() {
 }
 
 #[test]
-fn only_an_event_that_changes_nothing_and_has_no_key_skips_the_log() {
+fn only_an_event_that_changes_nothing_and_has_no_key_or_a_first_try_skips_the_log() {
     let (cluster, game) = start();
     cluster.ok(1, "PUT", "/v1/objects/bo", "");
     let touch = |visitor: &Visitor| visitor.send(TOUCH, json!({ "avatar": "bo" }));
@@ -65,9 +65,14 @@ fn only_an_event_that_changes_nothing_and_has_no_key_skips_the_log() {
     assert_eq!((&unkeyed.body["result"], &unkeyed.key), (&json!("locked"), &None));
     let brief = game.keyed(game.get("/v1/objects/town:none/key")["key"].as_str().unwrap());
     assert_eq!(touch(&brief).ok()["result"], "locked");
+    let first_try =
+        |key| game.keyed(key).send(&format!("{TOUCH}?first_try=true"), json!({ "avatar": "bo" })).ok().clone();
+    assert_eq!(first_try("early")["result"], "locked");
 
     cluster.ok(1, "PATCH", "/v1/objects/bo", json!({ "mint": { "key": 1 } }));
     let welcome = wait_for("the door to open", || Some(touch(&game)).filter(|it| it.body["result"] == "welcome"));
     assert!(welcome.key.is_some());
+    assert_eq!(touch(&game.keyed("early")).ok()["result"], "welcome");
+    assert_eq!(first_try("late"), touch(&game.keyed("late")).ok().clone());
     assert_eq!(touch(&brief).ok()["result"], "locked");
 }
