@@ -196,6 +196,37 @@ Sixteen nodes and four switches on one core of a busy host were offered 180,000 
 
 The collapse is gone, but the hit rate does not hold. In each run, the worst second answered only 7,000 to 16,000.
 
+## Waiting before refusing
+
+The rules above also refused loads that the cluster could carry: after a failover, after a stall, and on a nearly full machine, where the mix had
+3.4% refused and `76422ca` 0.6%. There were four causes.
+
+| Cause | Change |
+|---|---|
+| A queue refused at 100 ms, though a stall's backlog drains by itself | One that half a second would serve gets a second. A flood of four times the capacity is refused as soon as before. |
+| A shard learnt its usual load only while frames were under 15 ms late. On a large or full fleet that is rare, and it then gave no grace. This was read from the code, and not traced | It learns at up to 45 ms. |
+| A stall's wake looked like a surge | A surge is now a surplus over the last second, in which the stall and its wake cancel. |
+| The throttle trapped a small machine. Sixteen nodes on one core carried 50,000 a second with no error, but only 24,000 of 30,000 once throttled. It stayed so for the whole run, as if its frames were 45 ms late at any load | Two periods of the beat do not count as lateness (`f67641c`). |
+
+Lateness under the usual load now has a budget of 100 ms for a second, so a machine that is merely slow is left to the director. A surge starts the throttle before the
+queues refuse. On four one-core machines, that cut the refusals that nodes made in a surge from 127,000 to 30,000, and all refusals' p99 from 133 to 33 ms, in one run each.
+
+Six variants then ran side by side, three times, each as 16 nodes on one core that were offered 120,000 a second. The cores' speeds differed.
+
+| Variant | Thousands answered a second | Timed out |
+|---|---|---|
+| The beat counts as lateness | 43, 32, 35 | 0; 1,225; 70 |
+| **It does not** | 38, 41, 45 | 0; 22; 0 |
+| It counts, and the limit does not fall while a long backlog shrinks | 30, 31, 37 | 1,606; 420; 1 |
+| It does not count, with the same | 40, 25, 38 | 411; 8,834; 1,923 |
+| It counts, and one late window starts the throttle in a surge | 35, 43, 35 | 26; 0; 676 |
+| All three changes | 21, 18, 49 | 11,219; 15,744; 3 |
+
+So it was a wrong guess that the onset's backlog drives the limit too low. With no throttle at all, such a cluster answered 19,000, and 58,824 timed out.
+
+**The hit rate of 46 to 73% above is largely the workload's doing.** A new run at six times the rate brings three times the avatars online, all cold, and most of
+their requests are refused. A cold start at 30,000 costs about four misses for each avatar, which predicts 78%. With `--surge`, which keeps the avatars, the rate holds.
+
 ## Not done
 
 - Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.

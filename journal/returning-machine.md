@@ -54,8 +54,7 @@ as a rule, 220 ms on a return with no ration, and 42 to 57 with it. Twice the li
 
 ## Three runs of each fault
 
-Two more fleets of 64 ran each fault three times at 3,500,000 a second, but for one rolling restart on the first. [Performance](../docs/performance.md#a-machine-fails-and-returns)
-has every run. Both were slower than the fleet above, with a usual p99 near 110 ms against 60. Eleven of the 28 runs met the whole goal. Six had failed requests, 16 had a wait
+Two more fleets of 64 ran each fault three times at 3,500,000 a second, but for one rolling restart on the first. Both were slower than the fleet above, with a usual p99 near 110 ms against 60. Eleven of the 28 runs met the whole goal. Six had failed requests, 16 had a wait
 over 700 ms, and in two the bystanders' p99 more than doubled. No answer was wrong.
 
 The throttle's 28,440 refusals did not recur in six pauses. What still misses:
@@ -75,7 +74,7 @@ every shard. The log's simulator shows this with links that fail 40 ms apart. Th
 |---|---|
 | The winner hands the shard to the first in line as soon as its term is open | It takes about three round trips, and at 40 ms it broke the test that a failover takes under 600 ms. |
 | The same, only if the term opened within 35 ms (`22f84d8`) | It passed the log's tests and 600 seeds. On the second fleet it passed on three shards in all, and one partner still took 31 of 37. Perhaps terms opened more slowly than that. Removed. |
-| A voter sends the first in line the entries that it lacks, before the election | Not built. It would cost no further election, but it changes who may append to a log. |
+| A voter sends the first in line the entries that it lacks, before the election | Built later. See [takeover-backlog.md](takeover-backlog.md). |
 
 On three cores, with four machines at 40,000 a second, a pause of 4 s ended in no error in two runs. `76422ca` took turns with them, and failed 91,047 and 26,657 requests.
 At 80,000, which those cores barely carry, 146,387 failed from the pause until the run's end 9 s after the return.
