@@ -66,6 +66,13 @@ fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdic
 fn opening(history: &History, request: Tag) -> Option<Tag> {
     match history.plan.action(request) {
         Action::Write { coins: 0, .. } => Some(request),
+        // A lone trade only pauses the first turn, which closes.
+        Action::Handler(handler)
+            if handler.closes
+                && matches!(handler.steps[..], [only] if matches!(history.plan.action(only), Action::Trade { .. })) =>
+        {
+            Some(request)
+        }
         Action::Handler(handler) => handler.steps.first().copied().filter(|tag| match history.plan.action(*tag) {
             Action::Mark => true,
             // If the claim fails and the handler is then suspended, it has had no effect and may start again.
