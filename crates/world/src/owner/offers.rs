@@ -73,7 +73,7 @@ impl Owner {
             cx.link.send_to_client(client, &ToClient::WantOffers { shard: self.shard, reign: self.reign, wanted });
         }
         let number = first | origin.seq;
-        (number > range.spent).then(|| range.spent = number).map(|()| number)
+        (range.client.is_some() && number > range.spent).then(|| range.spent = number).map(|()| number)
     }
 
     /// A hold is about to be aborted, since no trade waits for it.
