@@ -4,6 +4,7 @@ mod bench;
 mod creator;
 mod demo;
 mod everyday;
+mod memory;
 mod operator;
 mod sim;
 mod sim_scale;
@@ -11,9 +12,6 @@ mod terminal;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(name = "lanternfall", version, about)]
@@ -65,7 +63,10 @@ fn main() -> ExitCode {
         Command::Types => creator::print_types(),
         Command::Everyday(command) => return everyday::run(command),
         Command::Up(args) => operator::up::run(args),
-        Command::Node(args) => operator::node::run(args),
+        Command::Node(args) => {
+            memory::return_freed_memory_soon();
+            operator::node::run(args)
+        }
         Command::Switch(args) => operator::switch::run(args),
         Command::Host(args) => operator::fleet::run_host(args),
         Command::Credentials(args) => operator::credentials::run(args),
