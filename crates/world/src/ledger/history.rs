@@ -3,11 +3,12 @@
 //! They are appended to one ring for the whole shard, and found by scanning it. A list for each object would cost
 //! every purchase a cache miss on each of eight copies.
 
+use bytes::Bytes;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
 use lanternfall_model::{Items, Packed, wire};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 /// With its last row, a chunk then fits the allocator's 32 KiB block. The next size is a quarter larger.
 const CHUNK_BYTES: usize = (32 << 10) - 512;
@@ -15,7 +16,8 @@ const CHUNKS: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct History {
-    full: VecDeque<Arc<[u8]>>,
+    /// Serde would encode a plain slice one byte at a time.
+    full: VecDeque<Bytes>,
     newest: Vec<u8>,
 }
 
@@ -55,7 +57,7 @@ impl History {
     fn seal_if_full(&mut self) -> bool {
         let is_full = self.newest.len() >= CHUNK_BYTES;
         if is_full {
-            self.full.push_back(self.newest.as_slice().into());
+            self.full.push_back(Bytes::copy_from_slice(&self.newest));
             self.newest.clear();
         }
         is_full

@@ -1,12 +1,12 @@
 //! The shards that a node owns. Of those that it follows, only the log knows.
 
 use crate::context::Context;
-use crate::ledger::{Ledger, Object, split_in};
-use crate::owner::Owner;
+use crate::ledger::{Ledger, split_in};
+use crate::owner::{Owner, Slotted};
 use crate::replica::{Feeds, Sources};
 use crate::{Leases, PeerMessage, View};
 use lanternfall_log::Log;
-use lanternfall_model::{Map, Micros, Name, Reign, ShardId, Slot, prefetch, slot_of};
+use lanternfall_model::{Map, Micros, Name, Reign, ShardId, slot_of};
 
 #[derive(Default)]
 pub struct Shards {
@@ -22,14 +22,6 @@ pub struct Shards {
 
 /// How many turns other shards may take ahead of one that has just been taken over.
 const TURNS_YIELDED: u64 = 8;
-
-fn with_slots<'a>(ids: impl Iterator<Item = &'a Name>) -> Vec<(&'a Name, Slot)> {
-    ids.map(|id| (id, slot_of(id))).collect()
-}
-
-fn own<'a>(owner: &'a Owner, ids: &'a [(&Name, Slot)]) -> impl Iterator<Item = &'a Name> {
-    ids.iter().filter(|(_, slot)| owner.store.has_slot(*slot)).map(|(id, _)| *id)
-}
 
 impl Shards {
     pub fn owner(&mut self, shard: ShardId) -> Option<&mut Owner> {
@@ -57,20 +49,10 @@ impl Shards {
 
     /// Starts loading what these messages will need into the processor's cache.
     pub fn warm<'a>(&self, messages: impl Iterator<Item = &'a PeerMessage> + Clone) {
-        let traded = messages.clone().filter_map(|message| match message {
-            PeerMessage::Prepare(prepare) => Some(&prepare.participant),
-            PeerMessage::Commit { participant, .. } => Some(participant),
-            _ => None,
-        });
-        let traded = with_slots(traded);
+        let ids = Slotted::in_messages(messages.clone());
         for owner in &self.owners {
-            owner.warm(messages.clone());
-            owner.store.holds.warm(own(owner, &traded), |holds| prefetch(&holds[..]));
-            let settled = messages.clone().filter_map(|message| match message {
-                PeerMessage::Settled { trade, .. } if trade.shard == owner.shard => Some(trade),
-                _ => None,
-            });
-            owner.store.verdicts.warm(settled, |_| ());
+            owner.warm_rows(&ids);
+            owner.warm_trades(messages.clone());
         }
     }
 
@@ -121,7 +103,7 @@ impl Sources for Leased<'_> {
     }
 
     fn warm(&self, ids: &[Name]) {
-        let ids = with_slots(ids.iter());
-        self.shards.owners.iter().for_each(|owner| owner.store.objects.warm(own(owner, &ids), Object::touch));
+        let ids = Slotted::of(ids.iter());
+        self.shards.owners.iter().for_each(|owner| owner.warm_rows(&ids));
     }
 }

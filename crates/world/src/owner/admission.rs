@@ -56,11 +56,9 @@ impl Owner {
             self.free_heard(id, cx);
         }
         self.throttle.note_batch(client, || batch.requests.iter().map(|request| u64::from(request.op.load())).sum());
-        if self.queues.is_refusing() {
-            // Only as far as it takes to find each one's queue. The others wait so long that they are warmed again.
+        if self.queues.is_refusing() || !self.throttle.is_full(cx.link.now) {
+            // Only as far as it takes to find each one's queue, which warms the rest when its turn is near.
             self.store.objects.warm(batch.requests.iter().map(|request| &request.object), |_| ());
-        } else if !self.throttle.is_full(cx.link.now) {
-            self.warm_for(batch.requests.iter().map(|request| (&request.object, &request.op)), cx);
         }
         for Request { seq, born_ms, left_ms, object, op, extra } in batch.requests {
             // With no room to remember a refusal, the only safe answer is none. No later request may pass this one.

@@ -66,15 +66,17 @@ mod upgrades;
 mod uses;
 mod versions;
 mod waits;
+mod warming;
 mod watches;
 
 pub use reads::ReadAttempt;
 pub use requests::no_such_object;
+pub use warming::Slotted;
 
 use crate::context::Context;
-use crate::ledger::{Effect, EntryHeader, Ledger, Object};
+use crate::ledger::{Effect, EntryHeader, Ledger};
 use crate::replica::shortest;
-use crate::{Gauges, OwnedShard, PeerMessage};
+use crate::{Gauges, OwnedShard};
 use bytes::Bytes;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Micros, Name, Reign, SECOND, ShardId, Slot};
@@ -239,22 +241,6 @@ impl Owner {
     pub fn split(&mut self, child: ShardId, first_slot: Slot, cx: &Context) -> Vec<Bytes> {
         let split = self.header(cx).split(child, first_slot);
         self.store.take_entries().chain([split.into()]).collect()
-    }
-
-    /// Starts loading the objects that these messages will need into the processor's cache.
-    pub fn warm<'a>(&self, messages: impl Iterator<Item = &'a PeerMessage> + Clone) {
-        let is_own = |id: &&Name| self.has_object_slot(id);
-        let traded = messages.clone().filter_map(|message| match message {
-            PeerMessage::Prepare(prepare) => Some(&prepare.participant),
-            PeerMessage::Commit { participant, .. } => Some(participant),
-            _ => None,
-        });
-        self.store.objects.warm(traded.filter(is_own), Object::touch);
-        let fetched = messages.filter_map(|message| match message {
-            PeerMessage::Fetch(fetch) => Some(&fetch.id),
-            _ => None,
-        });
-        self.store.objects.warm(fetched.filter(is_own), Object::touch);
     }
 
     /// Queues or does whatever has come due.

@@ -452,12 +452,6 @@ impl Owner {
         position
     }
 
-    /// Starts loading these requests' objects into the processor's cache, as far as it takes to find their queues.
-    #[inline]
-    pub(super) fn warm_for<'a>(&self, requests: impl Iterator<Item = (&'a Name, &'a Op)> + Clone, _: &Context) {
-        self.store.objects.warm(requests.map(|(id, _)| id), |_| ());
-    }
-
     /// False for work that was queued for an earlier object with the same id, and another creator.
     #[inline]
     pub(super) fn is_turn_of(&self, kind: u32) -> bool {

@@ -17,7 +17,7 @@ use crate::ledger::{Awaited, Effect, Origin};
 use crate::resends::Sent;
 use crate::{PeerMessage, Prepare, TradeId, Vote};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, NodeId, Role, ShardId, limits};
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name, NodeId, Role, ShardId, limits, prefetch};
 use lanternfall_script::Ticket;
 use std::collections::{BTreeSet, VecDeque};
 
@@ -105,6 +105,19 @@ impl Trades {
     /// How many trades have reserved items of the object.
     pub fn count_on(&self, id: &Name) -> usize {
         self.reserved.get(id).map_or(0, |reserved| reserved.priorities.len())
+    }
+
+    /// Starts loading a live trade into the processor's cache, and gives its handler.
+    #[inline]
+    pub fn warm(&self, number: u64) -> Option<u64> {
+        let trade = self.live.get(&self.first_number(number)).inspect(|trade| prefetch(*trade))?;
+        if let Asker::Handler(handler, _) = trade.asker { Some(handler) } else { None }
+    }
+
+    /// Of the trade that now goes by this number.
+    #[inline]
+    fn first_number(&self, number: u64) -> u64 {
+        if self.renumbered.is_empty() { number } else { *self.renumbered.get(&number).unwrap_or(&number) }
     }
 
     pub fn has_vote(&self, number: u64) -> bool {
@@ -329,11 +342,7 @@ impl Owner {
     }
 
     pub fn handle_vote(&mut self, from: NodeId, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
-        let number = if self.trades.renumbered.is_empty() {
-            id.number
-        } else {
-            *self.trades.renumbered.get(&id.number).unwrap_or(&id.number)
-        };
+        let number = self.trades.first_number(id.number);
         let vote = match vote {
             Vote::Held(held) => {
                 let (hold, coordinator, debit, credit) = *held;
@@ -475,7 +484,8 @@ impl Owner {
     }
 
     pub(super) fn resend_trades(&mut self, cx: &mut Context) {
-        for (sent, to, resend) in std::mem::take(&mut self.trades.unanswered) {
+        let room = Vec::with_capacity(self.trades.unanswered.len());
+        for (sent, to, resend) in std::mem::replace(&mut self.trades.unanswered, room) {
             match resend {
                 _ if !self.is_unanswered(&resend) => {}
                 Resend::Prepare(number, _) if self.trades.live[&number].is_overdue(cx.link.now) => {

@@ -59,6 +59,7 @@ impl Owner {
         works.clone().for_each(prefetch);
         cx.replicas.warm(works.clone().filter_map(Work::likely_read));
         self.store.objects.warm(works.clone().map(Work::object), Object::touch);
+        self.store.holds.warm(works.clone().map(Work::object), |_| ());
         self.store.plans.warm(works.filter(|work| work.runs_script()).map(Work::object), Plans::touch);
     }
 

@@ -1,0 +1,49 @@
+//! Loads what messages from other nodes will need into the processor's cache, as `queue::warming` does for work.
+
+use super::Owner;
+use crate::PeerMessage;
+use crate::ledger::Object;
+use lanternfall_model::{Name, Slot, prefetch, slot_of};
+
+/// Ids with their slots, which each of a node's shards would otherwise work out again.
+pub struct Slotted<'a>(Vec<(&'a Name, Slot)>);
+
+impl<'a> Slotted<'a> {
+    pub fn of(ids: impl Iterator<Item = &'a Name>) -> Slotted<'a> {
+        Slotted(ids.map(|id| (id, slot_of(id))).collect())
+    }
+
+    /// The objects of the receiver that these messages read or trade with.
+    pub fn in_messages(messages: impl Iterator<Item = &'a PeerMessage>) -> Slotted<'a> {
+        Slotted::of(messages.filter_map(|message| match message {
+            PeerMessage::Prepare(prepare) => Some(&prepare.participant),
+            PeerMessage::Commit { participant, .. } => Some(participant),
+            PeerMessage::Fetch(fetch) => Some(&fetch.id),
+            _ => None,
+        }))
+    }
+}
+
+impl Owner {
+    /// Those of the objects that are in this shard, and their holds.
+    pub fn warm_rows(&self, ids: &Slotted) {
+        let own = ids.0.iter().filter(|(_, slot)| self.store.has_slot(*slot)).map(|(id, _)| *id);
+        self.store.objects.warm(own.clone(), Object::touch);
+        self.store.holds.warm(own, |holds| prefetch(&holds[..]));
+    }
+
+    /// This shard's trades that the messages answer, and the handlers that wait for them.
+    pub fn warm_trades<'a>(&self, messages: impl Iterator<Item = &'a PeerMessage> + Clone) {
+        let voted = messages.clone().filter_map(|message| match message {
+            PeerMessage::Vote { trade, .. } if trade.shard == self.shard => Some(trade),
+            _ => None,
+        });
+        let handlers = Vec::from_iter(voted.clone().filter_map(|trade| self.trades.warm(trade.number)));
+        handlers.iter().filter_map(|id| self.handlers.by_id.get(id)).for_each(|handler| prefetch(&**handler));
+        let settled = messages.filter_map(|message| match message {
+            PeerMessage::Settled { trade, .. } if trade.shard == self.shard => Some(trade),
+            _ => None,
+        });
+        self.store.verdicts.warm(settled.chain(voted), |_| ());
+    }
+}
