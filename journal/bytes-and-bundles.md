@@ -81,6 +81,7 @@ One machine's profile at 5 million a second, in µs an event:
 Sixteen one-node machines as 4 × 4, on 12 cores of one host, served 50,000 a second to two clients with shortcuts. One machine was
 paused for 4 s, and in a second run another. No request failed. The bystanders' p99 was 25 to 30 ms in every second, and usually 28.
 In the crate's own test, a paused hop makes one bundle of streams 60 ms late, and the next ones take the other path.
+No pause was tried on separate machines, and shortcuts were not measured on one-core machines or on more than 64.
 
 ## What was not built
 
