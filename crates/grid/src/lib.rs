@@ -23,6 +23,7 @@
 mod beat;
 mod bundle;
 mod channel;
+mod following;
 mod link;
 mod pacer;
 mod port;

@@ -74,6 +74,7 @@ pub struct Ports {
     audiences: Map<(StationId, Class), Vec<NodeId>>,
     pub notices: Vec<Notice>,
     pub has_output: bool,
+    pub following: crate::following::Following,
     /// What has come since the last round, as the beat counts it.
     counted_bytes: usize,
     batch: Vec<u8>,
@@ -207,6 +208,7 @@ impl Ports {
                 }
             }
             Record::Reset(node) => self.reset(class, &[node]),
+            Record::Round(round) => self.following.note_round(machine, round),
             _ => {}
         }
     }
