@@ -23,7 +23,6 @@
 mod beat;
 mod bundle;
 mod channel;
-mod following;
 mod link;
 mod pacer;
 mod port;

@@ -74,7 +74,6 @@ pub struct Ports {
     audiences: Map<(StationId, Class), Vec<NodeId>>,
     pub notices: Vec<Notice>,
     pub has_output: bool,
-    pub following: crate::following::Following,
     /// What has come since the last round, as the beat counts it.
     counted_bytes: usize,
     batch: Vec<u8>,
@@ -208,7 +207,6 @@ impl Ports {
                 }
             }
             Record::Reset(node) => self.reset(class, &[node]),
-            Record::Round(round) => self.following.note_round(machine, round),
             _ => {}
         }
     }

@@ -41,6 +41,4 @@ pub enum Record<'a> {
     /// The answer to a client's `Reset`: the node has been told, and its frames to the client may have been lost.
     Closed(NodeId),
     Goodbye,
-    /// The sending machine has said all that it will in this round of its beat.
-    Round(u64),
 }

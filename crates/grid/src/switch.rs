@@ -21,8 +21,6 @@ pub struct Switch {
     station: Station,
     ports: Ports,
     rhythm: Rhythm,
-    /// While the next beat waits for a partner.
-    waits_until: Option<Micros>,
     map: Arc<ShardMap>,
     revoked: Vec<u64>,
     next_client_check: Micros,
@@ -38,7 +36,6 @@ impl Switch {
             station: Station::new(machine_id(address), seed, &settings),
             ports: Ports::default(),
             rhythm: Rhythm::default(),
-            waits_until: None,
             map: Arc::default(),
             revoked: Vec::new(),
             next_client_check: 0,
@@ -87,7 +84,7 @@ impl Switch {
     /// The beat's period, if there is one. Nothing that arrives on a link can then move before the deadline, so a driver
     /// need wake only for its nodes.
     pub fn period(&self) -> Option<Micros> {
-        self.rhythm.beat().filter(|_| self.waits_until.is_none()).map(|beat| beat.period)
+        self.rhythm.beat().map(|beat| beat.period)
     }
 
     /// An old map is ignored.
@@ -98,7 +95,6 @@ impl Switch {
                 machine.nodes.iter().for_each(|node| self.ports.note_home(*node, machine.id));
             }
             self.station.router.set_neighbours(now, topology.neighbours(self.id(), &map));
-            self.ports.following.set_topology(self.id(), &topology);
             self.map = map;
             self.reset_placed(now);
         }
@@ -249,10 +245,7 @@ impl Switch {
         // A switch that wakes late has two beats to serve, and the nodes of the next can work while it sends.
         let overdue = self.rhythm.take_overdue(now);
         let mut work = Work::default();
-        let ended = self.rhythm.beat().filter(|beat| now >= beat.next());
-        self.waits_until = ended.and_then(|beat| self.ports.following.waits_until(beat)).filter(|until| now < *until);
-        if self.waits_until.is_none() && self.rhythm.begin(now) {
-            self.ports.following.begin_round();
+        if self.rhythm.begin(now) {
             work = self.ports.write_round(self.rhythm.beat(), wires);
         }
         self.send_notices(now);
@@ -266,9 +259,6 @@ impl Switch {
             counters.beat_wait_us += now - beat.began;
         }
         if overdue.or(ending).is_some() || self.rhythm.beat().is_none() {
-            for partner in self.ports.following.partners().filter(|_| self.rhythm.beat().is_some()) {
-                self.station.put(now, partner, Class::Log, &Record::Round(self.ports.following.round));
-            }
             work.packets = self.station.send_round(now, Group::Machines, wires, &mut self.ports).0;
             if now >= self.rhythm.clients_round() {
                 other_packets = self.station.send_round(now, Group::Clients, wires, &mut self.ports).0;
@@ -286,7 +276,7 @@ impl Switch {
 
     /// When `step` is next needed if nothing arrives.
     pub fn deadline(&self) -> Micros {
-        self.waits_until.or(self.rhythm.deadline(self.ports.awaits_answers())).unwrap_or_else(|| {
+        self.rhythm.deadline(self.ports.awaits_answers()).unwrap_or_else(|| {
             let has_output = self.has_output() || !self.ports.notices.is_empty();
             let retry_at = if has_output { self.rhythm.retry_at } else { Micros::MAX };
             self.station.deadline().min(self.next_client_check).min(retry_at)
