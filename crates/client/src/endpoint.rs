@@ -61,6 +61,7 @@ impl Endpoint {
             session.set_machines(now, uplink.ways());
         }
         if now >= uplink.next_round() {
+            session.set_period(uplink.period());
             session.step(now);
             session.drain_frames(|node, frame| send(uplink, node, frame));
         }

@@ -23,7 +23,7 @@ const PACKET_TIME: Micros = 125;
 pub const FRAME_BYTES_MAX: usize = 500;
 const PERIOD_MIN: Micros = 3 * MS;
 /// Heartbeats and leases must still get through.
-const PERIOD_MAX: Micros = 16 * MS;
+pub const PERIOD_MAX: Micros = 16 * MS;
 /// The most time that a machine can have in hand, and owe.
 const SAVED_MAX: Micros = 10 * MS;
 const OWED_MAX: Micros = 20 * MS;

@@ -15,6 +15,8 @@ pub struct PacketHead {
     /// `sent` of the last packet that the sender had from the receiver, or 0; and how long ago that came.
     pub echo: Micros,
     pub echo_age: Micros,
+    /// The period of the sender's beat, or 0.
+    pub period: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

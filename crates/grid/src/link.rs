@@ -21,6 +21,7 @@ pub struct Link {
     pub is_listed: bool,
     /// Whether the map no longer calls for it. Traffic leaves it first, so that closing it loses nothing.
     pub is_retiring: bool,
+    pub peer_period: Micros,
     pub reader: Reader,
     writers: [Writer; 4],
     queues: [Queue; 4],
@@ -61,6 +62,7 @@ impl Link {
             opening,
             is_listed: false,
             is_retiring: false,
+            peer_period: 0,
             reader,
             writers,
             queues,
@@ -93,7 +95,8 @@ impl Link {
     }
 
     pub fn handle_packet(&mut self, now: Micros, head: PacketHead, has_bundles: bool) -> Conversion {
-        let PacketHead { sent, echo, echo_age } = head;
+        let PacketHead { sent, echo, echo_age, period } = head;
+        self.peer_period = period;
         (self.last_heard, self.unanswered_since) = (Some((sent, now)), None);
         if has_bundles {
             self.answer_at = self.answer_at.min(now + ANSWER_DELAY);
@@ -112,9 +115,9 @@ impl Link {
     }
 
     /// Returns how many bytes left the queues.
-    pub fn write_packet(&mut self, now: Micros, packet: &mut Vec<u8>) -> usize {
+    pub fn write_packet(&mut self, now: Micros, period: Micros, packet: &mut Vec<u8>) -> usize {
         let (echo, heard_at) = self.last_heard.unwrap_or((0, now));
-        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at });
+        wire::put(packet, &PacketHead { sent: now, echo, echo_age: now - heard_at, period });
         let taken = self.queues.iter_mut().zip(PACKET_BYTES).map(|(queue, most)| queue.take(packet, most)).sum();
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         if taken > 0 {

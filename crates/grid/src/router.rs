@@ -51,6 +51,8 @@ pub struct Router {
     listed: [Vec<usize>; 3],
     queued_bytes: usize,
     packet: Vec<u8>,
+    /// Of this station's beat, or 0.
+    pub period: Micros,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub incidents: Incidents,
@@ -74,6 +76,7 @@ impl Router {
             listed: Default::default(),
             queued_bytes: 0,
             packet: Vec::new(),
+            period: 0,
             random: fastrand::Rng::with_seed(seed),
             counters: Counters::default(),
             incidents: Incidents::default(),
@@ -180,6 +183,10 @@ impl Router {
     /// With no link, it has no end.
     pub fn take_round_trip(&mut self, now: Micros, peer: StationId) -> Option<Micros> {
         self.link_to(peer).map_or(Some(Micros::MAX), |link| self.links[link].take_round_trip(now))
+    }
+
+    pub fn longest_peer_period(&self) -> Micros {
+        self.links.iter().map(|(_, link)| link.peer_period).max().unwrap_or(0)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -350,7 +357,7 @@ impl Router {
             let link = &mut self.links[*key];
             if wires.has_room(link.id) {
                 self.packet.clear();
-                self.queued_bytes -= link.write_packet(now, &mut self.packet);
+                self.queued_bytes -= link.write_packet(now, self.period, &mut self.packet);
                 wires.send(link.id, &self.packet);
                 (packets, bytes) = (packets + 1, bytes + self.packet.len());
                 link.is_listed = link.queued_bytes() > 0;

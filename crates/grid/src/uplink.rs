@@ -3,6 +3,7 @@
 
 mod shortcuts;
 
+use crate::beat::PERIOD_MAX;
 use crate::pacer::Pacer;
 use crate::port::read_all;
 use crate::ports::credit_for;
@@ -109,6 +110,11 @@ impl Uplink {
     /// The machines that it always links to, or is trying to.
     pub fn ways(&self) -> [StationId; 2] {
         self.ways
+    }
+
+    /// The longest beat among those machines, or 0 if they are idle.
+    pub fn period(&self) -> Micros {
+        self.station.router.longest_peer_period().min(PERIOD_MAX)
     }
 
     /// Call it before the first `send`, and with each newer map.

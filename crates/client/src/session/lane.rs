@@ -15,11 +15,10 @@ use lanternfall_model::{MS, Micros, Name, Reign, Route, Routes, SECOND, ShardId}
 use std::collections::VecDeque;
 
 const NEVER: Micros = Micros::MAX;
-/// How long the owner may be silent, with something waiting, before every member is asked who owns the shard.
-const SILENCE: Micros = 100 * MS;
+const SILENCE_MIN: Micros = 100 * MS;
+/// A purchase takes about ten beats.
+const SILENT_BEATS: u64 = 16;
 const PROBE_CHECK: Micros = 20 * MS;
-/// How long the owner may ignore that question before new requests are kept back.
-const MUTE_AFTER: Micros = 2 * SILENCE;
 /// How long a followed shard may be silent before its owner is asked whether it still is. News of a new owner
 /// normally comes first, so a client that follows many shards asks each less often.
 const FOLLOW_SILENCE: Micros = 250 * MS;
@@ -32,11 +31,18 @@ const RESTART_INTERVAL: Micros = 100 * MS;
 const OFFERED_EVENTS: usize = 8;
 
 /// What a lane needs from its session.
+/// How long the owner may be silent, with something waiting, before every member is asked who owns the shard. If it ignores
+/// that for twice as long, new requests are kept back.
+pub fn silence(period: Micros) -> Micros {
+    SILENCE_MIN.max(SILENT_BEATS * period)
+}
+
 pub struct Context<'a> {
     pub now: Micros,
     pub session: u64,
     /// No fewer than the shards in which the session follows something.
     pub followed_shards: u64,
+    pub silence: Micros,
     pub heard: u64,
     pub routes: &'a mut Routes,
     pub outbox: &'a mut Outbox,
@@ -154,9 +160,9 @@ impl Lane {
     }
 
     /// The node taken for the owner says that it is not.
-    pub fn doubt(&mut self, now: Micros) {
+    pub fn doubt(&mut self, now: Micros, silence: Micros) {
         self.confirmed = false;
-        self.quiet_since = self.quiet_since.min(now.saturating_sub(SILENCE));
+        self.quiet_since = self.quiet_since.min(now.saturating_sub(silence));
     }
 
     /// Removes the requests whose deadline has passed.
@@ -175,7 +181,7 @@ impl Lane {
     /// Sends what is due, and says when to call again.
     pub fn serve(&mut self, context: &mut Context) -> Micros {
         let next_expiry = if self.queue.is_empty() { NEVER } else { self.next_expiry };
-        let is_mute = self.probed_at.is_some_and(|at| context.now >= at + MUTE_AFTER);
+        let is_mute = self.probed_at.is_some_and(|at| context.now >= at + 2 * context.silence);
         let next_restart = if self.confirmed && !is_mute { self.send(context) } else { NEVER };
         next_expiry.min(next_restart).min(self.locate(context))
     }
@@ -229,7 +235,7 @@ impl Lane {
 
     /// Only to an owner that has just been heard, since one that has failed would leave their items held.
     fn send_offers(&mut self, from: u64, context: &mut Context) {
-        if self.offered_events.is_empty() || context.now >= self.heard_at + SILENCE {
+        if self.offered_events.is_empty() || context.now >= self.heard_at + context.silence {
             return;
         }
         for Pending { request, .. } in self.queue.iter_mut_from(from).filter(|it| it.first_sent.is_none()) {
@@ -268,8 +274,8 @@ impl Lane {
         let only_follows = self.queue.is_empty() && !is_blocked;
         let follow_silence = FOLLOW_SILENCE.max(context.followed_shards * FOLLOW_SILENCE_PER_SHARD);
         let ask_owner_at = self.quiet_since + if only_follows { follow_silence } else { 0 };
-        let is_unanswered = is_blocked && self.asked_at.is_some_and(|at| now >= at + SILENCE);
-        if now >= ask_owner_at + SILENCE || is_unanswered {
+        let is_unanswered = is_blocked && self.asked_at.is_some_and(|at| now >= at + context.silence);
+        if now >= ask_owner_at + context.silence || is_unanswered {
             self.probe(context);
             return now + PROBE_CHECK;
         }
@@ -279,7 +285,7 @@ impl Lane {
         if (is_blocked || only_follows) && self.asked_at.is_none() {
             self.ask_owner(context);
         }
-        ask_owner_at + SILENCE
+        ask_owner_at + context.silence
     }
 
     pub fn ask_owner(&mut self, context: &mut Context) {

@@ -85,6 +85,7 @@ pub struct Session {
     timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
     next_want_map: Micros,
     follow_count: usize,
+    silence: Micros,
     informants: Informants,
     reports: Reports,
     peeks: Peeks,
@@ -112,6 +113,7 @@ impl Session {
             timers: BinaryHeap::new(),
             next_want_map: 0,
             follow_count: 0,
+            silence: lane::silence(0),
             informants: Informants::default(),
             reports: Reports::default(),
             inquiries: Default::default(),
@@ -127,6 +129,11 @@ impl Session {
 
     pub fn map(&self) -> &Arc<ShardMap> {
         self.routes.map()
+    }
+
+    /// Says how slowly the cluster's machines beat, so that their usual waits do not pass for silence.
+    pub fn set_period(&mut self, period: Micros) {
+        self.silence = lane::silence(period);
     }
 
     /// Names the machines that the client is linked to. Their nodes will bring it news, and serve its peeks.
@@ -346,7 +353,10 @@ impl Session {
         let Session { id, lanes, routes, outbox, events, .. } = self;
         let lane = &mut lanes[shard as usize];
         let heard = lane.queue.first_seq().unwrap_or(self.next_seq);
-        act(lane, &mut Context { now, session: *id, followed_shards, heard, routes, outbox, events })
+        act(
+            lane,
+            &mut Context { now, session: *id, followed_shards, silence: self.silence, heard, routes, outbox, events },
+        )
     }
 
     fn want_map(&mut self, now: Micros, node: NodeId, interval: Micros) {

@@ -110,7 +110,8 @@ impl Session {
 
     fn handle_not_owner(&mut self, now: Micros, from: NodeId, shard: ShardId, hint: Option<NodeId>) {
         if self.routes.route(shard).node == from {
-            self.touch(shard).doubt(now);
+            let silence = self.silence;
+            self.touch(shard).doubt(now, silence);
         }
         // A member that is being replaced owns its shard until the newcomer has a copy, and probes would miss it.
         let members = self.routes.members(shard);

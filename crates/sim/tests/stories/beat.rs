@@ -2,10 +2,12 @@
 
 use crate::world::{World, world_of};
 use lanternfall_grid::Cores;
-use lanternfall_model::protocol::Op;
+use lanternfall_model::protocol::{Op, ToNode};
 use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_sim::cluster::Address;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::json;
+use std::{cell::Cell, rc::Rc};
 
 /// Nodes 1 and 6 share machine 1.
 fn busy_world(cores: Cores) -> (Cluster, Vec<Name>) {
@@ -14,13 +16,18 @@ fn busy_world(cores: Cores) -> (Cluster, Vec<Name>) {
     (cluster, desks)
 }
 
-/// Changes each desk `count` times in every millisecond, and reads `watched`. Returns the mean time of a read.
+/// Changes each desk `count` times in one millisecond.
+fn load(cluster: &mut Cluster, desks: &[Name], count: usize) {
+    desks.iter().for_each(|desk| (0..count).for_each(|_| _ = cluster.begin_event(desk, "add", json!(null))));
+    cluster.run_for(MS);
+}
+
+/// Keeps that up, and reads `watched`. Returns the mean time of a read.
 fn work(cluster: &mut Cluster, desks: &[Name], count: usize, span: Micros, watched: &str) -> Micros {
     let mut reads = Vec::new();
     for _ in 0..span / MS {
-        desks.iter().for_each(|desk| (0..count).for_each(|_| _ = cluster.begin_event(desk, "add", json!(null))));
         reads.push(cluster.begin(watched, Op::Get { items: false }));
-        cluster.run_for(MS);
+        load(cluster, desks, count);
     }
     let answered = reads.iter().map(|read| &cluster.requests[*read]).filter(|read| read.answered_at < Micros::MAX);
     let times = Vec::from_iter(answered.map(|read| read.answered_at - read.sent_at));
@@ -100,4 +107,31 @@ fn a_switch_that_wakes_after_its_next_beat_is_due_still_sends() {
         cluster.run_for(1);
         assert!(round < 2 || packets(&cluster) > before, "round {round}");
     }
+}
+
+#[test]
+fn a_client_waits_longer_for_an_owner_where_beats_are_long() {
+    let first_probe = |cores| {
+        let mut cluster = world_of(Setup { cores, ..Setup::on_machines(32, 8, 1) });
+        let desks = Vec::from_iter((2..=32).map(|node| cluster.object_on(node, "desk", &[])));
+        let silent = cluster.object_on(1, "desk", &[]);
+        let shard = cluster.map().shard_of(&silent).id;
+        work(&mut cluster, &desks, 1, 600 * MS, &desks[0]);
+        let has_probed = Rc::new(Cell::new(false));
+        let noted = has_probed.clone();
+        let is_probe = move |message: &ToNode| matches!(message, ToNode::Locate { shard: asked } if *asked == shard);
+        cluster.observe(move |packet| {
+            let is_to_follower = matches!((packet.from, packet.to), (Address::Client(_), Address::Node(2..)));
+            noted.update(|it| it || (is_to_follower && packet.messages().iter().any(is_probe)));
+        });
+        cluster.pause(1, SECOND);
+        let asked = cluster.now();
+        cluster.begin_event(&silent, "add", json!(null));
+        while !has_probed.get() && cluster.now() < asked + SECOND {
+            load(&mut cluster, &desks, 1);
+        }
+        (cluster.now() - asked) / MS
+    };
+    let [usual, slow] = [Cores::default(), Cores { count: 1, idle_percent: 0 }].map(first_probe);
+    assert!((100..110).contains(&usual) && (150..270).contains(&slow), "{usual} and {slow} ms");
 }
