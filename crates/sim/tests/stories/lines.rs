@@ -5,7 +5,7 @@ use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Supply, Transfer, Write};
-use lanternfall_model::{Code, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, SECOND, script_object_id};
+use lanternfall_model::{Code, Items, MS, Name, NodeId, OPERATOR, Offer, Packed, Principal, SECOND, script_object_id};
 use lanternfall_sim::cluster::{Crash, Fate, RequestId, create_op, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -285,23 +285,46 @@ fn set_trail(trail: &str) -> Op {
     Op::Write(Write { set: Packed::from_json(&json!({ "trail": trail })), ..Write::default() })
 }
 
-#[test]
-fn writes_that_pass_a_short_upgrade_are_not_overtaken_by_a_later_event() {
-    let mut hall = hall_with_upgrade(1);
+/// Sends writes between two events, and calls `meanwhile` until the last is answered.
+fn pass_a_short_upgrade(mut hall: Hall, is_taken_over: bool, meanwhile: impl Fn(&mut Hall)) {
     // Reads of so large a state outlast a step, and the upgrade ends among them.
     let ballast = Map::from_iter((0..2_000).map(|n| (format!("field{n}"), json!(n))));
-    hall.cluster
-        .call(&hall.door.clone(), Op::Write(Write { set: Packed::from_json(&ballast.into()), ..Write::default() }))
-        .unwrap();
+    let ballast = hall.begin(Op::Write(Write { set: Packed::from_json(&ballast.into()), ..Write::default() }));
+    hall.cluster.wait(ballast).unwrap();
+    if is_taken_over {
+        hall.cluster.crash(1, Crash::Kill);
+    }
     hall.begin(event_op("note", json!(""), None, None));
     for n in 1..=300 {
         hall.begin(Op::Get { items: false });
         hall.begin(set_trail(&n.to_string()));
     }
     let last = hall.begin(event_op("note", json!(" last"), None, None));
-    hall.cluster.wait(last).unwrap();
+    while hall.cluster.outcome(last).is_none() {
+        meanwhile(&mut hall);
+        hall.cluster.run_for(MS);
+    }
     hall.cluster.run_for(SECOND);
     assert_eq!(hall.trail(), "300 last");
+}
+
+#[test]
+fn writes_that_pass_a_short_upgrade_are_not_overtaken_by_a_later_event() {
+    pass_a_short_upgrade(hall_with_upgrade(1), false, |_| {});
+}
+
+#[test]
+fn writes_that_pass_an_upgrade_keep_their_order_while_a_new_owner_sorts_its_backlog() {
+    for sleep_ms in [1, 5, 12, 25] {
+        let mut hall = hall_with_upgrade(sleep_ms);
+        let hasty = hall.cluster.add_client(Principal::operator(), false);
+        pass_a_short_upgrade(hall, true, |hall| {
+            let read = Call::new(hall.door.clone(), Op::Get { items: false }).timeout_ms(100);
+            if hall.cluster.owner_of(&hall.door).is_some() {
+                (0..50).for_each(|_| _ = hall.cluster.submit(hasty, read.clone()));
+            }
+        });
+    }
 }
 
 #[test]

@@ -138,7 +138,8 @@ impl Queue {
     }
 
     /// After a failover each client sends all that it has kept, so one's oldest request comes behind another's newest.
-    /// This puts those first that have least time left, but no sender's ahead of its own earlier ones.
+    /// This puts those first that have least time left, but no sender's ahead of its own earlier ones. Work that has been
+    /// put back stays at the head, where `put_back` looks for it.
     fn sort_backlog(&mut self, now: Micros) {
         if self.works.len() < SORTED_BACKLOG || now < self.next_sort {
             return;
@@ -151,7 +152,8 @@ impl Queue {
             *latest = due_ms.unwrap_or(0).max(*latest);
             *latest
         };
-        let mut works = Vec::from_iter(self.works.drain(..).map(|(since, work)| (due_ms(&work), since, work)));
+        let mut works =
+            Vec::from_iter(self.works.drain(self.returned..).map(|(since, work)| (due_ms(&work), since, work)));
         works.sort_by_key(|(due_ms, ..)| *due_ms);
         self.works.extend(works.into_iter().map(|(_, since, work)| (since, work)));
     }
