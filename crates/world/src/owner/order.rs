@@ -259,6 +259,6 @@ impl Owner {
     pub(super) fn forget_old_lines(&mut self) {
         self.order.lines.retain(|_, line| line.heads > 0);
         let queues = &self.queues.all;
-        self.order.orphans.retain(|_, (queue, joined)| queues[*queue].oldest().is_some_and(|oldest| oldest <= *joined));
+        self.order.orphans.retain(|_, (queue, joined)| queues[*queue].may_hold_work_from(*joined));
     }
 }

@@ -113,6 +113,11 @@ impl Queue {
         self.works.front().map(|(queued, _)| *queued)
     }
 
+    /// Whether work that was queued by then may still be here. A sorted backlog has older work behind its first.
+    pub fn may_hold_work_from(&self, time: Micros) -> bool {
+        self.oldest().is_some_and(|first| first <= time.max(self.next_sort))
+    }
+
     pub fn has_room_for_spawn(&self) -> bool {
         self.works.len() < WORKS_BEFORE_SPAWN
     }
@@ -537,5 +542,23 @@ impl Owner {
             Work::Retry { object, lane } => (self.take_retry(object, lane, cx), 0),
         };
         cost + begin.map_or(0, |handler| self.start(handler, engine, cx))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sorted_backlog_is_not_taken_to_have_lost_its_older_work() {
+        let request = |session| {
+            let origin = Origin { session, seq: 1, key: None, place: 0 };
+            let (object, caller) = (Name::default(), Caller::Client(Principal::operator(), None));
+            Work::Request(Job { origin, object, op: Op::Delete, caller, is_ordered: true, due_ms: Some(100 - session) })
+        };
+        let works = (1..=SORTED_BACKLOG as u64).map(|at| (at, request(at))).collect();
+        let mut queue = Queue { works, ..Queue::default() };
+        queue.sort_backlog(MS);
+        assert_eq!((queue.oldest(), queue.may_hold_work_from(1)), (Some(SORTED_BACKLOG as u64), true));
     }
 }
