@@ -46,6 +46,20 @@ That run showed a gap in overload control. A queue refuses work when it is long,
 old. With 20,000 creators no queue is ever long, so nearly half of the errors were timeouts and not quick refusals.
 [overload.md](overload.md) has the cure.
 
+## Python
+
+The probe later got the Python client as a third way in. These figures are from five nodes on eight cores.
+
+| Gap | Before | After | Cure |
+|---|---|---|---|
+| Making 2,000 objects, three runs | 5.0 to 7.1 s | 34 to 36 ms | The client had no bulk load, so each object cost a read of its region's clock and a commit |
+| An event that changes nothing, one run | 3.3 ms | 1.2 ms | The client's key forced a commit. `first_try` spares it that, as the gateway's own keys were |
+
+`load` always sends a key, though that costs the cluster a key for each object for a day. Without one, a resend would answer `exists`
+for what its own first try had made, or mint again what had since been spent and deleted. The client also lacked announcements and shared watches.
+
+Two gaps remain. A watched update costs Python about 25 µs, ten times what it costs the library. A first change in a region still reads its clock.
+
 ## Left as they are
 
 | Seen | Why |

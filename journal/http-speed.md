@@ -21,3 +21,15 @@ Replacing hyper with a parser of our own was not tried.
 for itself. Other callers' p99 was 240 ms, and 3.3 s with 2,000 watchers. The text is now made once and shared. That alone would leave the
 copies into sockets unbounded, so a creator's streams also share a budget of bytes, and skip versions past it. In one run of a debug
 build the same loads took a fifth of a core, and others' p99 was 3 and 6 ms. Game servers are trusted, and have no budget.
+
+**The goal of 60,000 changes.** A second look found nothing that would give 1.6 times. Shares of all server CPU for a change, at 76422ca:
+
+| Thread | Its own code | In the kernel |
+|---|---|---|
+| HTTP | 27% | 27% |
+| The core | 24% | 9% |
+| The disk's | 1% | 8% |
+
+In a build without link-time optimisation, the HTTP thread's own part was tokio 8%, hyper and its types 6%, allocation and copies 5%, and
+the gateway and its client 4%. So a gateway that cost nothing but its system calls would give 1.4 times. A parser of our own for events alone might give 1.2 times, by
+those shares, and was not built: it would be a second reading of untrusted bytes, and help only connections that send nothing else.
