@@ -17,6 +17,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Running ahead of the log](running-ahead.md) | Two whole ledgers, since replaced by one live copy |
 | [One live copy](one-live-copy.md) | Followers store bytes, and load to take over. The standard mix costs 0.86 times the CPU |
 | [Early answers](early-answers.md) | A script's write or call can be answered after two commits, not three |
+| [Fewer legs](fewer-legs.md) | A trade begins before its handler, an offer goes beside its event, and a last write's receiver answers |
 | [Backups](backup.md) | Shards put off trades' and scripts' messages until each has cloned its ledger |
 
 ## Handlers
