@@ -6,7 +6,7 @@
 //!
 //! The machine pays for all that it does in time: for turns and packets from a share of its spare cores, and for bytes at a
 //! fixed rate. While it has time in hand there is no beat, so a lone request and all that it causes never wait. In debt it
-//! beats, with the shortest period that pays for a usual beat.
+//! beats, with the shortest period that pays for a usual beat, down to a floor.
 
 use lanternfall_model::{MS, Micros};
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,16 @@ const BYTE_TIME: Micros = 2;
 const PACKET_TIME: Micros = 125;
 /// One large value is no crowd, so a frame counts for this much at most.
 pub const FRAME_BYTES_MAX: usize = 500;
-const PERIOD_MIN: Micros = 3 * MS;
+/// No beat is shorter, since the turns would cost more than the wait is worth. Among many machines a request meets more
+/// hops and more slow machines, so it can spare less for each beat.
+const PERIOD_MIN_AMONG_FEW: Micros = 3 * MS;
+const PERIOD_MIN_AMONG_MANY: Micros = 2 * MS;
+const FEW_MACHINES: usize = 8;
 /// Heartbeats and leases must still get through.
 pub const PERIOD_MAX: Micros = 16 * MS;
+/// How far into a beat its nodes should answer, and its packets must leave. A script may overrun by a quantum.
+const ANSWER_PERCENT: u64 = 55;
+const CLOSE_PERCENT: u64 = 85;
 /// The most time that a machine can have in hand, and owe.
 const SAVED_MAX: Micros = 10 * MS;
 const OWED_MAX: Micros = 20 * MS;
@@ -40,12 +47,12 @@ pub struct Beat {
 impl Beat {
     /// A node's scripts may run until then, and its write is waited for as long.
     pub fn answer_by(&self) -> Micros {
-        self.began + self.period * 55 / 100
+        self.began + self.period * ANSWER_PERCENT / 100
     }
 
     /// When the switch sends, whoever has yet to answer.
     pub(crate) fn closes(&self) -> Micros {
-        self.began + self.period * 85 / 100
+        self.began + self.period * CLOSE_PERCENT / 100
     }
 
     pub fn next(&self) -> Micros {
@@ -67,10 +74,10 @@ impl Default for Cores {
 }
 
 impl Cores {
-    /// Turns and packets may take half of an idle machine, and an eighth of a full one.
+    /// Turns and packets may take an eighth of a full machine, and up to half of one that is half idle.
     fn time_to_pay(&self, work: Work) -> Micros {
         let cost = work.turns * TURN_COST / self.count + work.packets * PACKET_COST / self.count.min(PACKET_CORES_MAX);
-        cost * 800 / (100 + 3 * self.idle_percent)
+        cost * 800 / (100 + 6 * self.idle_percent.min(50))
     }
 }
 
@@ -98,6 +105,8 @@ impl Account {
 #[derive(Default)]
 pub struct Rhythm {
     pub cores: Cores,
+    /// In the cluster.
+    pub machines: usize,
     beat: Option<Beat>,
     has_sent: bool,
     for_cores: Account,
@@ -116,7 +125,8 @@ impl Rhythm {
     }
 
     fn period(&self) -> Micros {
-        self.usual_cost.clamp(PERIOD_MIN, PERIOD_MAX)
+        let least = if self.machines <= FEW_MACHINES { PERIOD_MIN_AMONG_FEW } else { PERIOD_MIN_AMONG_MANY };
+        self.usual_cost.clamp(least, PERIOD_MAX)
     }
 
     /// The last beat, if the next is due and its packets have yet to leave.
@@ -174,5 +184,32 @@ impl Rhythm {
             (false, true) => beat.closes(),
             (false, false) => 0,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The period after a second in which every beat gives `nodes` their input and writes to `links`.
+    fn period(count: u64, idle_percent: u64, machines: usize, nodes: u64, links: u64) -> Micros {
+        let (mut rhythm, mut now) =
+            (Rhythm { cores: Cores { count, idle_percent }, machines, ..Rhythm::default() }, MS);
+        while now < 1_000 * MS {
+            assert!(rhythm.begin(now));
+            rhythm.pay(now, Work { turns: nodes, packets: links, bytes: 1 << 20 });
+            now = rhythm.beat().map_or(now + 100, |beat| beat.next());
+        }
+        rhythm.beat().expect("it is busy").period
+    }
+
+    #[test]
+    fn the_period_is_what_links_and_spare_cores_can_pay_for() {
+        assert_eq!(period(8, 50, 4, 8, 3), 3 * MS);
+        assert_eq!(period(8, 50, 64, 8, 18), 2 * MS);
+        assert!((4 * MS..5 * MS).contains(&period(8, 0, 256, 8, 32)));
+        assert!((4 * MS..5 * MS).contains(&period(1, 60, 64, 2, 18)));
+        assert!((8 * MS..10 * MS).contains(&period(1, 15, 64, 2, 18)));
+        assert_eq!(period(1, 0, 1_000, 8, 32), PERIOD_MAX);
     }
 }

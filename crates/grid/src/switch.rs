@@ -95,7 +95,7 @@ impl Switch {
                 machine.nodes.iter().for_each(|node| self.ports.note_home(*node, machine.id));
             }
             self.station.router.set_neighbours(now, topology.neighbours(self.id(), &map));
-            self.map = map;
+            (self.map, self.rhythm.machines) = (map, topology.machines.len());
             self.reset_placed(now);
         }
     }

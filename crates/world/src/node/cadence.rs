@@ -108,3 +108,52 @@ impl Cadence {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::MS;
+
+    fn begin(cadence: &mut Cadence, number: u64, was_writing: bool) -> Beat {
+        let beat = Beat { began: number * 4 * MS, period: 4 * MS };
+        cadence.note_input();
+        cadence.begin(beat, was_writing, true);
+        assert!(cadence.takes_turn(beat.began, false));
+        beat
+    }
+
+    #[test]
+    fn endless_scripts_leave_time_to_answer_and_stop_for_the_next_beat() {
+        let cadence = &mut Cadence::default();
+        let beat = begin(cadence, 1, false);
+        assert_eq!(cadence.time_for_scripts(beat.began), Some(beat.answer_by() - beat.began));
+        assert_eq!(cadence.answer(beat.answer_by()), Some(beat));
+        assert!(cadence.takes_turn(beat.answer_by(), true));
+        assert_eq!(cadence.time_for_scripts(beat.answer_by()), Some(beat.next() - beat.answer_by()));
+    }
+
+    #[test]
+    fn the_answer_waits_for_a_write_only_while_the_disk_is_quick() {
+        let cadence = &mut Cadence::default();
+        let mut waits_when_a_write_takes = |number, time| {
+            let beat = begin(cadence, number, false);
+            let waits = cadence.answer(beat.began).is_none();
+            assert!(!cadence.may_write(beat.began + time, false), "one write for each beat");
+            assert_eq!(cadence.answer(beat.began + time).is_some(), waits);
+            waits
+        };
+        let waits = (1..).zip([1, 3, 3, 3, 3, 3, 1, 1]).map(|(number, ms)| waits_when_a_write_takes(number, ms * MS));
+        assert_eq!(Vec::from_iter(waits), [true, true, true, true, true, false, false, true]);
+    }
+
+    #[test]
+    fn a_write_that_missed_its_beat_follows_the_last_and_a_lone_node_goes_on_by_itself() {
+        let cadence = &mut Cadence::default();
+        let beat = begin(cadence, 1, true);
+        assert_eq!(cadence.answer(beat.began), Some(beat));
+        assert!(!cadence.may_write(beat.began, true) && cadence.may_write(beat.began + MS, false));
+        let due = cadence.deadline(0, false);
+        assert!(due > beat.next() && !cadence.takes_turn(due - 1, false));
+        assert!(cadence.takes_turn(due, false) && cadence.may_write(due, false));
+    }
+}

@@ -1,5 +1,7 @@
 //! How long a step may spend on scripts.
 //!
+//! On a busy machine they get what the beat leaves, which `cadence` says.
+//!
 //! A commit takes about six steps, on three nodes. So when one shard's backlog makes a node's steps long, every shard
 //! that the node owns or backs waits that much longer six times over. A takeover brings such a backlog to a node
 //! with time to spare, so for a second after one, steps are short unless those would not keep up. At other times a
@@ -86,6 +88,16 @@ mod tests {
         shares.note_takeover(SECOND);
         let times = [300, 9 * MS, 300, 3 * MS, 3 * MS, 9 * MS, 9 * MS].map(|it| script_time(&mut shares, it));
         assert_eq!(times, [MS, MS, MS, MS, 3 * MS, 3 * MS, 4 * MS]);
+    }
+
+    #[test]
+    fn scripts_get_what_the_beat_leaves_unless_input_floods_the_node() {
+        let mut shares = TimeShares::default();
+        let times = [400, 3 * MS, 3 * MS].map(|input_time| {
+            shares.begin_step(SECOND, 0);
+            shares.for_scripts(input_time, Some(1_500)).time
+        });
+        assert_eq!(times, [1_100, 400, 3 * MS]);
     }
 
     #[test]
