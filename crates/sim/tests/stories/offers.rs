@@ -2,8 +2,8 @@
 
 use crate::foresight::{goods, market, set};
 use crate::world::{World, buy};
-use lanternfall_model::protocol::ToNode;
-use lanternfall_model::{Items, MS, Name, SECOND, wire};
+use lanternfall_model::protocol::{SentOffer, ToNode};
+use lanternfall_model::{Items, MS, Name, Offer, Packed, Principal, Role, SECOND, wire};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{Address, Crash, Fate, Packet};
 use lanternfall_world::PeerMessage;
@@ -101,4 +101,20 @@ fn nothing_is_held_for_an_owner_that_has_not_just_been_heard() {
     cluster.run_for(SECOND);
     cluster.wait(purchase).unwrap();
     assert_eq!((offers_held(&cluster), goods(&mut cluster, [&stall, &buyer])), (0, [[20, 3], [5, 2]]));
+}
+
+#[test]
+fn an_offer_with_no_event_moves_nothing_and_a_creators_or_a_malformed_one_holds_nothing() {
+    let (mut cluster, stall, buyer) = invited();
+    let creator = cluster.add_client(Principal { role: Role::Creator, name: "mallory".into() }, false);
+    let (coins, half) = (Items::of([("coins", 5)]), Items(Packed::from_json(&json!({ "coins": 0.5 }))));
+    let cases = [(creator, &*stall, &coins, 0), (0, &stall, &half, 0), (0, "no id", &coins, 0), (0, &buyer, &coins, 0)];
+    for (client, object, give, held) in cases.into_iter().chain([(0, &*stall, &coins, 1), (0, "nobody", &coins, 2)]) {
+        let offer = Offer { give: give.clone(), want: Items::of([("apple", 3)]) };
+        let (shard, reign, number) = (u32::MAX, u64::MAX, u64::MAX);
+        let sent = SentOffer { shard, reign, number, object: object.into(), avatar: buyer.clone(), offer };
+        cluster.send_raw(client, 3, wire::encode(&ToNode::Offer(Box::new(sent))));
+        cluster.run_for(100 * MS);
+        assert_eq!((offers_held(&cluster), goods(&mut cluster, [&stall, &buyer])), (held, [[10, 4], [15, 1]]));
+    }
 }
