@@ -73,7 +73,8 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Fewer bytes and bundles](bytes-and-bundles.md) | Short heads, streams on one path, and shortcuts for busy clients. A third fewer bytes, and no less CPU |
 | [Where a request waits](grid-pacing.md) | On commits in a row and on starved machines, not on nodes' turns |
 | [The switch](switch.md) | Unix sockets, and a lone node's switch on its core's thread. A lone purchase got slower |
-| [The event loop](event-loop.md) | A busy node lets its input gather for 2 ms |
+| [The event loop](event-loop.md) | A busy node let its input gather for 2 ms, until the beat |
+| [The beat](beat.md) | One timer for a busy machine, which runs freely and finds its own period. Less CPU, and no shorter waits |
 | [Resends between nodes](resends.md) | One rule, on a reset, a new reign or a new map. Silence only brings a probe |
 | [The client's resends](client-resends.md) | It asks who owns the shard after 100 ms, and resends on evidence |
 | [The client on the grid](client-on-the-grid.md) | Two links, and no sweep of resends |

@@ -1,5 +1,7 @@
 # The event loop and its pace
 
+[The beat](beat.md) has since replaced this pace and its flag.
+
 **Problem.** A turn of the core costs a packet to each peer, a sync and several wake-ups, however little it carries. A node
 that starts a turn whenever anything arrives spends most of its CPU on those: at 10,000 purchases a second on five nodes,
 each sent 8,900 frames a second and used 86% of a core. Yet a lone purchase must not wait at all.
