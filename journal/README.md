@@ -79,6 +79,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [The client's resends](client-resends.md) | It asks who owns the shard after 100 ms, and resends on evidence |
 | [The client on the grid](client-on-the-grid.md) | Two links, and no sweep of resends |
 | [A node waits for its switch](lines-and-credit.md) | A line for each class, and no turn begins while one is past its credit |
+| [What waits after a failover](takeover-backlog.md) | The first in line gets the entries that it lacks, and the backlog is served by deadline |
 | [A returning machine](returning-machine.md) | The grid's backlog goes once, on one path, and the log's is rationed |
 
 ## Load

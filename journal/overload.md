@@ -227,6 +227,12 @@ So it was a wrong guess that the onset's backlog drives the limit too low. With 
 **The hit rate of 46 to 73% above is largely the workload's doing.** A new run at six times the rate brings three times the avatars online, all cold, and most of
 their requests are refused. A cold start at 30,000 costs about four misses for each avatar, which predicts 78%. With `--surge`, which keeps the avatars, the rate holds.
 
+**The nearly full machine, again.** Three clusters of 8 nodes ran at once on twelve cores, four times, at 130,000 a second each, which kept about eleven busy.
+`76422ca` had 2.4, 0.1, 0 and 0% errors, `5ae4323` had 0.2, 0.02, 0 and 0%, and `5bedd28` had none. So this did not bring back the 3.4%, and cannot say which cause it had.
+`5ae4323` also used 18% more CPU than the others. A try at 175,000 was spoilt, since all three builds' medians were one or two seconds on cores that the drivers shared.
+
+**Drivers can hide the result.** Five of them, offering 4.3 million a second to 16 machines, ran up to 2 s late, and so did every refusal.
+
 ## Not done
 
 - Shards share a node's time equally, so a greedy creator can take half of it from the creators of one other shard.

@@ -55,7 +55,21 @@ as a rule, 220 ms on a return with no ration, and 42 to 57 with it. Twice the li
 ## Three runs of each fault
 
 Two more fleets of 64 ran each fault three times at 3,500,000 a second, but for one rolling restart on the first. Both were slower than the fleet above, with a usual p99 near 110 ms against 60. Eleven of the 28 runs met the whole goal. Six had failed requests, 16 had a wait
-over 700 ms, and in two the bystanders' p99 more than doubled. No answer was wrong.
+over 700 ms, and in two the bystanders' p99 more than doubled. No answer was wrong. Fleet A ran `013f19e`, and fleet B `f22565b` with the trial change below. In fleet B's third pause, cut and
+power loss, the machine had lent all but 6 of its shards.
+
+| Fault | Fleet | Failed requests | Longest wait, ms | Bystanders' worst p99, ms |
+|---|---|---|---|---|
+| A pause of 4 s | A | 0 / 0 / 0 | 632 / **833 / 716** | 172 / 181 / 117 |
+| | B | **110 / 128** / 0 | **812 / 753** / 514 | 125 / 124 / 145 |
+| Cut off for 5 s | A | 0 / **160 / 9,544** | 656 / **909 / 1,162** | 135 / 189 / 161 |
+| | B | 0 / 0 / 0 | **780 / 917 / 706** | 129 / 126 / 133 |
+| No power for 5 s | A | 0 / 0 / 0 | 687 / **700.2 / 823** | 122 / 131 / 116 |
+| | B | 0 / 0 / 0 | **755 / 762** / 506 | 118 / 133 / 120 |
+| The director's machine loses power a second after a drain begins | A | 0 / 0 / 0 | 553 / 668 / **1,114** | 147 / 210 / **510** |
+| | B | **1,067** / 0 / 0 | **741** / 696 / **709** | **240** / 162 / 137 |
+| Three machines restart, 6 s apart | A | 0 | 424 | 164 |
+| | B | **1,572** / 0 / 0 | 639 / 307 / 594 | 134 / 125 / 121 |
 
 The throttle's 28,440 refusals did not recur in six pauses. What still misses:
 

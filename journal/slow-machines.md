@@ -37,3 +37,12 @@ The wrong guess was that a swamped machine stands out tenfold. It batches more a
 With all sixteen on one core and 45% of requests refused, nothing moved in 25 s. One machine lent 22 shards as that
 load began, because its report came first, so a machine must now look slow for half a second. Before lending stopped for a swamped cluster, 67
 shards had moved in 70 s of an even overload.
+
+## Two more runs
+
+[Performance](../docs/performance.md#a-slow-machine) has both. In the first, two cores almost carried the load. Work waited 12.4 ms against a usual 6.3, which is just at the
+threshold, so nothing was lent for 11 s, and the queues began to refuse after 9. Since then a [backlog may pass](overload.md#waiting-before-refusing), which also
+lets the delay show, and a full machine's beat grows longer. Neither was tried on that case, as no more machines could be had. The rules for lending are unchanged.
+
+Lending can do harm in a small cluster that is nearly full. With one of four one-core machines paused, another lent nine shards to the last two, and 21,660 requests failed.
+Two runs like it had no error. The director judges a borrower's room by its delay alone, and not by its spare CPU.

@@ -35,6 +35,9 @@ Requests carry the time that they have left, and not their age. Sorting by that 
 A session's later request never passes its earlier one, whatever their deadlines. Inserting each in its place would be quadratic with thousands of clients,
 so a long queue is sorted every 10 ms, in a reign's first 400.
 
+**The sort broke a client's order twice.** Other code took the head of a queue for its oldest work, or for where work is put back. A seed found one case (`ff4bbad`), and the
+other was mended beside it (`031e691`). The 300 seeds that were run before it landed had shown neither.
+
 ## Rolling restarts
 
 | Option | Verdict |
@@ -44,3 +47,8 @@ so a long queue is sorted every 10 ms, in a reign's first 400.
 | **`/readyz` waits for the shards, 10 s at most** | Chosen. Whatever restarts a fleet already waits for it. A machine now takes about 5 s, and not 1. |
 
 The printed `ready` and the metric do not wait. The fault harness goes by the metric, so it still strikes during a return.
+
+## Not shown
+
+No more machines could be had after the one fleet of 64. So each fault ran once or twice there and not three times, and the rolling restart has not run with the later `/readyz`.
+On one-core machines a backlog can need over half a second, and its queue then refuses, though it is shrinking.
