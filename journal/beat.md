@@ -93,3 +93,27 @@ to four nodes, in runs of 2 s:
 - **Running other nodes' requests before reading clients' frames,** and answering as soon as the write ends, should have cut six of a purchase's seven hops.
   On one host the mix's median was 23.4 ms with it and 23.3 without, and a purchase's 23.4 and 24.1. It was dropped, untried on separate machines.
 
+## Against `76422ca`
+
+Both builds had link-time optimisation, and took turns twice on 12 cores of a host whose other cores were busy. Eight nodes ran as four machines, with
+`--batch-ms 0.99` except at light load. `cd38842` also has other work of the same time, on the log's writes, the tables and the wire.
+
+| Load | `76422ca`: µs an event | `cd38842` | Events for each core | Goal | p99: `76422ca`; `cd38842` |
+|---|---|---|---|---|---|
+| Mix, 200,000/s | 27.4, 27.0 | 21.8, 22.7 | 1.2 times | 2 | 82, 35; 41, 43 |
+| `roaming`, 120,000/s | 43.6, 49.7 | 41.9, 41.7 | 1.1 | 2 | 38, 87; 41, 45 |
+| Purchases, 80,000/s | 75.5, 80.9 | 59.0, 69.3 | 1.2 | 2.5 | 76, 143; 75, 68 |
+| Key checks, 600,000/s | 6.6, 7.2 | 5.8, 6.5 | 1.1 | 1.5 | 10, 14; 12, 17 |
+| Mix, 8,000/s | 4.2, 4.1 cores | 1.6, 1.4 cores | 0.36 of the CPU | 0.33 | 14, 16; 52, 25 |
+| A lone purchase on five nodes, median | 3.5, 3.5 ms | 3.8, 3.9 ms | | No slower | 7, 8; 11, 7 |
+
+**Every goal is missed.** In a quieter minute, an earlier build served 1.5 and 1.7 times as much of the mix, and 1.4 times the purchases. A machine sends a third
+of the packets, and medians are 1 to 4 ms longer, or 8 at light load. The lone purchase met no beat, and why it is slower was not traced.
+
+Under load a profile is flat, and mostly cache misses in the work for each event, which no timer changes. Waits did not fall because a hop still costs half a period
+and then the slowest node's turn, which is about what the three timers added up to. Keeping each node's threads to one core saved 17% more at light load and 7% at
+140,000 a second. It was not built, since snapshots and HTTP would share that core, and two `host` commands would pick the same cores.
+
+**Not measured:** any fleet since `064644c`, and so 3 million a second on 16 machines, 5 million on 64, and 64 separate one-core machines. Before it, 16 machines
+answered 2.4 million with no error at a p99 of 150 to 175 ms, and 64 answered 5 million at about 108. `76422ca` had 0.7 and 5% errors at 2.4 million, but
+a median of 52 ms against the beat's 70.
