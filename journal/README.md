@@ -92,6 +92,8 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [The wrong answers of the inline trial](inline-wrong-answers.md) | They were `limit` errors from 100,000 paused handlers. That refusal is now `overloaded` |
 | [What small pages cost](cost-of-small-pages.md) | 3 to 7% of the CPU, which is most of the rise since `76422ca` |
 | [The core's speed](core-speed.md) | The cost was mostly instructions, not cache misses, and the gain was small |
+| [Loading memory ahead](loading-ahead.md) | After the beat, an event's cost is cache misses. Prefetching saves 7 to 13% |
+| [A node's memory over an hour](node-memory.md) | It is nearly level after 20 minutes, and returning freed memory sooner saves an eighth |
 | [The engine's speed](engine-speed.md) | Six steps halved an event's instructions |
 | [The cost of HTTP](http-speed.md) | Fewer layers, and no key for an event that changes nothing, doubled key checks |
 

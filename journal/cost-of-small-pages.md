@@ -36,5 +36,5 @@ the new one with them in six. Why the new build refuses more there was not trace
 |---|---|
 | **Keep small pages** | Chosen. Huge pages deposed 42 and 56 owners with no fault, which is worse than a few percent of CPU. |
 | Go back to huge pages | Measured above, and rejected for that reason. |
-| Merge settled memory into huge pages on another thread | Not built. It might win the time back, but may stall the core as well. |
-| Load `holds` into the cache ahead, as `objects` is | Not built. `Ledger::holds_on` is about 2% of a purchase's profile in both builds, nearly all of it misses. |
+| Merge settled memory into huge pages on another thread | Not built. It may stall the core as well, and [later runs](loading-ahead.md#what-was-not-built) showed little to win. |
+| Load `holds` into the cache ahead, as `objects` is | [Built later](loading-ahead.md). `Ledger::holds_on` was about 2% of a purchase's profile in both builds, nearly all of it misses. |
