@@ -115,5 +115,5 @@ and then the slowest node's turn, which is about what the three timers added up 
 140,000 a second. It was not built, since snapshots and HTTP would share that core, and two `host` commands would pick the same cores.
 
 **Not measured:** any fleet since `064644c`, and so 3 million a second on 16 machines, 5 million on 64, and 64 separate one-core machines. Before it, 16 machines
-answered 2.4 million with no error at a p99 of 150 to 175 ms, and 64 answered 5 million at about 108. `76422ca` had 0.7 and 5% errors at 2.4 million, but
+answered 2.4 million with at most 0.01% errors at a p99 of 148 to 174 ms, and 64 answered 5 million at about 108. `76422ca` had 0.7 and 5% errors at 2.4 million, but
 a median of 52 ms against the beat's 70.
