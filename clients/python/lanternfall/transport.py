@@ -34,6 +34,7 @@ STREAM_SILENCE_S = 3.0
 SAME_ERROR_MAX = 3
 # A node takes a longer key by its digest, in the same form.
 KEY_BYTES = 256
+IN_DOUBT = "no answer came in time; the request may have applied, or may yet, once"
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 
 
@@ -105,7 +106,9 @@ class Transport:
             self._preferred = (node + 1) % len(self._nodes)
             if time.monotonic() + pause_s >= deadline or quick_errors[str(failure)] == SAME_ERROR_MAX:
                 # `refused` and `overloaded` promise that nothing was done, which an earlier attempt may have broken.
-                raise LanternfallError("timeout", failure.message, key) if may_have_applied else failure
+                if may_have_applied:
+                    raise LanternfallError("timeout", IN_DOUBT, key) from failure
+                raise failure
             time.sleep(pause_s * random.uniform(0.5, 1))
             pause_s = min(pause_s * 2, PAUSE_S_MAX)
 

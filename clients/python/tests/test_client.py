@@ -129,7 +129,7 @@ class HealthyCluster(unittest.TestCase):
         with (
             answer_losing_proxy(self.cluster.nodes[0]["http"]) as (url, lost),
             Client([url], self.cluster.token, timeout_s=3) as unlucky,
-            self.assertRaisesRegex(LanternfallError, "^timeout: ") as raised,
+            self.assertRaisesRegex(LanternfallError, "^timeout: .*may have applied") as raised,
         ):
             unlucky.send(stall, "buy", avatar=buyer, offer=PRICE)
         self.assertGreater(sum(answer.startswith(b"HTTP/1.1 200") for answer in lost), 1)

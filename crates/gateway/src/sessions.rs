@@ -76,15 +76,15 @@ impl Sessions {
     async fn ask_again(&self, call: Call, first: Code, needs_key: bool) -> (Outcome, Option<Key>) {
         let (sent, rest_ms) = (Instant::now(), call.timeout_ms - SHARED_MS);
         let (outcome, made_key) = send(&self.slow, call.timeout_ms(rest_ms), needs_key).await;
-        let says_not_done = given_up(&outcome, sent, rest_ms) == Some(Code::Refused)
-            || outcome.as_ref().is_err_and(|error| error.code == Code::Overloaded);
-        // The first try may yet be done.
-        let outcome = match outcome {
-            Err(error) if says_not_done && first == Code::Timeout => Err(Code::Timeout.because(error.message)),
-            outcome => outcome,
-        };
-        (outcome, made_key)
+        let second = given_up(&outcome, sent, rest_ms);
+        (of_both_tries(first, second, outcome), made_key)
     }
+}
+
+/// `first` and `second` are the codes with which the client gave up on each. `outcome` is the second's.
+fn of_both_tries(first: Code, second: Option<Code>, outcome: Outcome) -> Outcome {
+    let says_not_done = second == Some(Code::Refused) || outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+    if says_not_done && first == Code::Timeout { Err(Error::in_doubt()) } else { outcome }
 }
 
 fn send(client: &Client, mut call: Call, needs_key: bool) -> impl Future<Output = (Outcome, Option<Key>)> + use<> {
@@ -98,4 +98,20 @@ fn send(client: &Client, mut call: Call, needs_key: bool) -> impl Future<Output 
     };
     // A key is made before the call is sent, so it is there once the answer is.
     answer.map(|outcome| (outcome, key.and_then(|mut key| key.try_recv().ok())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_try_s_refusal_is_not_told_while_the_first_is_in_doubt() {
+        let unsent = (Some(Code::Refused), Err(Code::Refused.because("nothing was sent")));
+        for (second, outcome) in [unsent, (None, Err(Code::Overloaded.because("too many events wait their turn")))] {
+            assert_eq!(of_both_tries(Code::Timeout, second, outcome.clone()), Err(Error::in_doubt()));
+            assert_eq!(of_both_tries(Code::Refused, second, outcome.clone()), outcome);
+        }
+        let declined = Err(Code::Refused.because("the handler's own"));
+        assert_eq!(of_both_tries(Code::Timeout, None, declined.clone()), declined);
+    }
 }

@@ -61,6 +61,11 @@ pub struct Error {
 }
 
 impl Error {
+    /// What to answer in place of a later try's refusal, which says nothing of the earlier one.
+    pub fn in_doubt() -> Error {
+        Code::Timeout.because("no answer came in time; the request may have applied, or may yet, once")
+    }
+
     /// What to answer if something was done before this error. Three codes promise that nothing was.
     pub fn after_effect(self) -> Error {
         match self.code {

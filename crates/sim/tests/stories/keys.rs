@@ -3,7 +3,7 @@
 use crate::world::{World, world};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::{Key, Op, Relay};
-use lanternfall_model::{Code, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
+use lanternfall_model::{Code, Error, MS, Name, OPERATOR, Principal, SECOND, script_object_id};
 use lanternfall_sim::Cluster;
 use lanternfall_sim::cluster::{RequestId, create_op, event_op};
 use lanternfall_world::PeerMessage;
@@ -49,7 +49,8 @@ fn a_second_copy_is_refused_only_once_the_first_can_no_longer_apply() {
         first.into_iter().for_each(|number| _ = begin(&mut cluster, &id, &create, Relay::First(number)));
         cluster.run_for(SECOND);
         let second = begin(&mut cluster, &id, &create, Relay::Second(7));
-        assert_eq!(end(&mut cluster, second), Err(code), "after {first:?}");
+        let error = cluster.wait(second).unwrap_err();
+        assert_eq!((error.code, error == Error::in_doubt()), (code, code == Code::Timeout), "after {first:?}");
     }
 }
 

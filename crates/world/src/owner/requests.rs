@@ -111,7 +111,7 @@ impl Owner {
         let may_pass = matches!(error.code, Code::Overloaded | Code::Refused | Code::Stale | Code::Timeout);
         let Some(claim) = origin.key.take_if(|_| may_pass) else { return error };
         if self.keys.has_stray_copy(&claim) {
-            error.code = Code::Timeout;
+            error = Error::in_doubt();
         }
         for repeat in self.keys.abandon(&claim) {
             self.answer(repeat, Err(error.clone()), Some(0), cx);
