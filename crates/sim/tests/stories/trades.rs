@@ -237,3 +237,27 @@ fn a_trade_gives_way_only_to_an_older_one_that_is_still_live() {
     let vote = cluster.held()[0].peer_message();
     assert!(matches!(vote, Some(PeerMessage::Vote { vote: Vote::Busy { release: false }, .. })), "{vote:?}");
 }
+
+#[test]
+fn a_trade_that_now_follows_another_does_not_get_an_earlier_runs_failure() {
+    const SOURCE: &str = r#"
+        return { give = function(_, event)
+            local apple = pcall(world.trade, { with = event.args, give = { apple = 1 } })
+            return { apple, (pcall(world.trade, { with = event.args, give = { gem = 1 } }, { timeout_ms = 100 })) }
+        end }"#;
+    let mut cluster = world();
+    cluster.deploy("giver", SOURCE).unwrap();
+    let (giver, taker) = (cluster.id_on(1, "giver"), cluster.object_on(2, "taker", &[]));
+    cluster.create(&giver, Some("giver"), json!({}), &[("gem", 1)]).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { .. }));
+    let gifts = cluster.begin_event(&giver, "give", json!(taker));
+    cluster.await_held();
+    cluster.stop_intercepting();
+
+    // The gem's trade times out, and the apple that has come meanwhile makes the turn run again.
+    let apple = Supply { mint: Items::of([("apple", 1)]), ..Supply::default() };
+    cluster.call(&giver, Op::Supply(Box::new(apple))).unwrap();
+    assert_eq!(cluster.wait_for_result(gifts), Ok(json!([true, true])));
+    cluster.let_go();
+    assert_eq!([cluster.count(&taker, "apple"), cluster.count(&taker, "gem")], [1, 1]);
+}

@@ -233,6 +233,8 @@ impl TurnHost<'_> {
             matches!(on, Awaited::Trade { with: other, give: given, take: taken, .. }
                 if (other, given, taken) == (with, give, take))
         });
+        // It now belongs to the next turn, and may succeed after what this one has done.
+        let earlier = earlier.filter(|asked| asked.failure.is_none() || self.actions.waiting != Waiting::AlwaysEnds);
         let left_ms = self.time_left(earlier.as_ref(), timeout_ms);
         match earlier {
             Some(Asked { is_lacking: true, .. }) if !self.owner.lacks(self.start, give) => {
