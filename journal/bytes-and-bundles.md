@@ -95,8 +95,11 @@ No pause was tried on separate machines, and shortcuts were not measured on one-
 | Shorter batches' heads | About 30 bytes an event |
 | Log entries that cross once less | Each follower is on another machine, a direct link away, and needs its copy |
 
-## A fault that it found
+## Faults that the simulator found
 
 A seed of the simulator broke the grid's contract, in code that 76422ca has too. A bundle outlived its switch on a slow hop,
 and arrived after the news of the restart. Its channel took the old epoch for the current one, so the frames that were lost
 behind it were not told of. Now a channel that hears an epoch which differs from any other asks again itself (8958415).
+
+Shortcuts had a fault of their own. A client whose only open link was a shortcut used it just for that row and column, so a
+request to any other machine waited 100 ms to be sent again. The `isolation` checker caught it. Any open way now stands in.

@@ -60,17 +60,17 @@ impl Shortcuts {
     }
 }
 
-/// The way for each path to a machine: one of the `open` in its row, and one in its column, or else the `usual`.
+/// The way for each path to a machine: one of the `open` in its row, and one in its column. Any that is open will
+/// stand in for those, and last the `usual`.
 pub fn ways_to(to: &Machine, usual: [StationId; 2], open: &[&Machine]) -> [StationId; 2] {
     let in_line = |dimension: usize, taken: Option<StationId>| {
         open.iter().find(|way| way.place[dimension] == to.place[dimension] && Some(way.id) != taken).map(|way| way.id)
     };
-    let other_than = |taken: StationId, path: usize| if usual[path] == taken { usual[1 - path] } else { usual[path] };
+    let any = |taken: Option<StationId>| {
+        open.iter().map(|way| way.id).chain(usual).find(|way| Some(*way) != taken).unwrap_or(usual[1])
+    };
     let in_row = in_line(1, None);
-    match (in_row, in_line(0, in_row)) {
-        (Some(first), Some(second)) => [first, second],
-        (Some(first), None) => [first, other_than(first, 1)],
-        (None, Some(second)) => [other_than(second, 0), second],
-        (None, None) => usual,
-    }
+    let in_column = in_line(0, in_row);
+    let first = in_row.unwrap_or_else(|| any(in_column));
+    [first, in_column.unwrap_or_else(|| any(Some(first)))]
 }

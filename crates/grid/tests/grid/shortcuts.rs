@@ -1,7 +1,7 @@
 //! A busy client's links to every row and column.
 
 use crate::ends::End::{Client, Node};
-use crate::net::Net;
+use crate::net::{Net, machine_of};
 use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, Micros, SECOND};
 
@@ -92,4 +92,24 @@ fn a_slow_shortcut_is_left() {
     let ways = ways(&mut net);
     assert!(ways.len() <= 5 && !ways.contains(&slow) && has_way_in_each_line(&ways), "{ways:?}");
     assert!(net.ends.resets == 0);
+}
+
+#[test]
+fn a_lone_shortcut_reaches_every_machine_at_once() {
+    let mut net = busy_net(4);
+    let usual = net.uplink(CLIENT).1.ways().map(|way| net.host_with_id(way));
+    let all = ways(&mut net);
+    let kept = *all.iter().find(|way| !usual.contains(way)).unwrap();
+    net.run(100 * MS, |_| {});
+    // Their links close, and cannot be opened again.
+    for way in all.iter().filter(|way| **way != kept) {
+        net.cuts.insert((CLIENT, *way));
+        net.restart(*way);
+    }
+    net.run(400 * MS, |_| {});
+    net.ends.delays.clear();
+    let nodes: Vec<_> = net.nodes().filter(|node| !all.contains(&machine_of(*node))).collect();
+    nodes.iter().for_each(|node| net.send(Client(CLIENT), &[Node(*node)], Class::Requests, 20));
+    net.run(20 * MS, |_| {});
+    assert_eq!(net.ends.delays.len(), nodes.len());
 }
