@@ -19,6 +19,10 @@ const PACKET_CORES_MAX: u64 = 8;
 /// However idle its cores, a machine beats once its nodes' input or its packets come closer together than this.
 const BYTE_TIME: Micros = 2;
 const PACKET_TIME: Micros = 125;
+/// Callers over HTTP wait for each answer, so a beat slows them and gathers little. While its gateways get a packet this
+/// often, a machine takes so many times the traffic before it beats.
+const GATEWAY_PACKET_TIME: Micros = 5 * MS;
+const GATEWAY_LEEWAY: u64 = 4;
 /// One large value is no crowd, so a frame counts for this much at most.
 pub const FRAME_BYTES_MAX: usize = 500;
 /// No beat is shorter, since the turns would cost more than the wait is worth. Among many machines a request meets more
@@ -113,6 +117,7 @@ pub struct Rhythm {
     for_traffic: Account,
     /// Apart, so that no number of clients can slow the machines.
     for_clients: Account,
+    for_gateways: Account,
     /// What this beat has cost so far, and what a beat usually does.
     cost: Micros,
     usual_cost: Micros,
@@ -143,6 +148,7 @@ impl Rhythm {
         }
         self.for_cores.forgive(now);
         self.for_traffic.forgive(now);
+        self.for_gateways.forgive(now);
         let is_in_debt = now < self.for_cores.0.max(self.for_traffic.0);
         self.beat = is_in_debt.then(|| Beat { began: now, period: self.period() });
         (self.cost, self.has_sent) = (0, false);
@@ -160,7 +166,9 @@ impl Rhythm {
         let cost = self.cores.time_to_pay(work);
         self.cost += cost;
         self.for_cores.pay(now, cost);
-        self.for_traffic.pay(now, (work.bytes * BYTE_TIME).max(work.packets * PACKET_TIME).min(self.period()));
+        let leeway = if now < self.for_gateways.0 { GATEWAY_LEEWAY } else { 1 };
+        let time = (work.bytes * BYTE_TIME).max(work.packets * PACKET_TIME) / leeway;
+        self.for_traffic.pay(now, time.min(self.period()));
     }
 
     /// A crowd of clients is written to only at some of the beats.
@@ -170,6 +178,10 @@ impl Rhythm {
 
     pub fn pay_for_clients(&mut self, now: Micros, packets: u64) {
         self.for_clients.pay(now, 2 * self.cores.time_to_pay(Work { packets, ..Work::default() }));
+    }
+
+    pub fn note_gateways(&mut self, now: Micros, packets: u64) {
+        self.for_gateways.pay(now, packets * GATEWAY_PACKET_TIME);
     }
 
     /// Notes whether a step has moved anything.
@@ -201,6 +213,20 @@ mod tests {
             now = rhythm.beat().map_or(now + 100, |beat| beat.next());
         }
         rhythm.beat().expect("it is busy").period
+    }
+
+    #[test]
+    fn callers_over_http_meet_a_beat_only_under_a_heavier_load() {
+        let beats = |bytes_per_ms, ms_between_answers| {
+            let mut rhythm = Rhythm::default();
+            for ms in 1..=500 {
+                rhythm.begin(ms * MS);
+                rhythm.note_gateways(ms * MS, u64::from(ms % ms_between_answers == 0));
+                rhythm.pay(ms * MS, Work { bytes: bytes_per_ms, ..Work::default() });
+            }
+            rhythm.beat().is_some()
+        };
+        assert_eq!([beats(1_500, 250), beats(1_500, 1), beats(3_000, 1)], [true, false, true]);
     }
 
     #[test]

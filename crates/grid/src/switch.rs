@@ -265,7 +265,9 @@ impl Switch {
                 other_packets = self.station.send_round(now, Group::Clients, wires, &mut self.ports).0;
                 self.rhythm.pay_for_clients(now, other_packets);
             }
-            other_packets += self.station.send_round(now, Group::Local, wires, &mut self.ports).0;
+            let to_gateways = self.station.send_round(now, Group::Local, wires, &mut self.ports).0;
+            self.rhythm.note_gateways(now, to_gateways);
+            other_packets += to_gateways;
         }
         self.rhythm.pay(now, work);
         self.rhythm.note_progress(now, work != Work::default() || other_packets > 0 || !self.has_output());
