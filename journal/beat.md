@@ -74,7 +74,7 @@ long script would then stretch every neighbour's beat.
 | **Bytes for the nodes, 500 of each frame at most** | Chosen, from 500 KB a second. A load of 8,000 a second on four machines beats throughout from 700 KB down, and only in part at 1 MB. |
 | Stop if the load falls when the beat begins | Not built. Callers slow down as soon as any machine beats, so the next machine to begin sees no fall. |
 
-**The price is paid by callers that wait for each answer.** To the machine they look like a light open load, which is where the beat saves most. Over HTTP
+**The price was paid by callers that wait for each answer.** To the machine they look like a light open load, which is where the beat saves most. Over HTTP
 to four nodes, in runs of 2 s:
 
 | Callers | Changes a second: `76422ca` | The beat | Key checks: `76422ca` | The beat |
@@ -82,6 +82,10 @@ to four nodes, in runs of 2 s:
 | 4 | 1,466 | 1,787 | 11,528 | 10,336 |
 | 16 | 4,262 | 2,472 | 22,278 | 13,884 |
 | 64 | 9,898 | 6,020 | | |
+
+So a machine whose own gateways are busy now takes four times the traffic before it beats. In a later pair, without link-time optimisation for the beat, 16 and 64
+callers made 8,126 and 14,288 changes a second against 3,490 and 9,476, and 16 made 33,960 key checks against 22,303. With 1,024 callers it made 71,763 changes against
+86,958, and 64,568 before this rule. Callers that use the Rust client in that way, or only one machine's gateway, should still be slowed, and were not measured.
 
 ## What went wrong
 
@@ -108,7 +112,7 @@ Both builds had link-time optimisation, and took turns twice on 12 cores of a ho
 | A lone purchase on five nodes, median | 3.5, 3.5 ms | 3.8, 3.9 ms | | No slower | 7, 8; 11, 7 |
 
 **Every goal is missed.** In a quieter minute, an earlier build served 1.5 and 1.7 times as much of the mix, and 1.4 times the purchases. A machine sends a third
-of the packets, and medians are 1 to 4 ms longer, or 8 at light load. The lone purchase met no beat, and why it is slower was not traced.
+of the packets, and medians are 1 to 4 ms longer, or 8 at light load. The lone purchase met no beat. Builds from just before and after the beat took alike, 4.7 to 5.3 ms against 4.8 to 9.0, and why it is slower was not traced.
 
 Under load a profile is flat, and mostly cache misses in the work for each event, which no timer changes. Waits did not fall because a hop still costs half a period
 and then the slowest node's turn, which is about what the three timers added up to. Keeping each node's threads to one core saved 17% more at light load and 7% at
