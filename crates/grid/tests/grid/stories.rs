@@ -134,8 +134,7 @@ fn a_lone_frame_never_waits_and_a_flood_keeps_to_the_budget_of_packets() {
     net.run(SECOND, |net| (3..=32).for_each(|to| net.send(Node(1), &[Node(to)], Class::Requests, 100)));
     let packets = net.switch(0).1.counters().packets_sent - before;
     assert!((7_000..8_300).contains(&packets), "{packets}");
-    // A beat at each end, and the wire.
-    assert!(net.ends.take_longest_delay() < 7 * MS);
+    assert!(net.ends.take_longest_delay() < 6 * MS);
 }
 
 #[test]
