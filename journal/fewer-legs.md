@@ -79,6 +79,9 @@ and its next event reads a replica from before the write. So the sender reads th
 closes at its timeout and may still apply, so the client takes such an answer only for half of that time. Errors and tables go the usual way, as do
 keyed requests and HTTP's.
 
+A watch that began while the letter was open first only started from a fresh view. That view could still reach its handler after the client had
+heard of the write, as seeds 7001144 and 7002747 of `b01265e` showed. Such a watch now waits until the letter closes.
+
 ## Planted bugs
 
 A thousand seeds begin about 20,000 trades early, hold 2,200 offers, abort 450 votes that came before their events, and send 1,500 shortcuts.

@@ -69,6 +69,8 @@ const BELL: &str = r#"
     function bell.branch(_, event) return world.all({ function() return write(event.args.id) end }) end
     function bell.locked(_, event) world.lock("rope") return write(event.args.id) end
     function bell.fails(_, event) return world.call(event.args.id, "missing") end
+    function bell.watch(_, event) world.watch(event.args.id, "_seen") end
+    function bell._seen(self, event) self.state.first = self.state.first or event.view.state.n end
     function bell.read(_, event) return world.read(event.args.id, event.args.opts).state.n end
     return bell"#;
 
@@ -119,6 +121,19 @@ fn an_object_sees_a_write_that_only_its_client_knows_to_be_done() {
         assert!(cluster.outcome(write).is_some_and(Result::is_ok));
         assert_eq!(cluster.read_n(&bell, &other, loose), Ok(json!(1)));
     }
+}
+
+#[test]
+fn a_watch_that_begins_during_such_a_write_shows_no_view_from_before_it() {
+    let (mut cluster, bell, other) = with_a_bell();
+    cluster.hold(|message| matches!(message, PeerMessage::Letters(_)));
+    cluster.begin_event(&bell, "write", json!({ "id": other, "opts": { "timeout_ms": 30_000 } }));
+    cluster.await_held();
+    cluster.event(&bell, "watch", json!({ "id": other })).unwrap();
+    cluster.run_for(100 * MS);
+    cluster.let_go();
+    cluster.run_for(100 * MS);
+    assert_eq!(cluster.field(&bell, "first"), json!(1));
 }
 
 #[test]

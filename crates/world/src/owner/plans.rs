@@ -111,7 +111,6 @@ impl Owner {
             }
             Call::Watch { id, name, max_age_ms, max_hz } => {
                 let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
-                self.raise_for_watch(own, &id, cx);
                 self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);
             }
             Call::Unwatch { id } => self.unwatch(own, &id, cx),

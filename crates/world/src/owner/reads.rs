@@ -58,7 +58,7 @@ pub struct Seen {
 
 pub enum Unready {
     Remote(Miss),
-    /// It is in this shard, and its items are under a transfer.
+    /// A change is under way: a transfer of its items in this shard, or its watcher's own letter.
     Held,
     /// It is in this shard, and its creation is not saved yet.
     Unsaved,

@@ -5,15 +5,15 @@
 //!
 //! The client may now know that the letter has applied before its sender does. The sender must see its own changes, so:
 //!
-//! - While such a letter is open, its object reads the receiver fresh. A new owner cannot tell which letters had a
-//!   shortcut, and takes that all did.
+//! - While such a letter is open, its object reads the receiver fresh, and a watch on it waits. A new owner cannot tell
+//!   which letters had a shortcut, and takes that all did.
 //! - A letter also closes when its call times out, and may apply later. So a client takes a shortcut only for half of
 //!   that time from its first sending, which was before the call began.
 
 use super::Owner;
 use super::handlers::Handler;
 use super::sessions::Address;
-use crate::context::{Context, Link};
+use crate::context::Link;
 use crate::{Letter, Shortcut};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient};
 use lanternfall_model::{MS, Map, Micros, Name, Packed, Value};
@@ -110,20 +110,13 @@ impl Owner {
         let Some(number) = wait.letter.filter(|_| is_free) else { return };
         let Some(returns_answer) = engine.returns_after(frame) else { return };
         let letter = self.store.outbox.get(&number).expect("just posted");
-        // A watch cannot read fresh.
+        // A watch would have to wait.
         let watches = self.store.plans.get(id).is_some_and(|it| it.watches.iter().any(|it| it.target == letter.to));
         let address = self.sessions.by_id.get(&origin.session).map(|session| session.address);
         if let (Some(Address::Client(client)), false) = (address, watches) {
             let (shard, seq, within_ms) = (self.shard, origin.seq, (wait.timeout_ms / 2) as u32);
             let shortcut = Shortcut { client, shard, seq, version, within_ms, returns_answer };
             self.shortcuts.open(number, letter, Some(shortcut));
-        }
-    }
-
-    /// A watch that begins now must show what its object's clients may know.
-    pub(super) fn raise_for_watch(&self, own: &Name, target: &Name, cx: &mut Context) {
-        if self.shortcuts.is_open(own, target) {
-            cx.replicas.raise(own, target, None, cx.link.now);
         }
     }
 }

@@ -324,6 +324,10 @@ impl Owner {
         kind: u32,
         cx: &mut Context,
     ) -> Result<Option<Seen>, Unready> {
+        // Any view might lack a change that this object has made, and that its client already knows of.
+        if self.shortcuts.is_open(id, target) {
+            return Err(Unready::Held);
+        }
         let reader = Some((id, cx.link.now));
         let need = Need { reader, part: Part::State, max_age_ms: Some(max_age_ms), since: 0, is_new: false };
         let seen = self.look(target, need, kind, &self.new_read(cx), &mut 0, cx);
