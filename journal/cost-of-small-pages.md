@@ -3,7 +3,7 @@
 ## The problem
 
 The standard mix, `market`, `hot-stall` and `limited-stall` were to cost at most 3% more CPU than at `76422ca`. Under callgrind, purchases
-and doors had taken only 1.5% and 2.7% more instructions. But real clusters that [took turns](../docs/performance.md#against-76422ca) cost 4 to 14% more,
+and doors had taken only 1.5% and 2.7% more instructions. But real clusters that took turns cost 4 to 14% more,
 and a profile showed no new hot function. Its top entries, in the allocator and in tables, are mostly cache misses.
 
 An instruction count cannot see that nodes had [turned huge pages off](load-is-not-failure.md) (`7483c18`).

@@ -19,7 +19,7 @@ Resident MB, over the four nodes. The peak is the kernel's `VmHWM`.
 |---|---|---|---|---|
 | 5 to 10 | 140 to 147, from the start | 166 to 171 | 135 to 139 | 150 to 155 |
 | 15 to 20 | 157 to 168, from minute 10 | 183 to 195 | 144 to 148 | 162 to 165 |
-| 20 to 30 | 167 to 181 | 184 to **201** | 144 to 147, at minute 20 | 162 to 165 |
+| 20 to 30 | 167 to 181 | 184 to **201** | 151 to 159, to minute 25 | 163 to 174 |
 | 50 to 60 | 173 to 185 | 187 to **201** | not run | |
 
 The first build missed the goal by 1 MB. Its memory rose for 20 minutes, and then by 3 to 7 MB in 40.
@@ -31,7 +31,7 @@ The program's own pages are another 21.
 
 - Some growth is bounded but slow. The rings of transfers fill to 8 MB, and each buyer's inventory grows with its first apple.
 - Three pauses of 2 s left about 10 MB more alive, in sessions, the grid's queues and spare handlers. Those keep their room, up to a bound.
-- All four nodes once rose by 12 MB within a minute, and stayed there. That step was not traced.
+- In each run, all four nodes rose by about 10 MB near the twentieth minute, and stayed there. That step was not traced.
 - The peaks are snapshots. Each is encoded, decoded as a check, and freed, and the allocator kept what was freed for a second.
 
 ## Options
