@@ -178,7 +178,10 @@ impl<'a> Cutter<'a> {
                 let until = work_ends.filter(|_| !is_sure).map_or(resumed, |ends| ends.min(resumed));
                 let began_inside = run.notes.first().map_or(is_sure || !run.events.is_empty(), |note| note.at < until);
                 // The cause's last turn may have left no note, but it did not wait for a call that it had given up.
-                let given_up = cause.notes.last().filter(|_| !is_answered && resumed < EVER).map(|note| note.at);
+                // A call back that outlasts that cause may still be inside one further up.
+                let causes = callers(runs, back).map(|(at, _)| &runs[at]).filter(|it| it.shop == run.shop);
+                let last_note = causes.filter_map(|it| Some(it.notes.last()?.at)).max();
+                let given_up = last_note.filter(|_| !is_answered && resumed < EVER);
                 let cause_ends = if is_sure { given_up } else { work_ends };
                 let last_touch = (0..run.events.len()).rfind(|at| run.act(*at).is_touch());
                 let outlasts = last_touch.zip(cause_ends).is_some_and(|(at, end)| window_of(run, at, EVER).0 > end);
