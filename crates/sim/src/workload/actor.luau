@@ -251,7 +251,7 @@ end
 -- For a handler whose first step is a trade. It is plain enough for that trade to be begun before it runs.
 function actor.sell(self: Self, event: Event): { Note }
     local step, began = event.args.steps[1], world.now()
-    local ok, problem = pcall(world.trade, { with = step.with, give = step.give, take = step.take }, step.opts)
+    local ok, problem = pcall(world.trade :: any, { with = step.with, give = step.give, take = step.take }, step.opts)
     return run_handler(self, event, { began = began, ok = ok, problem = problem })
 end
 
