@@ -14,7 +14,6 @@ fn is_refusal(history: &History, attempt: &Attempt) -> bool {
         _ if attempt.error.as_ref().and_then(rollbacks::versions_in).is_some() => true,
         // The handler ran, and its earlier turns stand.
         (Action::Handler(_) | Action::Call { .. }, Some(Code::ScriptError | Code::Conflict)) => false,
-        (Action::Handler(handler), Some(Code::Partial)) if handler.passes => false,
         _ => !attempt.is_in_doubt(),
     }
 }
