@@ -95,3 +95,47 @@ assertions, which were not run again.
 - **That power cuts were destroying logs.** The damaged files were those that the check had itself just put back, unsynced.
 - **That flooding a few objects would move a hot shard.** Seven floods through 90 faults moved none. Steady writes to all
   of one node's shards did.
+
+## A later check, on `9adaad4`
+
+The runs above predate the grid. After the beat, io_uring, early trades and early answers, a model that wrote none of that code listed the
+promises from the documents, and wrote its own recorder and checker. They are throwaway scripts, and share nothing with the harness.
+
+Nine machines of two nodes ran in network namespaces on one crowded host, in three rows, with TLS. Six had one core each, so that they
+beat. HTTP callers used creator, game and operator tokens, and resent keys late and to two nodes at once. A `bench` workload recorded the Rust
+client. The standard mix ran beside them. Shops refused, failed after their trade, changed price, sold out and were redeployed, and some buyers were short.
+
+The 18 kinds of fault killed, paused and cut off nodes, switches and machines, cut links one way, split the cluster, killed everything, and
+brought back old and empty disks. In the last two runs a node also joined and was drained. Each run took a backup between or during faults,
+restored it into five nodes, resent keys there and checked the state again.
+
+| Build | Requests | Faults | Result |
+|---|---|---|---|
+| `292cebf`, two trials of the recorder | 3,779 and 57,205 | 2 and 5 | Alarms that were the check's own: an unread record, a wrong rule for one handler, stalls of the recorder, and `stale` at a 20 ms bound taken for a disturbed bystander |
+| `292cebf`, two runs | 259,794 and 120,434 | 32 and 14 | Held |
+| `5f8500a` | 255,769 | 30 | Held |
+| `9adaad4`, once | 265,725 | 36 | Held |
+
+| Promise | Checked on `9adaad4` |
+|---|---|
+| Saved, exactly once | 115,969 events and 45,792 writes were found once, and 30,864 refused events nowhere. 15,331 resent keys gave one outcome. |
+| One order | 255,755 answers agreed with real time, and 45,598 scripts' reads held their own writes. 12,749 watched views never went back. |
+| Bounded age | 38,360 replica reads held all that was seen before their age began. |
+| All or nothing | 68,785 trades and 7,911 transfers explained every object's items exactly. No item was left held. |
+| Isolation | None of 28,589 bystanders' requests failed. Their p99 was 45 to 89 ms by fault, and the longest took 705 ms. No live node or client took 1.2 s longer than its deadline. |
+| Handlers one at a time | Replaying 70,062 sales, refunds and restocks showed no oversell, and no counter had a gap. Calls back finished. |
+| A client's order | 74,193 pairs of one avatar's events, and 2,219 of sends, kept their order. |
+| Backups | The restored world kept the rules on state, over 54,613 requests. |
+
+The counters showed at least 292,089 beats, 31,377 trades begun early, 3,820 offers held early and 20,417 early answers. The recorded client had a
+third way in for part of the run. Each of 14 doctored records failed the rules that it should.
+
+It found one bug. Over HTTP, a `timeout` could carry a later try's message, such as "nothing was sent". In one run 9 of 102 such requests had
+applied. `0da20be` mended it.
+
+The documents promise less than the design in one place. The design lets a failure reach a script that needs none of the failed server's objects only
+through a claim. [Limits on isolation](../docs/promises.md#limits-on-isolation) lists more ways. The newest is that a purchase sent up to 100 ms after its stall
+fails holds up counts of the buyer's items. The bystanders here were reads and writes of fields, which meet none of those ways.
+
+Not checked: power cuts, since a killed process keeps its unsynced writes; delay, loss and drifting clocks; corrupt or full disks; brief keys' expiry;
+locks, sleeps, upgrades and scripts' watches; two trades in one turn; and the Rust client's `get`, `peek` and `follow`.
