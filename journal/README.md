@@ -90,7 +90,7 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Overload](overload.md) | Queues refuse by waiting time, and a busy shard tells its clients a rate |
 | [Load is not failure](load-is-not-failure.md) | A node says how late its input is, and its peers wait longer for it |
 | [The wrong answers of the inline trial](inline-wrong-answers.md) | They were `limit` errors from 100,000 paused handlers. That refusal is now `overloaded` |
-| [What small pages cost](cost-of-small-pages.md) | 3 to 7% of the CPU, which is most of the rise since `76422ca` |
+| [What small pages cost](cost-of-small-pages.md) | 3 to 7% of the CPU, which later work has won back |
 | [The core's speed](core-speed.md) | The cost was mostly instructions, not cache misses, and the gain was small |
 | [Loading memory ahead](loading-ahead.md) | After the beat, an event's cost is cache misses. Prefetching saves 7 to 13% |
 | [A node's memory over an hour](node-memory.md) | It is nearly level after 20 minutes, and returning freed memory sooner saves an eighth |
@@ -116,9 +116,9 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Its blind spots](simulator-blind-spots.md) | Generated scripts, required service and small capacities |
 | [The grid in the simulator](grid-in-the-simulator.md) | Real switches, and a second layer that spoils single frames |
 | [The serial check](serial-check.md) | Generated handlers must agree with a model that runs whole stretches one at a time |
-| [Open seeds](open-seeds.md) | 35 of about 190,000 seeds fail, and are not yet traced |
+| [Open seeds](open-seeds.md) | What each large sweep found in the product and in its checkers. None of 200,000 has passed whole |
 | [The fault harness](fault-harness.md) | Separate checkers on real processes, which see only what clients see |
-| [The check of the first version](final-check.md) | No run within the assumptions lost or repeated a change |
+| [The last check of the promises](final-check.md) | No run within the assumptions lost or repeated a change |
 | [Dependencies](dependencies.md) | Reading the code against its libraries found three mismatches |
 | [The load driver](load-driver.md) | It is open-loop, and knows each right answer |
 | [The baseline](baseline.md) | Commit `19d7646`, and the first comparison with it |

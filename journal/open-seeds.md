@@ -1,37 +1,58 @@
 # Open seeds
 
-The goal is 200,000 new seeds with no failure under the strict checkers. Each sweep's failures were traced and mended before the next.
+The goal is 200,000 new seeds with no failure under the strict checkers. The failures of every sweep but the last are mended.
+A seed replays only on its own build, and a fix shifts its schedule. So each fix of the product has a test that fails without it.
 
 | Build | Seeds | Failed |
 |---|---|---|
 | 06f4687 | About 1,000, from 20000 | 13 |
 | 6e5a4ce | 24,000, from 1000000 | 65 |
-| 5ae4323 | At least 187,500, from 3000000. Two of 32 machines ran out of time before their last seeds | 35 |
+| 5ae4323 | At least 187,500, from 3000000 | 35 |
+| d06c1bb | 200,000, from 4000000 | 107, of which 94 came from one fix |
+| 55d1784 | At least 5,000, from 5000000 | 1 |
+| 292cebf | At least 5,000, from 5100000 | 0 |
+| 5f8500a | At least 18,000, from 6000000 and 6500000 | 2 |
+| b01265e | At least 22,000, from 7000000 | 7 |
+| 9adaad4 | At least 40,000, from 8000000 | 6, all still open |
 
-A seed replays only on its own build, so trace these on 5ae4323. None is traced yet.
+## Still open
 
-## Possibly wrong answers
+These replay on `9adaad4`.
 
-| Checker | Seeds | What it found |
+| Checker | Seeds | What is known |
 |---|---|---|
-| `age` | 3005134, 3071443 | A fresh read lacked a version that was known 1 and 8 ms before. In the first, a turn ran again and read inside `world.all`. |
-| `order` | 3007526, 3139747 | An event passed its client's earlier write, and a write passed an earlier event. |
-| `follows` | 3128032 | A follower was left two versions behind. |
-| `serial` | 3019853, 3073606 | A shop was destroyed in the middle of another handler's stretch. |
-| `serial` | 3016986, 3048989, 3151472, 3189668 | No order explains a shortage of items, or a refused `world.destroy`. The first is after a restore. |
-| `serial` | 3042029, 3090019, 3093183 | No order explains a count, the final state, or a read. |
+| `serial` | 8019930, 8033115, 8033143 | No order explains a read, a count or a trade. Not traced, so they may be wrong answers. |
+| `timers` | 8025729 | A timer "never fired". The log shows its handler failing four times on purpose, and then beginning. Not traced further. |
+| `serial` | 8003565, 8011481 | A `conflict` with no cause that the model knows. By their reports, `would_lose_update` misses a call back that timed out before the first read. The refusal is right in the second. In the first it is safe but needless: the guard seems not to tell two passes of a loop apart. |
 
-## Waits and refusals
+## What the product had wrong
 
-| Checker | Seeds | What it found |
+| Seeds | Fault | Mended in |
 |---|---|---|
-| `errors` | 3010371, 3046506, 3047401, 3048587, 3049591, 3058453, 3093722, 3097971, 3103994, 3122540, 3130873, 3141775, 3179046, 3184225, 3191720, 3197641 | A call gave up on a claim, and the record shows no rival that explains it. |
-| `errors` | 3040501 | An event timed out long after healing. |
-| `service` | 3069801, 3130627 | A call timed out in a calm run. |
-| `phase`, `progress` | 3093349, 3158663 | A request was refused for a full log, and a deploy timed out, after healing. |
+| 16 of `5ae4323`'s | A handler tried a call again under its key. The try joined the first, whose call back then waited for its own caller. | `561b878` |
+| 94 of `d06c1bb`'s | That fix knew a call by its key, but a backup gives keys to calls that had none. After a restore, a call back was taken for a rival. | `8b18976` |
+| 3007526, 4053713, 5006178 | A client's event passed its write, in three ways in which parked work goes back into a queue | `3efed10`, `5d421d4`, `ff4bbad` |
+| 3128032 | A client with no credit left heard of its switch's restart only after 10 s | `6a7c88c` |
+| 3158663 | One lost frame drew a whole resend for each later batch | `ef5c834` |
+| 3048989 | A refused `world.destroy` gave the wrong reason | `e3dfbc2` |
+| 7300011, of a build between sweeps | A bundle that outlived its switch hid a loss | `8958415` |
+| 6002579 | A turn ran again, and its second trade got the undone run's timeout | `d10e9f1` |
+| 6007880 | A client whose first open link was a shortcut had no way to other machines for 100 ms | `11ea1ed` |
+| 6 of `b01265e`'s | A new watch showed a view without its object's own write, of which the client had been told early | `8506662` |
 
-## Checkers that are still too lenient
+The restore's fault failed one seed in 2,200, so a few hundred seeds before a commit would rarely have shown it. Only a large sweep guards a change to claims or order.
 
-- With little room for unheard answers, any request may time out behind its client's earlier one. Nothing checks that the session was full.
-- Nothing checks the order in which a shop serves its visits, so a starved one may time out.
-- No seed fails if every handler is given code ahead. Only the stories of claims catch that.
+## What the checkers had wrong
+
+Each change of a checker here was read by someone who had not written it. One, `8825554`, would have excused a stuck call back, and `13d12a7` tightens it.
+
+| Checker | Mistake | Mended in |
+|---|---|---|
+| `serial` | Its search guessed wrongly whether a call back had run inside its cause, and it undoes only six guesses | `3718899`, `b4c3f5d`, `bf11000`, `b3f1e13` |
+| `serial` | It counted a finished branch of `world.all` as work left, and missed a caller's code ahead in a circle | `db768d7`, `6d208c2` |
+| `age` | It looked for an undone run on a deposed owner | `6fec5f4` |
+| `order` | It let a plain write pass an event that waits for `_upgrade`, but not for `_init` | `08b0ac7` |
+| `errors`, `service`, `isolation` | They missed copies joined under a key, chains of calls, and lines that end with a reign | `8825554`, `1201d91` |
+| The set-up | It made its own requests before a tiny log had drained, or a watch had come to rest | `caf81e3`, `5c14930` |
+
+The search of `serial` has needed a better first guess after three sweeps. One that can undo any guess would end that series, and is not built.
