@@ -7,6 +7,7 @@
 
 #[path = "../cluster/mod.rs"]
 mod cluster;
+mod contested;
 mod unfinished;
 
 use cluster::{Cluster, lanternfall, wait_for};
@@ -17,6 +18,8 @@ use std::{fs, process::Command};
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// In each archive but the first release's.
 const BACKUP: &str = "backup.jsonl";
+/// The archives that lack the handlers of `contested`.
+const BEFORE_CLAIMS: [&str; 2] = ["world-0.1.0.tar.gz", "world-76422ca.tar.gz"];
 const REGIONS: [&str; 2] = ["early", "late"];
 const NODE_FOLDERS: [&str; 4] = ["node-1", "node-2", "node-3", "node-4"];
 
@@ -170,20 +173,21 @@ fn run_on(cluster: &Cluster, command: &str, file: &Path) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-fn releases() -> impl Iterator<Item = tempfile::TempDir> {
+/// Each release's folder, and whether it has the handlers of `contested`.
+fn releases() -> impl Iterator<Item = (tempfile::TempDir, bool)> {
     let archives: Vec<_> = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()).collect();
-    assert!(archives.len() >= 2);
+    assert!(archives.len() >= 3);
     archives.into_iter().map(|archive| {
         println!("opening {}", archive.display());
         let folder = folder_with_secret();
         tar("-xzf", &archive, folder.path(), &[]);
-        folder
+        (folder, !BEFORE_CLAIMS.iter().any(|name| archive.ends_with(name)))
     })
 }
 
 #[test]
 fn every_released_versions_folder_opens_with_everything_in_it() {
-    for folder in releases() {
+    for (folder, has_claims) in releases() {
         let is_first_release = !folder.path().join(BACKUP).exists();
         let holding = |extension, id| files_holding(folder.path(), extension, id);
         assert_eq!([holding("snapshot", "early:receipt"), holding("snapshot", "late:keeper")], [4, 0]);
@@ -192,6 +196,9 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
         let cluster = Cluster::start_in(folder, &[]);
         if !is_first_release {
             unfinished::finish(&cluster);
+        }
+        if has_claims {
+            contested::finish(&cluster);
         }
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
         assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (200, 401));
@@ -206,13 +213,16 @@ fn every_released_versions_folder_opens_with_everything_in_it() {
 
 #[test]
 fn every_released_versions_backup_restores_with_everything_in_it() {
-    let folders: Vec<_> = releases().filter(|folder| folder.path().join(BACKUP).exists()).collect();
+    let folders: Vec<_> = releases().filter(|(folder, _)| folder.path().join(BACKUP).exists()).collect();
     assert!(!folders.is_empty());
-    for folder in folders {
+    for (folder, has_claims) in folders {
         let mut cluster = Cluster::start_in(folder_with_secret(), &["--nodes", "4"]);
         run_on(&cluster, "restore", &folder.path().join(BACKUP));
         cluster.file = lanternfall_client::ClusterFile::read(cluster.path()).unwrap();
         unfinished::finish(&cluster);
+        if has_claims {
+            contested::finish(&cluster);
+        }
         REGIONS.iter().for_each(|region| find_everything(&cluster, region));
         assert_eq!((token_status(&cluster, "kept"), token_status(&cluster, "revoked")), (401, 401));
     }
@@ -229,6 +239,7 @@ fn write_a_releases_fixture() {
     cluster.ok(1, "DELETE", &format!("/v1/tokens/{}", revoked["id"].as_str().unwrap()), "");
     cluster.ok(1, "PUT", "/v1/objects/tokens", json!({"state": {"kept": kept, "revoked": revoked}}));
     unfinished::begin(&cluster, "early");
+    contested::begin(&cluster, "early");
     furnish(&cluster, "early");
     wait_for("every member to take a snapshot", || {
         cluster.ok(1, "PATCH", "/v1/objects/early:keeper", json!({"set": {"padding": "x".repeat(2_000)}}));
@@ -236,10 +247,12 @@ fn write_a_releases_fixture() {
     });
     cluster.kill_all_and_restart();
     unfinished::begin(&cluster, "late");
+    contested::begin(&cluster, "late");
     furnish(&cluster, "late");
     unfinished::begin_brief_waits(&cluster);
     println!("{}", run_on(&cluster, "backup", &cluster.dir().join(BACKUP)));
     unfinished::check_nothing_has_finished(&cluster);
+    contested::check_nothing_has_finished(&cluster);
     let timer_is_pending = |region| get(&cluster, &format!("{region}:keeper"))["state"]["rang"].is_null();
     assert!(REGIONS.iter().all(timer_is_pending), "this machine is too busy");
     cluster.kill_all();

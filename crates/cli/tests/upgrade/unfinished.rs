@@ -5,7 +5,7 @@ use crate::{REGIONS, get, wait_for_state};
 use serde_json::{Value, json};
 
 const WORKER: &str = include_str!("unfinished.luau");
-/// A timer's paused first turn, a write, and the paused send that it waits behind.
+/// A timer's paused first turn, a write, and a paused send. Only 76422ca left the write waiting behind the send.
 const BRIEF_WAITS: [&str; 3] = ["late:pauses", "late:writes", "late:desk"];
 
 const JAR_IN_COINS: &str = "return { amount = function(self) return self.state.amount end }";
@@ -41,8 +41,8 @@ fn set(cluster: &Cluster, id: &str, fields: Value) {
     cluster.ok(1, "PATCH", &format!("/v1/objects/{id}"), json!({"set": fields}));
 }
 
-fn start_handler(cluster: &Cluster, id: &str, handler: &str, state: &Value) {
-    let object = json!({"script": "worker", "state": state, "items": {"gem": 5}});
+pub fn start_handler(cluster: &Cluster, script: &str, id: &str, handler: &str, state: &Value) {
+    let object = json!({"script": script, "state": state, "items": {"gem": 5}});
     cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), object);
     cluster.ok(1, "POST", &format!("/v1/objects/{id}/events/begin"), json!({"args": handler}));
     wait_for_state(cluster, id, "its first turns", |state| state["begun"] == 1);
@@ -59,7 +59,7 @@ pub fn begin(cluster: &Cluster, region: &str) {
     put("gate", json!({"script": "worker"}));
     put("mailbox", json!({"script": "worker", "state": {"starts_late": true}}));
     for (handler, state, _) in cases() {
-        start_handler(cluster, &id(handler), handler, &state);
+        start_handler(cluster, "worker", &id(handler), handler, &state);
     }
     set(cluster, &id("loses"), json!({"total": 70}));
     set(cluster, &id("traced"), json!({"scores": {"ada": 1, "bo": 9}}));
@@ -83,18 +83,18 @@ pub fn begin(cluster: &Cluster, region: &str) {
 pub fn begin_brief_waits(cluster: &Cluster) {
     (1..=8).for_each(|n| drop(cluster.ok(1, "PUT", &format!("/v1/objects/post{n}"), "{}")));
     cluster.ok(1, "PUT", "/v1/objects/late:desk", json!({"script": "worker"}));
-    start_handler(cluster, "late:pauses", "pauses", &json!({}));
-    start_handler(cluster, "late:writes", "writes", &json!({}));
+    start_handler(cluster, "worker", "late:pauses", "pauses", &json!({}));
+    start_handler(cluster, "worker", "late:writes", "writes", &json!({}));
 }
 
 pub fn check_nothing_has_finished(cluster: &Cluster) {
     let ids = REGIONS.iter().flat_map(|region| cases().map(|(handler, ..)| format!("{region}:{handler}")));
-    for id in ids.chain(BRIEF_WAITS.map(String::from)) {
+    for id in ids.chain(BRIEF_WAITS.into_iter().filter(|id| *id != "late:writes").map(String::from)) {
         assert_eq!(get(cluster, &id)["state"]["done"], Value::Null, "{id}");
     }
 }
 
-fn check_finished(cluster: &Cluster, id: &str, fields: &Value) {
+pub fn check_finished(cluster: &Cluster, id: &str, fields: &Value) {
     let state = wait_for_state(cluster, id, "the handler's end", |state| !state["done"].is_null());
     assert_eq!((&state["begun"], &state["done"]), (&json!(1), &json!(1)), "{id}");
     for (field, value) in fields.as_object().unwrap() {
