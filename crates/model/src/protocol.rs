@@ -271,7 +271,7 @@ pub enum Op {
     Store(Box<(Name, StoreQuery)>),
     /// The object's stores that the caller may read, each with its number of keys. Answered with `Reply::Stored`.
     Stores,
-    /// A `Deploy` from a backup, which need not be a sound successor of the script that it replaces.
+    /// An operator's `Deploy` of any creator's script from a backup. It need not fit a quota, or be a sound successor.
     RestoreScript {
         source: String,
     },

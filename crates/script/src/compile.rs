@@ -11,12 +11,25 @@ use crate::{Finding, Needs, Script};
 use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
 use lanternfall_model::{Code, Error, Name, check_name, source};
+use serde::{Deserialize, Serialize};
+
+/// Why a source is compiled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    Deploy,
+    /// It has passed a deploy, perhaps on a faster machine or an older release. It need only be safe for a node to load.
+    Restore,
+}
 
 /// Compiles and vets a source, which may be a bundle with modules. A hostile source can abort or stall the compiler, so servers use a [`crate::Compiler`].
 ///
 /// A fault in the source is `invalid`, with a message that starts with `name:line:`.
 pub fn compile(name: &str, source: &str) -> Result<Script, Error> {
-    compile_in(&mut Heap::new(None), name, source)
+    compile_for(Purpose::Deploy, name, source)
+}
+
+pub fn compile_for(purpose: Purpose, name: &str, source: &str) -> Result<Script, Error> {
+    compile_in(&mut Heap::new(None), purpose, name, source)
 }
 
 pub fn check_size(name: &str, source: &str) -> Result<(), Error> {
@@ -27,9 +40,10 @@ pub fn check_size(name: &str, source: &str) -> Result<(), Error> {
     Ok(())
 }
 
-pub fn compile_in(heap: &mut Heap, name: &str, source: &str) -> Result<Script, Error> {
+pub fn compile_in(heap: &mut Heap, purpose: Purpose, name: &str, source: &str) -> Result<Script, Error> {
     check_size(name, source)?;
-    let vetted = to_units(source).map_err(|finding| vec![finding]).and_then(|units| vet(heap, name, source, &units));
+    let vetted =
+        to_units(source).map_err(|finding| vec![finding]).and_then(|units| vet(heap, purpose, name, source, &units));
     heap.pace();
     vetted.map_err(|findings| findings[0].to_error(name))
 }
@@ -101,7 +115,7 @@ struct Prepared<'a> {
     longest_string: u32,
 }
 
-fn prepare<'a>(heap: &Heap, unit: &'a Unit) -> Result<Prepared<'a>, Finding> {
+fn prepare<'a>(heap: &Heap, purpose: Purpose, unit: &'a Unit) -> Result<Prepared<'a>, Finding> {
     let unsupported = || unit.finding(1, "the script uses an unsupported Luau feature");
     let mut chunk = Chunk::read(&unit.bytecode).ok_or_else(unsupported)?;
     let changes = scan::changes(&chunk);
@@ -110,7 +124,9 @@ fn prepare<'a>(heap: &Heap, unit: &'a Unit) -> Result<Prepared<'a>, Finding> {
     if chunk.strings.contains(&&b"__mode"[..]) {
         return Err(unit.finding(unit.line_of("__mode"), "weak tables (__mode) are not available"));
     }
-    check_constants(heap, &chunk.strings).map_err(|message| unit.finding(1, message))?;
+    if purpose == Purpose::Deploy {
+        check_constants(heap, &chunk.strings).map_err(|message| unit.finding(1, message))?;
+    }
     rewrite(&mut chunk).map_err(|line| unit.finding(line, "this block is too long; split it into functions"))?;
     let longest_string = chunk.strings.iter().map(|string| string.len() as u32).max().unwrap_or(0);
     let part = Part { module: unit.module, bytecode: chunk.write().into() };
@@ -118,10 +134,16 @@ fn prepare<'a>(heap: &Heap, unit: &'a Unit) -> Result<Prepared<'a>, Finding> {
 }
 
 /// Returns at least one finding if the script is refused.
-pub fn vet(heap: &mut Heap, name: &str, source: &str, units: &[Unit]) -> Result<Script, Vec<Finding>> {
+pub fn vet(
+    heap: &mut Heap,
+    purpose: Purpose,
+    name: &str,
+    source: &str,
+    units: &[Unit],
+) -> Result<Script, Vec<Finding>> {
     let own = units.last().expect("the script itself comes last");
     let prepared =
-        units.iter().map(|unit| prepare(heap, unit)).collect::<Result<Vec<_>, _>>().map_err(|it| vec![it])?;
+        units.iter().map(|unit| prepare(heap, purpose, unit)).collect::<Result<Vec<_>, _>>().map_err(|it| vec![it])?;
     let bytecode = Bytes::from(Part::join(&prepared.iter().map(|it| &it.part).collect::<Vec<_>>()));
     if bytecode.len() > BYTECODE_BYTES {
         return Err(vec![own.finding(1, format!("a compiled script may be {BYTECODE_BYTES} bytes long"))]);
@@ -139,7 +161,8 @@ pub fn vet(heap: &mut Heap, name: &str, source: &str, units: &[Unit]) -> Result<
         longest_string: prepared.iter().map(|it| it.longest_string).max().unwrap_or(0),
     };
 
-    let loaded = module::load(heap, &script, Mode::Live).map_err(|error| {
+    let mode = if purpose == Purpose::Deploy { Mode::Live } else { Mode::Reload };
+    let loaded = module::load(heap, &script, mode).map_err(|error| {
         let (place, (line, message)) = (error.message.split(':').next(), locate(&error.message));
         vec![units.iter().find(|unit| unit.module == place).unwrap_or(own).finding(line, message)]
     })?;

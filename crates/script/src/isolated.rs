@@ -4,7 +4,7 @@
 
 use crate::budget::{COMPILE_MEMORY_BYTES, COMPILE_TIME_MS};
 use crate::heap::Heap;
-use crate::{Script, compile};
+use crate::{Purpose, Script, compile};
 use lanternfall_model::{Code, Error, wire};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -16,7 +16,9 @@ use std::thread;
 use std::time::Duration;
 
 /// Comes before the child's first reply, so that a child that never started is not blamed on a source.
-const GREETING: &[u8] = b"lanternfall compiler 1\n";
+const GREETING: &[u8] = b"lanternfall compiler 2\n";
+/// The machine that restores a script may be slower than the one that accepted it.
+const RESTORE_ALLOWANCE: u64 = 6;
 const STACK_BYTES: usize = 64 << 20;
 
 type Reply = Result<Script, Error>;
@@ -49,8 +51,8 @@ pub fn serve_compiles() -> io::Result<()> {
         let (mut requests, mut replies) = (io::stdin().lock(), io::stdout().lock());
         replies.write_all(GREETING)?;
         let mut heap = Heap::new(Some(cpu_us));
-        while let Ok((name, source)) = receive::<(String, String)>(&mut requests) {
-            send(&mut replies, &compile::compile_in(&mut heap, &name, &source))?;
+        while let Ok((purpose, name, source)) = receive::<(Purpose, String, String)>(&mut requests) {
+            send(&mut replies, &compile::compile_in(&mut heap, purpose, &name, &source))?;
         }
         Ok(())
     };
@@ -102,19 +104,25 @@ impl Compiler {
 
     /// Like [`compile`](crate::compile()). It blocks for at most [`COMPILE_TIME_MS`].
     pub fn compile(&mut self, name: &str, source: &str) -> Result<Script, Error> {
+        self.compile_for(Purpose::Deploy, name, source)
+    }
+
+    /// A restore may block for `RESTORE_ALLOWANCE` times as long.
+    pub fn compile_for(&mut self, purpose: Purpose, name: &str, source: &str) -> Result<Script, Error> {
+        let most_ms = COMPILE_TIME_MS * if purpose == Purpose::Restore { RESTORE_ALLOWANCE } else { 1 };
         compile::check_size(name, source)?;
         let unavailable = |cause| Code::Refused.because(format!("cannot start the compiler: {cause}"));
         let running =
             self.worker.take().and_then(|mut worker| matches!(worker.child.try_wait(), Ok(None)).then_some(worker));
         let mut worker = running.map_or_else(|| Worker::start((self.command)()), Ok).map_err(unavailable)?;
-        send(worker.child.stdin.as_mut().expect("stdin is piped"), &(name, source)).map_err(unavailable)?;
-        match worker.replies.recv_timeout(Duration::from_millis(COMPILE_TIME_MS)) {
+        send(worker.child.stdin.as_mut().expect("stdin is piped"), &(purpose, name, source)).map_err(unavailable)?;
+        match worker.replies.recv_timeout(Duration::from_millis(most_ms)) {
             Ok(reply) => {
                 self.worker = Some(worker);
                 reply
             }
             Err(RecvTimeoutError::Timeout) => {
-                Err(Code::Limit.because(format!("{name}:1: a script may take {COMPILE_TIME_MS} ms to compile")))
+                Err(Code::Limit.because(format!("{name}:1: a script may take {most_ms} ms to compile")))
             }
             Err(RecvTimeoutError::Disconnected) => {
                 Err(Code::Invalid.because(format!("{name}:1: the script is too deeply nested or too large to compile")))

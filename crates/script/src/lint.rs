@@ -37,7 +37,7 @@ pub fn lint(name: &str, source: &str) -> Vec<Finding> {
         Err(finding) => return vec![finding],
     };
     let mut heap = Heap::new(None);
-    let (handlers, mut findings) = match compile::vet(&mut heap, name, source, &units) {
+    let (handlers, mut findings) = match compile::vet(&mut heap, compile::Purpose::Deploy, name, source, &units) {
         Ok(script) => (Some(script.handlers.into_iter().map(String::from).collect::<Vec<_>>()), Vec::new()),
         Err(findings) => (None, findings),
     };

@@ -138,7 +138,7 @@ impl EventLoop {
             let Some(output) = output.pass_to(&mut self.port.commands) else { continue };
             match output {
                 Output::Disk(job) => self.lanes.submit(job),
-                Output::Compile { job, name, source } => self.compiler.submit(job, name, source),
+                Output::Compile { job, purpose, name, source } => self.compiler.submit(job, purpose, name, source),
                 Output::Inquiry { client, number, question } => self.inquire(client, number, question),
                 Output::Log(line) => self.logs.push(line),
                 Output::Note(note) => tracing::warn!("{note}"),

@@ -50,9 +50,10 @@ pub enum Output {
     Hold,
     Answer(Beat),
     Disk(DiskJob),
-    /// Run `lanternfall_script::compile` away from the core, and answer with `handle_compiled`.
+    /// Run `lanternfall_script::compile_for` away from the core, and answer with `handle_compiled`.
     Compile {
         job: u64,
+        purpose: lanternfall_script::Purpose,
         name: Name,
         source: String,
     },

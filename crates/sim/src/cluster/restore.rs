@@ -2,11 +2,10 @@
 
 use super::{Cluster, Crash};
 use fastrand::Rng;
-use lanternfall_client::Call;
 use lanternfall_model::backup::{Backup, Mail, Page, Plans, Round, Script};
 use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, OPERATOR, Principal, Role, SECOND, Set, script_object_id};
+use lanternfall_model::{Error, SECOND, Set, script_object_id};
 
 impl Cluster {
     /// Each stage goes in any order. Somewhere among them an owner loses power, and stays down.
@@ -31,11 +30,7 @@ impl Cluster {
     }
 
     fn restore_script(&mut self, Script { creator, name, source, .. }: &Script) -> Result<(), Error> {
-        let role = if creator == OPERATOR { Role::Operator } else { Role::Creator };
-        let client = self.add_client(Principal { role, name: creator.clone() }, false);
-        let deploy = Call::new(script_object_id(creator, name), Op::RestoreScript { source: source.clone() });
-        let request = self.submit(client, deploy);
-        self.wait(request).map(drop)
+        self.call(&script_object_id(creator, name), Op::RestoreScript { source: source.clone() }).map(drop)
     }
 
     fn stages(&self, pages: &[Page]) -> Vec<Round> {

@@ -20,6 +20,18 @@ pub fn script_name<'a>(id: &'a str, creator: &str) -> Option<&'a str> {
     id.strip_prefix(script_object_id(creator, "").as_str())
 }
 
+/// Whose scripts the request may work on. Only an operator restores, since no quota applies to that.
+pub fn deployer<'a>(holder: &'a Principal, id: &'a str, op: &Op) -> Option<&'a str> {
+    match op {
+        Op::RestoreScript { .. } if holder.role != Role::Operator => None,
+        Op::RestoreScript { .. } => {
+            let (creator, _) = id.strip_prefix(SCRIPT_PREFIX)?.split_once('/')?;
+            check_name("creator", creator).ok().map(|()| creator)
+        }
+        _ => holder.creator(),
+    }
+}
+
 fn check_source(source: &str) -> Result<(), Error> {
     if source.len() > limits::SOURCE_BYTES {
         return Err(Code::Limit.because(format!("a script's source may have {} bytes", limits::SOURCE_BYTES)));
@@ -65,7 +77,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
     if matches!(op, Op::Deploy { .. } | Op::RestoreScript { .. } | Op::Rollback | Op::Revise(_) | Op::Source)
         || (matches!(op, Op::Delete) && id.starts_with(SCRIPT_PREFIX))
     {
-        let name = holder.creator().and_then(|creator| script_name(id, creator));
+        let name = deployer(holder, id, op).and_then(|creator| script_name(id, creator));
         check_name("script", name.ok_or_else(|| Code::Denied.because("only its creator can work on a script"))?)?;
     } else {
         check_id(id)?;

@@ -17,7 +17,7 @@ use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::{Op, Wanted};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
 use lanternfall_model::{script_object_id, wire};
-use lanternfall_script::Script;
+use lanternfall_script::{Purpose, Script};
 use std::{collections::VecDeque, sync::Arc};
 
 /// A redeploy is answered this much later, so that its deployer's next event nearly always finds the new code.
@@ -341,7 +341,7 @@ impl Owner {
     /// The job is a deploy, or restores a handler whose code this shard lacks.
     pub(super) fn begin_compile(&mut self, job: Job, cx: &mut Context) {
         let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
-        let creator = Name::from(holder.creator().expect("checked"));
+        let creator = Name::from(access::deployer(holder, &job.object, &job.op).expect("checked"));
         let deploys = self.scripts.deploys.entry(creator.clone()).or_default();
         if deploys.len() >= DEPLOYS {
             return self.refuse_for_load(job, "too many of this creator's scripts are waiting to be compiled", cx);
@@ -360,6 +360,8 @@ impl Owner {
         let Some(job) = self.scripts.deploys.get_mut(&creator).and_then(VecDeque::front_mut) else {
             return drop(self.scripts.deploys.remove(&creator));
         };
+        let is_restore = matches!(job.op, Op::RestoreScript { .. } | Op::Backup(_));
+        let purpose = if is_restore { Purpose::Restore } else { Purpose::Deploy };
         let own_name = || Name::from(access::script_name(&job.object, &creator).expect("checked"));
         let (name, source) = match &mut job.op {
             Op::Deploy { source } | Op::RestoreScript { source } => (own_name(), source),
@@ -374,7 +376,7 @@ impl Owner {
             _ => unreachable!("no other request brings code"),
         };
         let number = cx.link.random.u64(..);
-        cx.link.outputs.push_back(Output::Compile { job: number, name, source: std::mem::take(source) });
+        cx.link.outputs.push_back(Output::Compile { job: number, purpose, name, source: std::mem::take(source) });
         self.scripts.compiling.insert(number, creator);
     }
 

@@ -69,7 +69,7 @@ impl Owner {
             .because(format!("script {name} has been changed: its version is {found}, and not {expected}")))
     }
 
-    /// A restore brings back a version that it has already deployed as a rollback would, with its number.
+    /// A restore brings back a version that it has already deployed as a rollback would, with its number. No quota applies to it.
     pub(super) fn deploy(
         &mut self,
         id: &Name,
@@ -85,7 +85,8 @@ impl Owner {
             return Ok(Reply::Deployed { hash });
         }
         let current_bytes = versions.first().map_or(0, |current| wire::encode(&current.script).len());
-        self.check_growth(creator, wire::encode(&script).len().saturating_sub(current_bytes))?;
+        let check_growth = |bytes: usize| if is_restore { Ok(()) } else { self.check_growth(creator, bytes) };
+        check_growth(wire::encode(&script).len().saturating_sub(current_bytes))?;
         let next_number = versions.iter().map(|version| version.number + 1).max().unwrap_or(1);
         let number = same.map(|at| versions.remove(at).number).filter(|_| is_restore).unwrap_or(next_number);
         versions.retain(|version| !is_deleted(&script) && !is_deleted(&version.script));
@@ -96,7 +97,7 @@ impl Owner {
         let state = loop {
             let state = state_of(&versions);
             let bytes = state.bytes().len();
-            let has_room = self.check_growth(creator, bytes.saturating_sub(old_bytes)).is_ok();
+            let has_room = check_growth(bytes.saturating_sub(old_bytes)).is_ok();
             if versions.len() <= ALWAYS_KEPT || (has_room && bytes <= limits::SCRIPT_VERSIONS_BYTES) {
                 break state;
             }

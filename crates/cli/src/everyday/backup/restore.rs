@@ -9,7 +9,7 @@ use lanternfall_client::{Call, Client, Pipeline};
 use lanternfall_model::backup::{Backup, Mail, Plans, Script, Source, Transfer};
 use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Map, Name, OPERATOR, Principal, Role, Set, limits, script_object_id};
+use lanternfall_model::{Code, Map, Name, Set, limits, script_object_id};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -35,11 +35,7 @@ pub struct Args {
 }
 
 fn deploy(script: &Script, source: &str) -> Call {
-    let mut call =
-        Call::new(script_object_id(&script.creator, &script.name), Op::RestoreScript { source: source.into() });
-    let creator = (script.creator != OPERATOR).then(|| Principal { role: Role::Creator, name: script.creator.clone() });
-    call.extra.get_or_insert_default().acting_for = creator;
-    call
+    Call::new(script_object_id(&script.creator, &script.name), Op::RestoreScript { source: source.into() })
 }
 
 /// A script's versions go in the order of their deploys. Its previous and current ones then come to the front.

@@ -7,7 +7,7 @@ use crate::cluster::{Address, ClientIndex, Cluster, Event, Packet, SimDisk, clie
 use lanternfall_grid::{Class, Commands, Delivery};
 use lanternfall_log::Lane;
 use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, wire};
-use lanternfall_script::Script;
+use lanternfall_script::{Purpose, Script};
 use lanternfall_world::{Node, Output};
 use std::cell::RefCell;
 
@@ -44,8 +44,8 @@ impl Process {
     }
 }
 
-fn compile(name: Name, source: String) -> Result<Script, Error> {
-    type Compiled = Map<(Name, String), Result<Script, Error>>;
+fn compile(purpose: Purpose, name: Name, source: String) -> Result<Script, Error> {
+    type Compiled = Map<(Purpose, Name, String), Result<Script, Error>>;
     thread_local!(static COMPILED: RefCell<Compiled> = RefCell::default());
     COMPILED.with_borrow_mut(|compiled| {
         // Seeds bring scripts of their own.
@@ -53,8 +53,8 @@ fn compile(name: Name, source: String) -> Result<Script, Error> {
             compiled.clear();
         }
         compiled
-            .entry((name, source))
-            .or_insert_with_key(|(name, source)| lanternfall_script::compile(name, source))
+            .entry((purpose, name, source))
+            .or_insert_with_key(|(purpose, name, source)| lanternfall_script::compile_for(*purpose, name, source))
             .clone()
     })
 }
@@ -256,8 +256,8 @@ impl Cluster {
                     self.begin_disk_job(node, lane);
                 }
             }
-            Output::Compile { job, name, source } => {
-                let (life, script) = (self.host(node).life, Box::new(compile(name, source)));
+            Output::Compile { job, purpose, name, source } => {
+                let (life, script) = (self.host(node).life, Box::new(compile(purpose, name, source)));
                 let time = self.now + self.rng.u64(..5 * MS);
                 self.schedule(time, Event::Compiled { node, life, job, script });
             }
