@@ -81,9 +81,9 @@ impl EventLoop {
                     Mail::Attached(socket) => self.port.adopt(socket, &self.core.directory())?,
                     Mail::ToClient(client, frame) => self.port.commands.send_to_client(client, &frame),
                     Mail::WantStatus(asker) => {
-                        let mut status = self.status();
+                        let (began, mut status) = (clock::now(), self.status());
                         status.gauges.longest_turn_us = longest_turn;
-                        drop(asker.send(status));
+                        drop(asker.send((status, clock::now() - began)));
                     }
                     Mail::Retire if matches!(phase, Phase::Retiring { .. } | Phase::Lingering { .. }) => {}
                     Mail::Retire => {

@@ -19,6 +19,7 @@ mod membership;
 mod net;
 mod node;
 mod port;
+mod status;
 pub mod switch;
 
 pub use disk::Folder;

@@ -1,6 +1,6 @@
 //! How the side threads reach the core thread. Waking it is a system call, so they do that only while it waits.
 
-use lanternfall_model::Error;
+use lanternfall_model::{Error, Micros};
 use lanternfall_script::Script;
 use lanternfall_world::{ClientId, DiskDone, Status};
 use std::mem;
@@ -16,7 +16,8 @@ pub enum Mail {
     Attached(socket2::Socket),
     /// A frame from the gateway.
     ToClient(ClientId, Vec<u8>),
-    WantStatus(tokio::sync::oneshot::Sender<Status>),
+    /// The answer comes with the time that it took.
+    WantStatus(tokio::sync::oneshot::Sender<(Status, Micros)>),
     /// Hand the shards over, and stop.
     Retire,
 }

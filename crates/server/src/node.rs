@@ -90,7 +90,7 @@ pub fn run(config: Config) -> Result<()> {
         node,
         cluster: way_in(&config, [switch.address.clone()])?,
         tokens: tokens.clone(),
-        local: Arc::new(Local { mailer: mailer.clone(), door: switch.door() }),
+        local: Arc::new(Local { askers: start_status_desk(mailer.clone())?, door: switch.door() }),
         logs: logs.clone(),
         tls: tls.as_ref().map(|tls| tls.http.clone()),
         via: switch.via.clone().into_iter().chain([(switch.address.clone(), own_address(switch.listen))]).collect(),
@@ -158,15 +158,27 @@ fn start_gateway(listener: TcpListener, config: lanternfall_gateway::Config) -> 
     spawn_essential("http", serve).map(|()| inquirer)
 }
 
+type Askers = std::sync::mpsc::Sender<oneshot::Sender<Status>>;
+
+fn start_status_desk(mailer: Mailer) -> io::Result<Askers> {
+    let (desk, askers) = std::sync::mpsc::channel();
+    let ask = move || {
+        let (asker, answer) = oneshot::channel();
+        mailer.send(Mail::WantStatus(asker));
+        answer.blocking_recv().ok()
+    };
+    spawn_essential("status", move || crate::status::serve(&askers, ask)).map(|()| desk)
+}
+
 struct Local {
-    mailer: Mailer,
+    askers: Askers,
     door: Door,
 }
 
 impl LocalNode for Local {
     fn status(&self) -> oneshot::Receiver<Status> {
         let (asker, answer) = oneshot::channel();
-        self.mailer.send(Mail::WantStatus(asker));
+        drop(self.askers.send(asker));
         answer
     }
 
