@@ -62,6 +62,8 @@ pub struct Setup {
     pub step_delay: Micros,
     /// The least time between two steps of a node, as on a slow core.
     pub step_gap: Micros,
+    /// What each row adds to that, in work that grows with a shard: a takeover, a listing or a deletion.
+    pub row_time: Micros,
     pub grid: Settings,
     /// What each switch takes its machine to have. With few or busy cores it beats at a lighter load, and more slowly.
     pub cores: Cores,
@@ -108,6 +110,7 @@ impl Setup {
             disk_delay: 300,
             step_delay: 50,
             step_gap: 20,
+            row_time: 1,
             grid: Settings::default(),
             cores: Cores::default(),
             socket_bytes: 256 << 10,

@@ -26,6 +26,7 @@ mod restarts;
 mod restore;
 mod returning;
 mod shares;
+mod slices;
 mod starts;
 mod stores;
 mod strangers;

@@ -23,9 +23,9 @@ impl Ledger {
         let Ledger {
             shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
             plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, state_versions, sizes,
-            stores, store_sizes, undelivered, undelivered_sizes,
+            stores, store_sizes, undelivered, undelivered_sizes, totals,
         } = self;
-        let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms);
+        let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, totals);
         [
             ("counters", vec![wire::encode(&counters)]),
             ("objects", sorted(objects.iter())),

@@ -273,9 +273,11 @@ impl Ledger {
 
     fn keep_beats(&mut self, lost_ms: i64) {
         let ids: Vec<Name> = self.plans.iter().filter(|(_, plans)| plans.repeats()).map(|(id, _)| id.clone()).collect();
-        for id in ids {
-            self.plans.get_mut(&id).into_iter().for_each(|plans| plans.timers.keep_beats(lost_ms));
-        }
+        ids.iter().for_each(|id| self.keep_beats_of(id, lost_ms));
+    }
+
+    pub(crate) fn keep_beats_of(&mut self, id: &Name, lost_ms: i64) {
+        self.plans.get_mut(id).into_iter().for_each(|plans| plans.timers.keep_beats(lost_ms));
     }
 
     pub(crate) fn set_time(&mut self, header: EntryHeader) {
@@ -338,7 +340,8 @@ impl Ledger {
                 }
                 self.remove_stores(&id, object.kind)?;
                 self.remove_all_undelivered(&id, object.kind)?;
-                let plans = self.plans.remove(&id).map_or(0, |plans| plans.bytes());
+                let (timers, plans) = self.plans.remove(&id).map_or((0, 0), |it| (it.timers.len(), it.bytes()));
+                self.totals.timers -= timers;
                 self.resize(object.kind, object_bytes(&object.state) + inventory_bytes(&object.items) + plans, 0)?;
             }
 
@@ -356,6 +359,7 @@ impl Ledger {
                 let (timers, new) =
                     (&mut self.plans.get_or_insert_with(&id, Plans::default).timers, timer_bytes(&timer.args));
                 let old = timers.insert(timer).map_or(0, |old| timer_bytes(&old.args));
+                self.totals.timers += usize::from(old == 0);
                 self.resize_plans(&id, old, new)?;
             }
             Effect::KeepBeats { lost_ms } => self.keep_beats(lost_ms),
@@ -452,8 +456,9 @@ impl Ledger {
 
     fn unplan(&mut self, id: &Name, remove: impl FnOnce(&mut Plans)) -> Option<()> {
         let plans = self.plans.get_mut(id)?;
-        let old = plans.bytes();
+        let (old, timers) = (plans.bytes(), plans.timers.len());
         remove(plans);
+        self.totals.timers -= timers - plans.timers.len();
         let new = plans.bytes();
         if new == 0 {
             self.plans.remove(id);

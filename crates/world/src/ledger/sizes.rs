@@ -2,9 +2,20 @@
 
 use super::{Ledger, Plans};
 use lanternfall_model::{Items, Name, Packed};
+use serde::Serialize;
 
 /// Timers and watches count for more than they take, because a new owner must set each one up before it serves.
 pub const WATCH_BYTES: usize = 512;
+
+/// Sums over the whole shard, kept as it changes so that no one need walk it.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Totals {
+    /// Of all creators' objects, timers, watches, stores and deliveries.
+    pub bytes: usize,
+    pub timers: usize,
+    pub waiting_deliveries: usize,
+    pub failed_deliveries: usize,
+}
 
 pub fn object_bytes(state: &Packed) -> usize {
     256 + state.bytes().len()
@@ -37,6 +48,7 @@ impl Ledger {
         if old != new {
             let size = self.sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
             *size = (*size + new).checked_sub(old)?;
+            self.totals.bytes = (self.totals.bytes + new).checked_sub(old)?;
         }
         Some(())
     }
@@ -57,6 +69,8 @@ impl Ledger {
         for (kind, bytes) in objects.chain(plans) {
             *by_kind.get_mut(kind as usize)? += bytes;
         }
+        let timers = self.plans.iter().map(|(_, plans)| plans.timers.len()).sum();
+        self.totals = Totals { timers, ..Totals::default() };
         self.count_store_sizes()?;
         self.count_undelivered_sizes()?;
         self.sizes.clear();

@@ -58,6 +58,7 @@ impl Ledger {
         if old != new {
             let size = self.store_sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
             *size = (*size + new).checked_sub(old)?;
+            self.totals.bytes = (self.totals.bytes + new).checked_sub(old)?;
         }
         Some(())
     }

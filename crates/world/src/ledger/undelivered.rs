@@ -92,6 +92,7 @@ impl Ledger {
 
     pub(super) fn add_undelivered(&mut self, id: &Name, delivery: Delivery) -> Option<()> {
         let (kind, bytes) = (self.objects.get(id)?.kind, delivery.bytes());
+        *self.count_of(delivery.stage) += 1;
         let kept = self.undelivered.get_or_insert_with(id, Undelivered::default);
         let total = kept.total_of(delivery.stage);
         *total = Total { count: total.count + 1, bytes: total.bytes + bytes };
@@ -107,23 +108,34 @@ impl Ledger {
         if kept.rows.is_empty() {
             self.undelivered.remove(id);
         }
+        *self.count_of(delivery.stage) -= 1;
         self.resize_undelivered(self.objects.get(id)?.kind, delivery.bytes(), 0)
     }
 
     pub(super) fn remove_all_undelivered(&mut self, id: &Name, kind: u32) -> Option<()> {
         let removed = (!self.undelivered.is_empty()).then(|| self.undelivered.remove(id)).flatten();
-        removed.map_or(Some(()), |kept| self.resize_undelivered(kind, kept.bytes(), 0))
+        let Some(kept) = removed else { return Some(()) };
+        self.totals.waiting_deliveries -= kept.waiting.count;
+        self.totals.failed_deliveries -= kept.failed.count;
+        self.resize_undelivered(kind, kept.bytes(), 0)
+    }
+
+    fn count_of(&mut self, stage: Stage) -> &mut usize {
+        if stage == Stage::Failed { &mut self.totals.failed_deliveries } else { &mut self.totals.waiting_deliveries }
     }
 
     fn resize_undelivered(&mut self, kind: u32, old: usize, new: usize) -> Option<()> {
         let size = self.undelivered_sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
         *size = (*size + new).checked_sub(old)?;
+        self.totals.bytes = (self.totals.bytes + new).checked_sub(old)?;
         Some(())
     }
 
     pub(super) fn count_undelivered_sizes(&mut self) -> Option<()> {
         self.undelivered_sizes.clear();
         let all = self.undelivered.clone();
+        self.totals.waiting_deliveries = all.iter().map(|(_, kept)| kept.waiting.count).sum();
+        self.totals.failed_deliveries = all.iter().map(|(_, kept)| kept.failed.count).sum();
         all.iter().try_for_each(|(id, kept)| self.resize_undelivered(self.objects.get(id)?.kind, 0, kept.bytes()))
     }
 }

@@ -95,7 +95,8 @@ impl Node {
         let changed = self.cx.link.routes.set_map(map);
         changed.iter().for_each(|shard| self.cx.link.resends.note_rerouted(*shard));
         if has_split {
-            self.shards.owners.iter_mut().for_each(|owner| owner.reroute_letters(&changed, &self.cx));
+            let starting = self.shards.takeovers.iter_mut().map(|takeover| &mut takeover.owner);
+            self.shards.owners.iter_mut().chain(starting).for_each(|owner| owner.reroute_letters(&changed, &self.cx));
         }
         self.placement.next_check = 0;
     }

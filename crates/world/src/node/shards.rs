@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::ledger::{Ledger, split_in};
-use crate::owner::{Owner, Slotted};
+use crate::owner::{Owner, Slotted, Takeover};
 use crate::replica::{Feeds, Sources};
 use crate::{Leases, PeerMessage, View};
 use lanternfall_log::Log;
@@ -12,9 +12,11 @@ use lanternfall_model::{Map, Micros, Name, Reign, ShardId, slot_of};
 pub struct Shards {
     /// A handful, so a scan is the quickest way to find one.
     pub owners: Vec<Owner>,
+    /// Those that are not served until they are set up.
+    pub takeovers: Vec<Takeover>,
     /// The ledgers of shards that are not served until their splits are saved.
     pub splitting: Map<ShardId, Box<Ledger>>,
-    /// The term of each group that this node leads. It leads one without serving it while the shard splits.
+    /// The term of each group that this node leads. It leads one without serving it while the shard splits or is set up.
     pub terms: Map<ShardId, u64>,
     turns: u64,
     changed: Vec<Name>,
@@ -67,6 +69,12 @@ impl Shards {
         let mut parent = *self.splitting.remove(&shard).expect("only an owner is given entries");
         let child = parent.apply_entry(entry).expect("the owner checked the split")?;
         Some((parent, child))
+    }
+
+    /// Gives the ledger, if this node was setting the shard up.
+    pub fn abandon_takeover(&mut self, shard: ShardId, cx: &mut Context) -> Option<Box<Ledger>> {
+        let takeover = self.takeovers.extract_if(.., |it| it.owner.shard == shard).next()?;
+        Some(Box::new(takeover.owner.step_down(cx)))
     }
 
     /// Gives the ledger, if this node was serving the shard.

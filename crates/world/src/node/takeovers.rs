@@ -1,14 +1,43 @@
-//! Tells the operator why this node has become a shard's owner.
+//! Becoming a shard's owner, and telling the operator why.
 
 use super::Node;
+use crate::ledger::Ledger;
+use crate::owner::Takeover;
 use lanternfall_log::Vacancy;
-use lanternfall_model::{MS, NodeId, ShardId, ShardMap};
+use lanternfall_model::{MS, Micros, NodeId, ShardId, ShardMap};
 
 fn describe(map: &ShardMap, node: NodeId) -> String {
     map.node(node).map_or(format!("node {node}"), |info| format!("node {node} on machine {}", info.address))
 }
 
 impl Node {
+    /// A small shard is served at once.
+    pub(super) fn begin_reign(&mut self, ledger: Ledger, term: u64, idle: Micros) {
+        self.shards.terms.insert(ledger.shard, term);
+        self.cx.link.counters.takeovers += 1;
+        self.proceed_with(Takeover::begin(ledger, term, idle, &self.cx));
+    }
+
+    /// Large shards take turns, a step each.
+    pub(super) fn continue_takeover(&mut self) {
+        if !self.shards.takeovers.is_empty() {
+            let takeover = self.shards.takeovers.remove(0);
+            self.proceed_with(takeover);
+        }
+    }
+
+    fn proceed_with(&mut self, mut takeover: Takeover) {
+        if !takeover.proceed(&mut self.cx) {
+            return self.shards.takeovers.push(takeover);
+        }
+        let owner = self.shards.owners.push_mut(takeover.finish(&mut self.cx));
+        owner.begin_directing(&mut self.cx);
+        let (shard, reign) = (owner.shard, owner.reign);
+        self.placement.next_check = 0;
+        self.announce_reign(shard, reign);
+        self.answer_asking_clients(shard);
+    }
+
     pub(super) fn log_takeover(&mut self, shard: ShardId, vacancy: Vacancy) {
         let link = &mut self.cx.link;
         let map = link.routes.map();

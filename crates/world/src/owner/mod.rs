@@ -58,6 +58,7 @@ mod sessions;
 mod shortcuts;
 mod stalls;
 mod store;
+mod takeover;
 mod throttle;
 mod timers;
 mod trades;
@@ -71,6 +72,7 @@ mod watches;
 
 pub use reads::ReadAttempt;
 pub use requests::no_such_object;
+pub use takeover::{Remains, Takeover, clear_remains};
 pub use warming::Slotted;
 
 use crate::context::Context;
@@ -99,6 +101,8 @@ pub struct Owner {
     since: Micros,
     clock_ms_since: u64,
     clock_ms: u64,
+    /// When the takeover ended.
+    serving_since: Micros,
     /// The last step left some answers or views for the next.
     has_more_to_send: bool,
     /// The revision at which this reign last logged a map's version.
@@ -130,8 +134,8 @@ pub struct Owner {
 }
 
 impl Owner {
-    /// `idle` is how long ago this node heard of the shard's last entry.
-    pub fn take_over(saved: Ledger, term: u64, idle: Micros, cx: &mut Context) -> Owner {
+    /// With none of the indexes that `takeover` builds.
+    fn new(saved: Ledger, term: u64, idle: Micros, cx: &Context) -> Owner {
         // Any longer, and the shard had no owner. Members that restarted cannot count that time, so none may, or the
         // clock would leap past clients' stamps from one owner to the next.
         let clock_ms = saved.clock_ms + (shortest(idle) / MS).min(2 * IDLE_CLOCK_INTERVAL_MS);
@@ -144,6 +148,7 @@ impl Owner {
             since: cx.link.now,
             clock_ms_since: clock_ms,
             clock_ms,
+            serving_since: cx.link.now,
             has_more_to_send: false,
             map_followed_at: 0,
             next_housekeeping: cx.link.now + HOUSEKEEPING_INTERVAL,
@@ -169,23 +174,7 @@ impl Owner {
             backups: Default::default(),
         };
         owner.set_time(cx.link.now);
-        owner.keep_beats(cx);
-        owner.restore_scripts(cx);
-        owner.restore_outbox(cx);
-        owner.restore_trades(cx);
-        owner.restore_handlers(cx);
-        owner.restore_timers();
-        owner.restore_watches(cx);
-        owner.restore_redelivery();
         owner
-    }
-
-    /// Ends the reign. Those who asked for what is not saved will ask the next owner. The ledger holds that too.
-    pub fn step_down(mut self, cx: &mut Context) -> Ledger {
-        self.unpin_scripts(cx);
-        self.unpin_watches(cx);
-        self.abandon_handlers(cx);
-        self.store.into_ledger()
     }
 
     pub fn set_time(&mut self, now: Micros) {
@@ -198,7 +187,7 @@ impl Owner {
     }
 
     pub fn is_catching_up(&self, now: Micros) -> bool {
-        now < self.since + CATCHING_UP
+        now < self.serving_since + CATCHING_UP
     }
 
     /// When the shard's clock will read `clock_ms`.
@@ -214,6 +203,12 @@ impl Owner {
     fn record(&mut self, effect: Effect, cx: &Context) {
         self.listing.note(&effect);
         self.store.record(effect, self.header(cx));
+    }
+
+    /// A piece of work has made all its records, so the entry may end here.
+    #[inline]
+    pub fn end_piece(&mut self) {
+        self.store.close_entry(self.capacities.entry_bytes);
     }
 
     fn is_log_full(&self) -> bool {
@@ -310,7 +305,7 @@ impl Owner {
     }
 
     pub fn report(&self, gauges: &mut Gauges) -> OwnedShard {
-        let Ledger { holds, verdicts, plans, outbox, objects, .. } = &*self.store;
+        let Ledger { holds, verdicts, outbox, objects, totals, .. } = &*self.store;
         let count = |count: usize| count as u64;
         // An object whose `_init` has failed is parked, but what it waits for is a timer.
         let queued = self.queues.len().saturating_sub(self.timers.retries.len());
@@ -322,9 +317,9 @@ impl Owner {
         gauges.open_trades += count(self.trades.len() + holds.len() + verdicts.len());
         gauges.locks += count(self.handlers.locks());
         gauges.unheard_outcomes += count(self.sessions.unheard());
-        gauges.timers += count(plans.iter().map(|(_, plans)| plans.timers.len()).sum());
-        gauges.waiting_deliveries += count(self.store.undelivered.iter().map(|(_, kept)| kept.waiting.count).sum());
-        gauges.failed_deliveries += count(self.store.undelivered.iter().map(|(_, kept)| kept.failed.count).sum());
+        gauges.timers += count(totals.timers);
+        gauges.waiting_deliveries += count(totals.waiting_deliveries);
+        gauges.failed_deliveries += count(totals.failed_deliveries);
         gauges.watches += count(self.watches.len());
         OwnedShard { shard: self.shard, objects: count(objects.len()), requests: self.requests }
     }

@@ -108,13 +108,12 @@ impl Outbox {
 }
 
 impl Owner {
-    /// Sorts the ledger's letters into channels, at a takeover.
-    pub(super) fn restore_outbox(&mut self, cx: &Context) {
-        for (number, letter) in self.store.outbox.clone().iter() {
-            self.add_letter(*number, letter, cx);
-            if letter.waiter.is_some() {
-                self.shortcuts.open(*number, letter, None);
-            }
+    /// Puts one of the ledger's letters in its channel, at a takeover.
+    pub(super) fn restore_letter(&mut self, number: u64, cx: &Context) {
+        let letter = &self.store.outbox.get(&number).expect("the set-up ends no letter").clone();
+        self.add_letter(number, letter, cx);
+        if letter.waiter.is_some() {
+            self.shortcuts.open(number, letter, None);
         }
     }
 

@@ -12,6 +12,7 @@ use super::handlers::Preempted;
 use super::order::restore_order;
 use super::pressure::Pressure;
 use super::rounds::Rounds;
+use super::takeover::{Remains, remains_of};
 use super::throttle::Backlog;
 use crate::Sender;
 use crate::context::Context;
@@ -197,6 +198,10 @@ pub struct Queues {
 }
 
 impl Queues {
+    pub fn into_remains(self) -> [Remains; 2] {
+        [remains_of(self.all.into_iter().flat_map(|queue| queue.works)), remains_of(self.parked)]
+    }
+
     pub fn of_creator(&mut self, creator: &Name) -> usize {
         *self.positions.entry(creator.clone()).or_insert_with(|| {
             self.all.push(Queue { creator: creator.clone(), ..Queue::default() });
@@ -529,7 +534,7 @@ impl Owner {
             let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
             queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);
             self.store.end_turns();
-            self.store.close_entry(self.capacities.entry_bytes);
+            self.end_piece();
         }
         (spent, true)
     }

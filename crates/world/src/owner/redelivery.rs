@@ -88,11 +88,12 @@ pub fn untried((kind, source): Lane, creator: Name, handler: &str, args: Packed,
 }
 
 impl Owner {
-    pub(super) fn restore_redelivery(&mut self) {
-        for (id, kept) in self.store.undelivered.iter() {
-            let lanes: BTreeSet<Lane> = kept.waiting().map(lane_of).collect();
-            lanes.iter().for_each(|lane| self.redelivery.set_alarm(id, lane, self.clock_ms));
-        }
+    /// Returns how many deliveries it has looked at.
+    pub(super) fn restore_redelivery(&mut self, id: &Name) -> usize {
+        let kept = self.store.undelivered_of(id).expect("the set-up ends no delivery");
+        let lanes: BTreeSet<Lane> = kept.waiting().map(lane_of).collect();
+        lanes.iter().for_each(|lane| self.redelivery.set_alarm(id, lane, self.clock_ms));
+        1 + kept.waiting.count
     }
 
     pub(super) fn first_undelivered(&self, id: &Name, lane: &Lane) -> Option<&Delivery> {

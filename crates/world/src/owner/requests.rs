@@ -88,7 +88,7 @@ impl Owner {
             None => {
                 let (handler, _) = self.execute(job, cx);
                 assert!(handler.is_none(), "only an object that exists has handlers");
-                self.store.close_entry(self.capacities.entry_bytes);
+                self.end_piece();
             }
         }
     }

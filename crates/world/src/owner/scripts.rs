@@ -112,18 +112,17 @@ fn lookup_time(cx: &Context) -> Micros {
 }
 
 impl Owner {
-    pub(super) fn restore_scripts(&mut self, cx: &mut Context) {
+    /// At a takeover, once every kind is in use.
+    pub(super) fn restore_binding(&mut self, position: u32, cx: &Context) {
         self.scripts.may_have_unused = true;
-        let count = self.store.kinds.len() as u32;
-        (0..count).for_each(|position| self.use_kind(position, cx));
-        (0..count).for_each(|position| self.rebind(position, cx));
+        self.rebind(position, cx);
     }
 
     pub(super) fn unpin_scripts(&mut self, cx: &mut Context) {
         self.scripts.users.keys().for_each(|id| cx.replicas.unpin(id));
     }
 
-    fn use_kind(&mut self, position: u32, cx: &mut Context) {
+    pub(super) fn use_kind(&mut self, position: u32, cx: &mut Context) {
         let Kind { creator, script, code } = &self.store.kinds[position as usize];
         let queue = self.queues.of_creator(creator);
         self.queues.all[queue].kinds += 1;

@@ -90,6 +90,17 @@ impl Store {
         self.ledger.apply(effect);
     }
 
+    /// Records `KeepBeats` an object at a time: the first comes with a header, and logs it. Until the last, the ledger
+    /// is not what the log makes, so nothing may be proposed.
+    pub fn keep_beats_of(&mut self, id: &Name, lost_ms: i64, header: Option<EntryHeader>) {
+        if let Some(header) = header {
+            self.open_entry(header);
+            wire::put(&mut self.entry, &Effect::KeepBeats { lost_ms });
+            self.ledger.revision += 1;
+        }
+        self.ledger.keep_beats_of(id, lost_ms);
+    }
+
     #[inline]
     fn keep_earlier(&mut self, id: &Name) {
         let object = self.ledger.objects.get(id);

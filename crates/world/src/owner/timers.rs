@@ -4,6 +4,7 @@ use super::Owner;
 use super::handlers::Handler;
 use super::init::Retries;
 use super::queue::Work;
+use super::takeover::{Remains, remains_of};
 use super::watches::watch_of;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Timer, is_start_timer};
@@ -68,30 +69,30 @@ pub fn timer_of(Start { event, life, origin, is_init, .. }: &Start) -> Option<(N
 }
 
 impl Timers {
+    pub fn into_remains(self) -> Remains {
+        remains_of(self.alarms)
+    }
+
     pub fn next_ms(&self) -> Option<u64> {
         self.alarms.first().map(|(due_ms, ..)| *due_ms)
     }
 }
 
 impl Owner {
-    /// A reign's first record. The shard's clock counts only time that has surely passed, so it falls behind at each
-    /// takeover. The wall clocks say by how much, and repeating timers make that up.
-    pub(super) fn keep_beats(&mut self, cx: &Context) {
+    /// The shard's clock counts only time that has surely passed, so it falls behind at each takeover. The wall clocks
+    /// say by how much, and repeating timers make that up. Ask before the reign's first record.
+    pub(super) fn lost_ms(&self, cx: &Context) -> Option<i64> {
         let by_wall_ms = cx.link.unix_ms.wrapping_sub(self.store.unix_ms) as i64;
         let lost_ms = by_wall_ms.saturating_sub_unsigned(self.clock_ms - self.store.clock_ms);
-        if lost_ms.unsigned_abs() <= LOST_MS_MAX && self.store.plans.iter().any(|(_, plans)| plans.repeats()) {
-            self.record(Effect::KeepBeats { lost_ms }, cx);
-        }
+        (lost_ms.unsigned_abs() <= LOST_MS_MAX).then_some(lost_ms)
     }
 
-    pub(super) fn restore_timers(&mut self) {
-        let plans = self.store.plans.iter();
-        let timers = plans.flat_map(|(id, plans)| {
-            plans.timers.iter().map(|timer| (timer.alarm_ms(), id.clone(), timer.name.clone()))
-        });
-        self.timers.alarms = timers.collect();
-        for (_, id, _) in self.timers.alarms.iter().filter(|(_, _, name)| is_start_timer(name)) {
-            self.queues.park(id);
+    pub(super) fn restore_timers(&mut self, id: &Name) {
+        for timer in self.store.plans.get(id).iter().flat_map(|plans| plans.timers.iter()) {
+            self.timers.alarms.insert((timer.alarm_ms(), id.clone(), timer.name.clone()));
+            if is_start_timer(&timer.name) {
+                self.queues.park(id);
+            }
         }
     }
 
@@ -149,6 +150,7 @@ impl Owner {
             if timer.alarm_lead_ms > 0 {
                 let timer = Timer { alarm_lead_ms: 0, ..timer.clone() };
                 self.record(Effect::Timer { id: object.clone(), timer }, cx);
+                self.end_piece();
             }
             if due_ms > self.clock_ms {
                 self.timers.alarms.insert((due_ms, object, name));

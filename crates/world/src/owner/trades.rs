@@ -191,14 +191,10 @@ impl Trades {
 }
 
 impl Owner {
-    pub(super) fn restore_trades(&mut self, cx: &mut Context) {
-        for (trade, verdict) in self.store.verdicts.clone().iter() {
-            verdict.transfer.iter().for_each(|origin| self.restore_origin(origin));
-            self.send_commit(*trade, cx);
-        }
-        for (id, holds) in self.store.holds.clone().iter() {
-            holds.iter().for_each(|hold| self.send_vote(id, hold.number, cx));
-        }
+    pub(super) fn restore_verdict(&mut self, trade: TradeId, cx: &mut Context) {
+        let transfer = self.store.verdicts.get(&trade).and_then(|verdict| verdict.transfer.clone());
+        transfer.iter().for_each(|origin| self.restore_origin(origin));
+        self.send_commit(trade, cx);
     }
 
     /// Returns the trade's number. The handler is woken when it has a vote or has failed.

@@ -122,9 +122,9 @@ impl Group {
 }
 
 impl Owner {
-    pub(super) fn restore_watches(&mut self, cx: &mut Context) {
-        for (id, plans) in self.store.plans.clone().iter() {
-            plans.watches.iter().for_each(|watch| self.add_watcher(id, watch, false, cx));
+    pub(super) fn restore_watches(&mut self, id: &Name, cx: &mut Context) {
+        for watch in self.store.plans.get(id).map(|plans| plans.watches.clone()).unwrap_or_default() {
+            self.add_watcher(id, &watch, false, cx);
         }
     }
 

@@ -169,6 +169,7 @@ impl Cluster {
         } else {
             process.node.step()
         }
+        process.rests_until += process.node.take_rows_walked() * self.setup.row_time;
         if self.setup.witnesses_calls {
             let (calls, moves) = process.node.take_witnessed();
             self.witnessed.entry(id).or_default().extend(calls);

@@ -1,0 +1,74 @@
+//! Work that grows with a shard is done in slices. Rows are slow here, so that thousands take as long as millions do.
+
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::{MS, Name, SECOND, format_name};
+use lanternfall_sim::cluster::Crash;
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::Gauges;
+use serde_json::json;
+
+fn slow_world() -> Cluster {
+    let capacities = Capacities { due_per_step: 20, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, row_time: 200, ..Setup::new(5, 1) });
+    cluster.deploy("filler", include_str!("slices.luau")).unwrap();
+    cluster
+}
+
+/// Gives node 1 a shard with 5,000 of something, and returns an object there.
+fn fill(cluster: &mut Cluster, with: &str) -> Name {
+    let region = cluster.object_on(1, "full", &[]);
+    for number in 0..50 {
+        let id = format_name!("{region}:{number}");
+        cluster.create(&id, Some("filler"), json!({}), &[]).unwrap();
+        cluster.event(&id, with, json!(number)).unwrap();
+    }
+    cluster.run_for(SECOND);
+    region
+}
+
+fn gauges(cluster: &Cluster, id: &str) -> Gauges {
+    cluster.host(cluster.owner_of(id).expect("the shard has no owner")).status().unwrap().gauges
+}
+
+#[test]
+fn a_large_shard_fails_over_once_and_then_serves() {
+    for with in ["timers", "ticks", "sleepers", "locks"] {
+        let mut cluster = slow_world();
+        let (full, neighbour) = (fill(&mut cluster, with), cluster.object_on(2, "neighbour", &[]));
+        let held = |it: Gauges| (it.timers, it.suspended_handlers, it.locks);
+        let before = held(gauges(&cluster, &full));
+        assert!(before.0.max(before.1).max(before.2) == 5_000, "{with}: {before:?}");
+
+        cluster.crash(1, Crash::Kill);
+        let (takeovers, end) = (cluster.total(|it| it.takeovers), cluster.now() + 5 * SECOND);
+        while cluster.now() < end {
+            let began = cluster.now();
+            cluster.set_n(&neighbour, 1);
+            assert!(cluster.now() - began < 200 * MS, "{with}: the heir's own shard waited for the takeover");
+            cluster.run_for(50 * MS);
+        }
+        assert_eq!(cluster.total(|it| it.takeovers), takeovers + 1, "{with}");
+        cluster.set_n(&full, 1);
+        assert_eq!(held(gauges(&cluster, &full)), before, "{with}");
+        cluster.audit_owners();
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
+fn a_takeover_that_is_cut_short_leaves_nothing_behind() {
+    let mut cluster = slow_world();
+    let full = fill(&mut cluster, "ticks");
+    cluster.crash(1, Crash::Kill);
+    cluster.run_for(800 * MS);
+    assert_eq!(cluster.owner_of(&full), None, "the heir is still setting the shard up");
+    cluster.start(1);
+    cluster.pause(2, SECOND);
+    cluster.run_for(15 * SECOND);
+    cluster.set_n(&full, 1);
+    assert_eq!(gauges(&cluster, &full).timers, 5_000);
+    cluster.audit_owners();
+    assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
+    cluster.run_for(SECOND);
+}

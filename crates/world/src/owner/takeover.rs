@@ -1,0 +1,185 @@
+//! The beginning and the end of a reign, neither of which may hold the core for longer because the shard is large.
+//!
+//! A new owner builds its indexes from the ledger a row at a time, over as many steps as that takes. Meanwhile the log
+//! goes on beating, and the shard neither answers nor proposes anything. A deposed owner's indexes are freed in the same way.
+
+use super::Owner;
+use crate::TradeId;
+use crate::context::Context;
+use crate::ledger::Ledger;
+use crate::table::{Key, PARTS, Table};
+use lanternfall_model::{MS, Micros, Name, Set};
+
+/// A step's rows end at `due_per_step`, or after this long on a slow machine.
+const SLICE_TIME: Micros = 4 * MS;
+const ROWS_BETWEEN_CLOCKS: usize = 256;
+
+/// One piece of a deposed owner's memory at each call. A suspended handler's frame is left for the engine to free.
+pub type Remains = Box<dyn Iterator<Item = Option<lanternfall_script::Handler>>>;
+
+/// Drops the items one at a time.
+pub fn remains_of(items: impl IntoIterator + 'static) -> Remains {
+    Box::new(items.into_iter().map(|_| None))
+}
+
+enum Row {
+    Kind(u32),
+    Binding(u32),
+    Letter(u64),
+    Verdict(TradeId),
+    Holds(Name),
+    Handler(u64),
+    Waits(u64),
+    Plans(Name),
+    Undelivered(Name),
+}
+
+/// A stage, and how many parts it has. It gives the rows of one.
+type Stage = (usize, fn(&Ledger, usize) -> Vec<Row>);
+
+fn rows_in<K: Key, V: Clone>(table: &Table<K, V>, part: usize, row: fn(K) -> Row) -> Vec<Row> {
+    table.iter_part(part).map(|(key, _)| row(key.clone())).collect()
+}
+
+fn oldest_first(ledger: &Ledger, row: fn(u64) -> Row) -> Vec<Row> {
+    let mut handlers = Vec::from_iter(ledger.handlers.iter().map(|(id, _)| *id));
+    handlers.sort_unstable();
+    handlers.into_iter().map(row).collect()
+}
+
+const STAGES: [Stage; 9] = [
+    (1, |ledger, _| (0..ledger.kinds.len() as u32).map(Row::Kind).collect()),
+    (1, |ledger, _| (0..ledger.kinds.len() as u32).map(Row::Binding).collect()),
+    (PARTS, |ledger, part| rows_in(&ledger.outbox, part, Row::Letter)),
+    (PARTS, |ledger, part| rows_in(&ledger.verdicts, part, Row::Verdict)),
+    (PARTS, |ledger, part| rows_in(&ledger.holds, part, Row::Holds)),
+    (1, |ledger, _| oldest_first(ledger, Row::Handler)),
+    // Only now, when every lock has its holder.
+    (1, |ledger, _| oldest_first(ledger, Row::Waits)),
+    (PARTS, |ledger, part| rows_in(&ledger.plans, part, Row::Plans)),
+    (PARTS, |ledger, part| rows_in(&ledger.undelivered, part, Row::Undelivered)),
+];
+
+/// An owner that does not serve yet.
+pub struct Takeover {
+    pub owner: Owner,
+    /// Pinned replicas that have changed meanwhile.
+    pub changed: Set<Name>,
+    /// Where the rows after `rows` will come from.
+    stage: usize,
+    part: usize,
+    rows: std::vec::IntoIter<Row>,
+    /// What repeating timers must make up, and whether the log has that yet.
+    lost_ms: Option<i64>,
+    is_loss_logged: bool,
+}
+
+impl Takeover {
+    /// `idle` is how long ago this node heard of the shard's last entry.
+    pub fn begin(saved: Ledger, term: u64, idle: Micros, cx: &Context) -> Takeover {
+        let owner = Owner::new(saved, term, idle, cx);
+        let (lost_ms, changed, rows) = (owner.lost_ms(cx), Set::default(), Vec::new().into_iter());
+        Takeover { owner, changed, stage: 0, part: 0, rows, lost_ms, is_loss_logged: false }
+    }
+
+    fn next_row(&mut self) -> Option<Row> {
+        loop {
+            if let Some(row) = self.rows.next() {
+                return Some(row);
+            }
+            let (parts, rows_of) = STAGES.get(self.stage)?;
+            self.rows = rows_of(&self.owner.store, self.part).into_iter();
+            self.part = (self.part + 1) % parts;
+            self.stage += usize::from(self.part == 0);
+        }
+    }
+
+    /// Does one step's rows, and says whether those were the last.
+    pub fn proceed(&mut self, cx: &mut Context) -> bool {
+        let (mut done, is_late) = (0, cx.time_limit(SLICE_TIME));
+        self.owner.set_time(cx.link.now);
+        while let Some(row) = self.next_row() {
+            let rows = self.set_up(row, cx);
+            self.owner.end_piece();
+            cx.rows_walked += rows as u64;
+            let is_clock_due = (done + rows) / ROWS_BETWEEN_CLOCKS > done / ROWS_BETWEEN_CLOCKS;
+            done += rows;
+            if done >= self.owner.capacities.due_per_step || (is_clock_due && is_late()) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns how many rows that counts as.
+    fn set_up(&mut self, row: Row, cx: &mut Context) -> usize {
+        let owner = &mut self.owner;
+        match row {
+            Row::Kind(position) => owner.use_kind(position, cx),
+            Row::Binding(position) => owner.restore_binding(position, cx),
+            Row::Letter(number) => owner.restore_letter(number, cx),
+            Row::Verdict(trade) => owner.restore_verdict(trade, cx),
+            Row::Holds(id) => {
+                let holds = Vec::from_iter(owner.store.holds_on(&id).iter().map(|hold| hold.number));
+                holds.iter().for_each(|number| owner.send_vote(&id, *number, cx));
+                return holds.len();
+            }
+            Row::Handler(id) => {
+                let saved = owner.store.handlers.get(&id).expect("the set-up ends no handler").clone();
+                owner.adopt_handler(id, &saved);
+                return 1 + saved.progress.locks.len();
+            }
+            Row::Waits(id) => {
+                owner.restore_waits_unless_dormant(id, cx);
+                return 1 + owner.handlers.by_id[&id].progress.waits.len();
+            }
+            Row::Plans(id) => {
+                let plans = owner.store.plans.get(&id).expect("the set-up ends no timer");
+                let rows = plans.timers.len() + plans.watches.len();
+                if let Some(lost_ms) = self.lost_ms.filter(|_| plans.repeats()) {
+                    let header = (!std::mem::replace(&mut self.is_loss_logged, true)).then(|| owner.header(cx));
+                    owner.store.keep_beats_of(&id, lost_ms, header);
+                }
+                owner.restore_timers(&id);
+                owner.restore_watches(&id, cx);
+                return rows;
+            }
+            Row::Undelivered(id) => return owner.restore_redelivery(&id),
+        }
+        1
+    }
+
+    /// The owner, which serves from now on.
+    pub fn finish(self, cx: &mut Context) -> Owner {
+        let Takeover { mut owner, changed, .. } = self;
+        owner.serving_since = cx.link.now;
+        changed.iter().for_each(|id| owner.handle_replica_changed(id, cx));
+        owner
+    }
+}
+
+impl Owner {
+    /// Ends the reign. Those who asked for what is not saved will ask the next owner. The ledger holds that too.
+    pub fn step_down(mut self, cx: &mut Context) -> Ledger {
+        self.unpin_scripts(cx);
+        self.unpin_watches(cx);
+        cx.remains.extend(self.handlers.into_remains());
+        cx.remains.extend(self.queues.into_remains());
+        cx.remains.push(self.timers.into_remains());
+        self.store.into_ledger()
+    }
+}
+
+/// Frees one step's share of what deposed owners have left.
+pub fn clear_remains(cx: &mut Context) {
+    let mut left = cx.link.capacities.due_per_step.max(ROWS_BETWEEN_CLOCKS);
+    while let Some(remains) = cx.remains.last_mut().filter(|_| left > 0) {
+        match remains.next() {
+            Some(frame) => {
+                cx.abandoned.extend(frame);
+                (left, cx.rows_walked) = (left - 1, cx.rows_walked + 1);
+            }
+            None => drop(cx.remains.pop()),
+        }
+    }
+}
