@@ -28,6 +28,7 @@ mod returning;
 mod shares;
 mod slices;
 mod starts;
+mod steady;
 mod stores;
 mod strangers;
 mod takeover;

@@ -32,6 +32,8 @@ pub struct Draft {
     line: Option<Name>,
     /// Its entry in `precedents`.
     pub sequence: Option<u64>,
+    /// It was undone for an earlier event, and must read or trade anew.
+    pub needs_round_trip: bool,
     pub obstacle: Option<Obstacle>,
     /// The last call that any of its runs has reached, and how many have been outdated there or sooner.
     furthest: Ticket,

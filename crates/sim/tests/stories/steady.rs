@@ -1,0 +1,92 @@
+//! A steady load that goes on through a fault, and must be served again once that is over.
+
+use crate::world::{World, world};
+use lanternfall_client::Call;
+use lanternfall_model::protocol::Outcome;
+use lanternfall_model::{Code, Items, MS, Micros, Name, Offer, SECOND};
+use lanternfall_sim::Cluster;
+use lanternfall_sim::cluster::{Crash, RequestId, event_op};
+use serde_json::json;
+
+const STALL: &str = "
+    local function look(event, times) for _ = 1, times do world.read(event.avatar, { fresh = true }) end end
+    return {
+        buy = function(_, event) world.trade({ with = event.avatar, take = { coins = 1 }, give = { apple = 1 } }) end,
+        wave = function() end,
+        look = function(_, event) look(event, 1) end,
+        stare = function(_, event) look(event, 3) end,
+        chat = function(_, event) look(event, 14) end,
+    }";
+const STOCK: u64 = 1_000_000;
+
+/// One avatar at one stall, with 40 ms between nodes.
+struct Shop {
+    cluster: Cluster,
+    stall: Name,
+    ada: Name,
+}
+
+impl Shop {
+    fn new() -> Shop {
+        let mut cluster = world();
+        cluster.deploy("stall", STALL).unwrap();
+        let (stall, ada) = (cluster.id_on(1, "stall"), cluster.object_on(3, "ada", &[("coins", STOCK)]));
+        cluster.create(&stall, Some("stall"), json!({}), &[("apple", STOCK)]).unwrap();
+        (1..5).for_each(|node| cluster.network.slow(&[node], &Vec::from_iter(node + 1..=5), 20 * MS));
+        Shop { cluster, stall, ada }
+    }
+
+    fn send(&mut self, event: &str) -> RequestId {
+        let offer = Offer { give: Items::of([("coins", 1)]), want: Items::of([("apple", 1)]) };
+        let op = event_op(event, json!(null), Some(&self.ada), Some(offer));
+        self.cluster.submit(0, Call::new(self.stall.clone(), op).timeout_ms(2_000))
+    }
+
+    /// Sends the events in turn, `hz` a second.
+    fn load(&mut self, events: &[&str], hz: u64, span: Micros) -> Vec<RequestId> {
+        let mut send = |event: &&str| {
+            self.cluster.run_for(SECOND / hz);
+            self.send(event)
+        };
+        events.iter().cycle().take((span * hz / SECOND) as usize).map(&mut send).collect()
+    }
+
+    fn outcomes(&mut self, requests: Vec<RequestId>) -> Vec<Outcome> {
+        requests.into_iter().map(|request| self.cluster.wait(request)).collect()
+    }
+}
+
+#[test]
+fn an_avatars_events_are_served_again_after_a_fault_while_their_load_goes_on() {
+    for (events, hz) in [(&["buy"][..], 25), (&["buy"], 200), (&["look"], 100), (&["buy", "wave"], 100)] {
+        for fault in ["a slow event", "the avatar's failover", "the stall's failover"] {
+            let mut shop = Shop::new();
+            shop.load(events, hz, SECOND);
+            match fault {
+                "a slow event" => _ = shop.send("chat"),
+                "the avatar's failover" => shop.cluster.crash(3, Crash::PowerLoss),
+                _ => shop.cluster.crash(1, Crash::PowerLoss),
+            }
+            shop.load(events, hz, 5 * SECOND);
+            let last = shop.load(events, hz, SECOND);
+            shop.load(events, hz, 500 * MS);
+            let unserved = last.iter().filter(|it| !matches!(shop.cluster.outcome(**it), Some(Ok(_)))).count();
+            assert_eq!(unserved, 0, "{events:?} at {hz} a second, after {fault}");
+            shop.cluster.run_for(3 * SECOND);
+            let Shop { mut cluster, ada, .. } = shop;
+            assert_eq!(cluster.count(&ada, "coins") + cluster.count(&ada, "apple"), STOCK);
+        }
+    }
+}
+
+#[test]
+fn an_avatars_events_that_keep_passing_each_other_are_served_or_refused_and_do_not_all_time_out() {
+    let (mut shop, events) = (Shop::new(), ["stare", "look", "look"]);
+    shop.load(&events, 100, 6 * SECOND);
+    let last = shop.load(&events, 100, 2 * SECOND);
+    shop.load(&events, 100, 2 * SECOND);
+    let codes = Vec::from_iter(shop.outcomes(last).into_iter().map(|outcome| outcome.err().map(|error| error.code)));
+    let count = |code| codes.iter().filter(|it| **it == code).count();
+    assert_eq!(count(None) + count(Some(Code::Overloaded)), codes.len(), "{codes:?}");
+    assert!(count(None) >= 20, "{codes:?}");
+}
