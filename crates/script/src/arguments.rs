@@ -116,7 +116,7 @@ impl<'a> Arguments<'a> {
             return Err(self.expected(slot, what, "a list"));
         }
         let length = self.stack.length(slot);
-        if self.stack.next_entry(slot, &mut { length }) {
+        if self.stack.has_entry_past(slot, length) {
             return Err(self.refuse(Code::Invalid, format_args!("{what} must be a list, with no gaps or other keys")));
         }
         if length > most {
@@ -133,6 +133,7 @@ impl<'a> Arguments<'a> {
         let Some(fields) = stack.at(table).table().filter(|_| !stack.is(table, Known::StateProxy)) else {
             return Err(self.expected(table, what, "a plain table"));
         };
+        stack.meter().scan(fields.places())?;
         let (mut slots, mut unknown) = ([None; N], None);
         let elements = (0..).map_while(|at| fields.element(at)).filter(|element| !element.is_nil());
         for (key, value) in fields.fields().chain(elements.map(|element| (Val::NIL, element))) {

@@ -31,6 +31,8 @@ pub enum Stop {
     String,
     Strings,
     Answer,
+    Load,
+    Untraced,
     Restart,
     Diverged,
 }
@@ -53,6 +55,19 @@ impl From<Stop> for Error {
             Stop::String => format!("a string may use {} KiB of memory", STRING_BYTES >> 10),
             Stop::Strings => format!("a handler may make {HANDLER_STRINGS} different strings in memory"),
             Stop::Answer => format!("the states in one read may total {} MiB", ANSWER_BYTES >> 20),
+            Stop::Load => {
+                format!(
+                    "a script's top-level code may use {} ms of CPU and {} MiB of memory",
+                    ms(LOAD_COST),
+                    LOAD_BYTES >> 20
+                )
+            }
+            Stop::Untraced => {
+                return Code::Conflict.because(
+                    "this changes a value that changed while the handler waited, and the handler has read too much to \
+                     tell whether an update would be lost; take world.lock first, or read less",
+                );
+            }
             Stop::Restart => return Code::Conflict.because("the handler starts again"),
             Stop::Diverged => {
                 return Code::ScriptError.because("the handler took another path when replayed, so it was ended");
@@ -67,7 +82,7 @@ pub enum Mode {
     Live,
     /// The budgets are only a backstop, and the clock only ends slices.
     Replay,
-    /// Top-level code that has passed at deploy. Even a slow machine must not fail it, so there is no clock.
+    /// Top-level code that has passed at deploy. Even a slow machine must not fail it, so the clock has a budget of its own.
     Reload,
 }
 
@@ -79,6 +94,18 @@ pub struct Usage {
     pub bytes: usize,
     pub strings: usize,
     pub longest_string: usize,
+    /// By the clock alone.
+    pub timed: u64,
+    /// None unless it is traced.
+    pub trace: Option<TraceUsage>,
+}
+
+/// A rival's change is not the handler's fault, so its trace has budgets of its own, and passing them stops no script.
+#[derive(Clone, Copy, Default)]
+pub struct TraceUsage {
+    cost: u64,
+    pub bytes: usize,
+    pub is_given_up: bool,
 }
 
 #[derive(Default)]
@@ -101,6 +128,9 @@ pub struct Meter {
     last_reading_us: Cell<Option<u64>>,
     timed: Cell<u64>,
     stop: Cell<Option<Stop>>,
+    trace: Cell<Option<TraceUsage>>,
+    /// `spent` and `bytes` when the trace began its work, while it is at work.
+    trace_began: Cell<Option<(u64, usize)>>,
 }
 
 impl Meter {
@@ -120,7 +150,9 @@ impl Meter {
         self.longest_string.set(before.longest_string);
         self.constant_bytes.set(constant_bytes);
         self.last_reading_us.set(None);
+        self.timed.set(0);
         self.stop.set(None);
+        self.trace.set(before.trace);
         self.next_reading.set(self.reading_gap());
         self.checkpoint.set(self.next_reading.get());
     }
@@ -130,9 +162,56 @@ impl Meter {
     }
 
     pub fn usage(&self) -> Usage {
-        let (before, spent) = (self.before.get(), self.spent.get());
+        let (before, trace) = (self.before.get(), self.trace.get());
+        let spent = self.spent.get() - trace.zip(before.trace).map_or(0, |(now, before)| now.cost - before.cost);
+        let (turn_cost, cost, timed) = (before.turn_cost + spent, before.cost + spent, before.timed + self.timed.get());
         let (bytes, strings, longest_string) = (self.bytes.get(), self.strings.get(), self.longest_string.get());
-        Usage { turn_cost: before.turn_cost + spent, cost: before.cost + spent, bytes, strings, longest_string }
+        Usage { turn_cost, cost, bytes, strings, longest_string, timed, trace }
+    }
+
+    pub fn is_trace_given_up(&self) -> bool {
+        self.trace.get().is_some_and(|trace| trace.is_given_up)
+    }
+
+    pub fn give_up_trace(&self) {
+        self.trace.update(|trace| trace.map(|trace| TraceUsage { is_given_up: true, ..trace }));
+    }
+
+    /// Until `end_trace_work`, all is charged to the trace, and `work` fails once that has been given up.
+    pub fn begin_trace_work(&self) {
+        self.trace_began.set(Some((self.spent.get(), self.bytes.get())));
+    }
+
+    pub fn end_trace_work(&self) {
+        _ = self.check_trace_work();
+        self.trace.set(self.trace_so_far());
+        self.trace_began.take().into_iter().for_each(|(_, bytes)| self.bytes.set(bytes));
+        if self.is_trace_given_up() {
+            self.overrun.set(self.spent.get());
+        }
+    }
+
+    fn trace_so_far(&self) -> Option<TraceUsage> {
+        let (trace, (spent, bytes)) = self.trace.get().zip(self.trace_began.get())?;
+        let (cost, bytes) = (trace.cost + self.spent.get() - spent, trace.bytes + self.bytes.get() - bytes);
+        Some(TraceUsage { cost, bytes, ..trace })
+    }
+
+    fn check_trace_work(&self) -> Result<(), Stop> {
+        let is_spent = |used: TraceUsage| used.cost > TRACE_COST * self.factor() || used.bytes > TRACE_BYTES;
+        if self.is_trace_given_up() || self.is_stretched() || self.trace_so_far().is_some_and(is_spent) {
+            self.give_up_trace();
+            self.checkpoint.set(0);
+            return Err(Stop::Untraced);
+        }
+        Ok(())
+    }
+
+    /// For work that a handler can do without, and that only some of its runs do. If it is too much, only that ends.
+    pub fn optionally<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (stop, done) = (self.stop.get(), work());
+        self.stop.set(stop);
+        done
     }
 
     pub fn stopped(&self) -> Option<Stop> {
@@ -183,6 +262,12 @@ impl Meter {
         if self.spent.get() < self.checkpoint.get() { Ok(()) } else { self.check(false) }
     }
 
+    /// Charges for a walk over a table's places, which takes as long when they are empty.
+    #[inline]
+    pub fn scan(&self, places: usize) -> Result<(), Stop> {
+        self.work(places / 2)
+    }
+
     /// Counts memory that the handler holds outside the VM.
     #[inline]
     pub fn allocated_outside(&self, bytes: usize) {
@@ -215,6 +300,10 @@ impl Meter {
         if self.mode.get() == Mode::Live { 1 } else { UNENFORCED_FACTOR }
     }
 
+    fn is_stretched(&self) -> bool {
+        self.spent.get() - self.overrun.get() > STRETCH_COST * self.factor()
+    }
+
     fn reading_gap(&self) -> u64 {
         // From every 1,024th safepoint down to every 8th for large tables, and every one for 64 KiB of text.
         let tables = ((self.bytes.get() + self.constant_bytes.get()) / 64).min(8 << 10);
@@ -228,7 +317,9 @@ impl Meter {
             Some(then_us) => self.timed.get() + (now_us.saturating_sub(then_us) * 1_000).min(READING_COST_MAX),
         };
         self.timed.set(timed);
-        self.spent.set(self.spent.get().max(timed));
+        if self.mode.get() != Mode::Reload {
+            self.spent.set(self.spent.get().max(timed));
+        }
     }
 
     #[cold]
@@ -237,14 +328,27 @@ impl Meter {
             return Err(stop);
         }
         if self.spent.get() >= self.next_reading.get() {
-            if let Some(clock) = self.clock.filter(|_| self.mode.get() != Mode::Reload) {
+            if let Some(clock) = self.clock {
                 self.read_clock(clock);
             }
             self.next_reading.set(self.spent.get() + self.reading_gap());
         }
+        // Once the slice is over, every safepoint is a chance to give way.
+        self.checkpoint.set(self.next_reading.get().min(SLICE_COST));
+        if self.trace_began.get().is_some() {
+            return self.check_trace_work();
+        }
         let (used, factor) = (self.usage(), self.factor());
-        if !can_yield && self.spent.get() - self.overrun.get() > STRETCH_COST * factor {
+        // The trace may be to blame, so the script gets as long again without it.
+        if !can_yield && self.is_stretched() && used.trace.is_some_and(|trace| !trace.is_given_up) {
+            self.give_up_trace();
+            self.overrun.update(|overrun| overrun + STRETCH_COST * factor);
+        }
+        if !can_yield && self.is_stretched() {
             return Err(self.stop(Stop::Stretch));
+        }
+        if self.mode.get() == Mode::Reload && used.timed > LOAD_TIME {
+            return Err(self.stop(Stop::Load));
         }
         if used.bytes as u64 > HANDLER_BYTES as u64 * factor {
             return Err(self.stop(Stop::Memory));
@@ -258,8 +362,6 @@ impl Meter {
         if used.cost > HANDLER_COST * factor {
             return Err(self.stop(Stop::HandlerCost));
         }
-        // Once the slice is over, every safepoint is a chance to give way.
-        self.checkpoint.set(self.next_reading.get().min(SLICE_COST));
         Ok(())
     }
 }

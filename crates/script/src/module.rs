@@ -3,14 +3,15 @@
 //! Every object of a script shares one loaded copy, and a new owner loads its own. So nothing in it may change.
 
 use crate::budget::{LOAD_BYTES, LOAD_COST};
+use crate::bytecode::{Chunk, scan};
 use crate::context::Context;
 use crate::heap::Heap;
 use crate::luau::{Flow, Function, Kind, Ref, Resumed, Slot, Stack, Vm, Wake};
-use crate::meter::{Mode, Usage};
+use crate::meter::{Mode, Stop, Usage};
 use crate::run::Run;
 use crate::{Script, failure, library};
 use lanternfall_model::source::MODULE_PREFIX;
-use lanternfall_model::{Code, Error, Set, wire};
+use lanternfall_model::{Code, Error, Map, Set, wire};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -107,8 +108,13 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded,
     stack.reserve(8);
     stack.push_table(0, 0);
     stack.push_table(0, 0);
+    let mut names = Set::default();
     for part in &parts {
         let name = part.module.unwrap_or(&script.name);
+        // A function's module is known only by its name.
+        if !names.insert(part.module) {
+            return Err(located(name, None, Code::Invalid.because("two modules have this name")));
+        }
         if script.has_globals {
             push_own_globals(stack)
         } else {
@@ -138,7 +144,25 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded,
     }
     let usage = meter.usage();
     let lasting_functions = freeze_reachable(stack).map_err(|error| located(&script.name, None, error))?;
+    // A deploy says where the change is, from the code as it was compiled.
+    if mode == Mode::Reload && can_assign(&parts, &lasting_functions) {
+        let problem = "the top-level code has left a function that changes a module variable, and module variables are \
+                       constants";
+        return Err(located(&script.name, None, Code::Invalid.because(problem)));
+    }
     Ok(Loaded { handlers: stack.keep(PART), usage, lasting_functions })
+}
+
+/// Top-level code need not take the same path on a node as at deploy, so each load is checked.
+fn can_assign(parts: &[Part], functions: &[Function]) -> bool {
+    let assignments = |part: &Part| Chunk::read(&part.bytecode).map(|chunk| scan::assignments(&chunk));
+    let by_module: Map<_, _> = parts.iter().map(|part| (part.module, assignments(part))).collect();
+    // The library's own functions are in no part.
+    functions.iter().any(|function| {
+        by_module
+            .get(&function.module.as_deref())
+            .is_some_and(|all| all.as_ref().is_none_or(|all| all[function.number]))
+    })
 }
 
 /// Runs the function on top to its end. All of a script's parts share one budget.
@@ -149,9 +173,7 @@ fn run_top_level(vm: &Vm, stack: Stack, name: &str, mode: Mode) -> Result<(), Er
         let resumed = vm.resume(stack, Wake::With(0), &mut Context { run: &mut run, host: None });
         let usage = meter.usage();
         if usage.cost > LOAD_COST * allowance || usage.bytes > LOAD_BYTES * allowance as usize {
-            let (ms, mib) = (LOAD_COST / 1_000_000, LOAD_BYTES >> 20);
-            let problem = format!("a script's top-level code may use {ms} ms of CPU and {mib} MiB of memory");
-            return Err(located(name, resumed.line(stack), Code::Limit.because(problem)));
+            return Err(located(name, resumed.line(stack), Stop::Load.into()));
         }
         match (meter.stopped(), resumed) {
             (Some(stop), _) => return Err(located(name, resumed.line(stack), stop.into())),

@@ -47,6 +47,7 @@ impl<'a> Key<'a> {
 
 fn keys_of<'a>(stack: Stack<'a>, table: Slot) -> Result<(SmallVec<[Key<'a>; 16]>, usize), Error> {
     let (mut keys, mut cursor) = (SmallVec::<[Key; 16]>::new(), 0);
+    stack.meter().scan(stack.places(table))?;
     while stack.next_entry(table, &mut cursor) {
         keys.push(Key::at(stack, -2)?);
         stack.pop(2);
@@ -59,11 +60,7 @@ fn keys_of<'a>(stack: Stack<'a>, table: Slot) -> Result<(SmallVec<[Key<'a>; 16]>
 /// The table's length, if it has no key outside 1 to that length.
 fn list_length(stack: Stack, table: Slot) -> Option<usize> {
     let length = stack.length(table);
-    if stack.next_entry(table, &mut { length }) {
-        stack.pop(2);
-        return None;
-    }
-    (!stack.is(table, Known::StateProxy)).then_some(length)
+    (!stack.has_entry_past(table, length) && !stack.is(table, Known::StateProxy)).then_some(length)
 }
 
 /// Returns the first element after the index in slot 2. Gaps are skipped up to `length`, and end the list after it.

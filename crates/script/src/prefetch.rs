@@ -83,8 +83,10 @@ fn search_locals(stack: Stack, id: &[u8]) -> Option<Vec<Name>> {
             if stack.meter().slice_is_over() || !stack.push_local(level, number) {
                 break;
             }
-            let small = stack.kind(-1) == Kind::Table && stack.length(-1) <= 4_096;
-            let table = small.then(|| value::encode(stack, stack.at(-1), 0, None).ok()).flatten();
+            // No replay comes here, and `length` would leave a mark that `#` of a table with gaps can show.
+            let small = stack.kind(-1) == Kind::Table && stack.places(-1) <= 8_192;
+            let encode = || value::encode(stack, stack.at(-1), 0, None).ok();
+            let table = small.then(|| stack.meter().optionally(encode)).flatten();
             stack.pop(1);
             if let Some(ids) = table.and_then(|table| ids_after(table.bytes(), id)) {
                 return Some(ids);

@@ -116,7 +116,7 @@ impl Run {
 
     /// At most.
     pub fn held_bytes(&self) -> usize {
-        self.usage.bytes + self.records.bytes
+        self.usage.bytes + self.records.bytes + self.usage.trace.map_or(0, |trace| trace.bytes)
     }
 
     pub fn wait_for(&mut self, ticket: Ticket) -> Flow {
@@ -358,14 +358,15 @@ impl Context<'_> {
     #[inline(never)]
     fn pause(&mut self, stack: Stack) -> Option<bool> {
         let run = &mut *self.run;
+        let copies_constants = run.notes.has_third_rules();
         if run.notes.replaying() {
             run.is_paused = run.notes.replay::<()>(Tag::Pause).is_ok();
-            return run.is_paused.then_some(false);
+            return run.is_paused.then(|| copies_constants && run.state.pause(stack, run.turn, true));
         }
         let kept_bytes = self.host.as_deref_mut()?.pause()?;
         stack.meter().allocated_outside(kept_bytes + run.notes.put(Tag::Pause, &()));
         run.is_paused = true;
-        Some(run.state.pause(stack, run.turn))
+        Some(run.state.pause(stack, run.turn, copies_constants))
     }
 
     /// Returns `None` once every branch waits.

@@ -210,6 +210,10 @@ fn trade(stack: Stack, context: &mut Context) -> Called {
         let problem = "after math.random, an offer with `want` covers no trade; send one with only `give`";
         return Err(arguments.refuse(Code::Denied, problem));
     }
+    // A trade may end its turn or only pause it, and what the script then finds in the state must not depend on which.
+    if !context.run.notes.has_third_rules() {
+        context.run.state.copy_constants(stack, context.run.turn)?;
+    }
     context.call(stack, Call::Trade { with, give, take, timeout_ms })
 }
 

@@ -2,6 +2,7 @@
 
 use super::op::{self, Instruction};
 use super::{Chunk, Constant, Function};
+use std::collections::BTreeSet;
 
 /// A function's change to a variable from outside it, or to the table in one.
 #[derive(Clone)]
@@ -61,24 +62,48 @@ pub fn changes<'a>(chunk: &Chunk<'a>) -> Vec<Vec<Change<'a>>> {
     for function in &chunk.functions {
         let mut changes = own_changes(chunk, function);
         for (position, instruction) in function.instructions() {
-            let operand = instruction.d() as usize;
-            let child = match (instruction.op(), function.constants.get(operand)) {
-                (op::NEWCLOSURE, _) => function.children[operand],
-                (op::DUPCLOSURE, Some(Constant::Closure(child))) => *child,
-                _ => continue,
-            };
+            let Some(child) = made_by(function, instruction) else { continue };
             changes.extend(all[child].iter().filter_map(|change| match change.upvalue {
                 None => Some(change.clone()),
                 Some(upvalue) => {
-                    let capture = function.code[position + 1 + usize::from(upvalue)];
-                    (capture.a() == op::CAPTURE_UPVALUE)
-                        .then(|| Change { upvalue: Some(capture.b()), ..change.clone() })
+                    passed_on(function, position, upvalue).map(|own| Change { upvalue: Some(own), ..change.clone() })
                 }
             }));
         }
         all.push(changes);
     }
     all
+}
+
+/// Whether each function, or one that it makes, assigns to a variable from outside it. Freezing cannot stop that.
+pub fn assignments(chunk: &Chunk) -> Vec<bool> {
+    let mut all: Vec<BTreeSet<u8>> = Vec::new();
+    for function in &chunk.functions {
+        let mut upvalues = BTreeSet::new();
+        for (position, instruction) in function.instructions() {
+            upvalues.extend((instruction.op() == op::SETUPVAL).then(|| instruction.b()));
+            let inner = made_by(function, instruction).into_iter().flat_map(|child| &all[child]);
+            upvalues.extend(inner.filter_map(|upvalue| passed_on(function, position, *upvalue)));
+        }
+        all.push(upvalues);
+    }
+    all.iter().map(|upvalues| !upvalues.is_empty()).collect()
+}
+
+/// The function of which the instruction makes a closure.
+fn made_by(function: &Function, instruction: Instruction) -> Option<usize> {
+    let operand = instruction.d() as usize;
+    match (instruction.op(), function.constants.get(operand)) {
+        (op::NEWCLOSURE, _) => Some(function.children[operand]),
+        (op::DUPCLOSURE, Some(Constant::Closure(child))) => Some(*child),
+        _ => None,
+    }
+}
+
+/// Which of the function's own upvalues the closure that is made at `position` gets as this one, if any.
+fn passed_on(function: &Function, position: usize, upvalue: u8) -> Option<u8> {
+    let capture = function.code[position + 1 + usize::from(upvalue)];
+    (capture.a() == op::CAPTURE_UPVALUE).then(|| capture.b())
 }
 
 fn own_changes<'a>(chunk: &Chunk<'a>, function: &Function) -> Vec<Change<'a>> {

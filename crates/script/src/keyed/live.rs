@@ -65,10 +65,9 @@ impl Context<'_> {
         }
         let (old, decoded) = (tables.remove(key), value::decode(stack, value.bytes()));
         if let Some(old) = old {
-            stack.push_ref(&old.table);
-            value::freeze_encoded(stack);
-            stack.pop(1);
+            let frozen = value::freeze_all(stack, stack.kept(&old.table));
             stack.release(old.table);
+            frozen?;
             self.run.state.has_frozen_tables = true;
             self.run.trace_key_change(stack, (store, key), old.value.bytes(), value.bytes());
         }

@@ -7,7 +7,7 @@
 use super::{define, guard, in_library};
 use crate::budget::*;
 use crate::context::Context;
-use crate::luau::{Flow, Kind, Known, Slot, Stack, Table};
+use crate::luau::{Flow, Kind, Known, Slot, Stack};
 use crate::meter::Stop;
 use crate::value::marks::Mark;
 use crate::{failure, keyed, value};
@@ -214,7 +214,7 @@ fn setmetatable(stack: Stack, _: &mut Context) -> Guarded {
     afford(stack, 0)
 }
 
-/// A weak table would show when the collector runs.
+/// A weak table would show when the collector runs, so the VM has none. This tells a script that asks for one.
 pub fn refuse_weak(stack: Stack) -> Result<(), Error> {
     stack.get_field("__mode");
     let is_weak = stack.kind(-1) != Kind::Nil;
@@ -240,7 +240,7 @@ fn clone(stack: Stack, context: &mut Context) -> Guarded {
 
 fn clear(stack: Stack, context: &mut Context) -> Guarded {
     if !stack.is(1, Known::StateProxy) {
-        return afford(stack, 100 + list_length(stack, 1));
+        return afford(stack, 100 + stack.places(1));
     }
     context.replace_state(stack, None)?;
     Ok(Flow::Return(0))
@@ -276,7 +276,7 @@ fn guard_tables(stack: Stack) {
     guard(stack, c"find", |stack: Stack, _: &mut Context| survey(stack, list_length(stack, 1) * 5));
     guard(stack, c"foreachi", |stack: Stack, _: &mut Context| survey(stack, list_length(stack, 1) * 30));
     guard(stack, c"getn", |stack: Stack, _: &mut Context| survey(stack, 0));
-    guard(stack, c"maxn", |stack: Stack, _: &mut Context| survey(stack, stack.at(1).table().map_or(0, Table::places)));
+    guard(stack, c"maxn", |stack: Stack, _: &mut Context| survey(stack, stack.places(1)));
     guard(stack, c"insert", |stack: Stack, _: &mut Context| shift(stack, stack.top() > 2));
     guard(stack, c"move", |stack: Stack, _: &mut Context| afford(stack, span(stack, 2, 3) * 20));
     guard(stack, c"remove", |stack: Stack, _: &mut Context| shift(stack, true));

@@ -29,6 +29,23 @@ impl<'a> Stack<'a> {
         self.charge_for_chain(passed.count(), text.len());
     }
 
+    /// Takes Luau's own string for `__mode` out of the VM's table of strings. The collector knows that key by its address,
+    /// so no key that a script makes is that one, and no table is ever weak. Luau never collects the string, and allows
+    /// for one that is in no bucket when it closes.
+    pub(super) fn forbid_weak_tables(self) {
+        let mode = self.new_text(b"__mode");
+        let (own, before) =
+            (mode.pointer::<RawString>(), self.bucket_of(mode).take_while(|it| it.addr() != mode.identity()).last());
+        unsafe {
+            let strings = (*self.raw.cast::<RawThread>()).strings.cast_mut();
+            let bucket =
+                (*strings).buckets.cast_mut().add((*own).hash as usize & ((*strings).bucket_count as usize - 1));
+            let link = before.map_or(bucket, |before| &raw mut (*before.cast_mut()).next_in_bucket);
+            *link = std::mem::take(&mut (*own).next_in_bucket);
+            (*strings).count -= 1;
+        }
+    }
+
     /// The strings that share a bucket with this one, in Luau's order.
     #[inline]
     pub(super) fn bucket_of(self, string: Val<'a>) -> impl Iterator<Item = *const RawString> {

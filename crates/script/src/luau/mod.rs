@@ -7,7 +7,7 @@
 //! - The collector runs only in [`Vm::collect`], which takes `&mut self`. So values and text from a [`Stack`] stay
 //!   valid, and no script can tell when a collection happens.
 //! - Luau raises errors as C++ exceptions. Every function that one can cross is `C-unwind`, so Rust's destructors
-//!   run. Allocations are refused only inside [`Vm::resume`], which catches the exception.
+//!   run. Allocations are refused only inside the protected part of [`Vm::resume`], which catches the exception.
 #![allow(unsafe_code)]
 
 mod collisions;
@@ -71,7 +71,7 @@ struct Shared {
     meter: Meter,
     records: Records,
     known: [Cell<Val<'static>>; KNOWN_COUNT],
-    /// The running handler's `Context`, or null outside `Vm::resume`.
+    /// The running handler's `Context`, or null wherever Luau would not catch an exception.
     context: Cell<*mut c_void>,
     /// Why the running thread has just yielded.
     yielded: Cell<Resumed>,

@@ -370,6 +370,20 @@ impl<'a> Stack<'a> {
         next >= 0
     }
 
+    /// Whether a table has an entry outside the first `length` of its list. The search is charged for.
+    pub fn has_entry_past(self, table: Slot, length: usize) -> bool {
+        let mut cursor = length;
+        let is_found = self.next_entry(table, &mut cursor);
+        self.pop(if is_found { 2 } else { 0 });
+        _ = self.meter().scan(if is_found { cursor } else { self.places(table) }.saturating_sub(length));
+        is_found
+    }
+
+    /// How many elements and fields a table has room for. Unlike `length`, it leaves no mark on the table.
+    pub fn places(self, slot: Slot) -> usize {
+        self.at(slot).table().map_or(0, Table::places)
+    }
+
     pub fn freeze(self, table: Slot) {
         unsafe { ffi::lua_setreadonly(self.raw, table, 1) }
     }

@@ -13,6 +13,8 @@ use std::{mem, ptr};
 
 /// The memory category of all that scripts allocate. The VM's own tables are in category 0.
 const SCRIPT_MEMORY: u8 = 1;
+/// That of coroutines. A new one has a fixed price, and its stack is counted as it grows.
+const THREAD_MEMORY: u8 = 2;
 /// As `malloc` would give. Blocks come from the program's own allocator, whose huge pages make cold scripts cheaper.
 const BLOCK_ALIGN: usize = 16;
 
@@ -145,7 +147,11 @@ unsafe fn at_checkpoint(stack: Stack) {
 unsafe extern "C-unwind" fn on_caught_error(raw: *mut lua_State) {
     let stack = unsafe { stack_of(raw) };
     if let Some(context) = unsafe { stack.shared.context.get().cast::<Context>().as_ref() } {
+        // Luau calls this outside any protected call, where an exception would end the process. So the allocator must
+        // refuse nothing. The meter still stops a script whose stack has grown too far.
+        let running = stack.shared.context.replace(ptr::null_mut());
         failure::on_caught(stack, context.run);
+        stack.shared.context.set(running);
     }
 }
 
@@ -169,7 +175,7 @@ unsafe extern "C-unwind" fn on_allocate(
     kind: c_int,
     _tag: c_int,
 ) {
-    if category == SCRIPT_MEMORY && size > old_size {
+    if size > old_size && (category == SCRIPT_MEMORY || (category == THREAD_MEMORY && old_size > 0)) {
         unsafe { stack_of(raw) }.meter().allocated(size, kind == ffi::LUA_TSTRING);
     }
 }
@@ -245,6 +251,7 @@ impl Vm {
             }
             let vm = Vm { main, shared };
             layout::check(vm.main());
+            vm.main().forbid_weak_tables();
             vm
         }
     }
@@ -272,7 +279,9 @@ impl Vm {
     }
 
     pub fn new_thread(&self) -> Thread {
+        unsafe { ffi::lua_setmemcat(self.main, THREAD_MEMORY.into()) };
         let raw = unsafe { ffi::lua_newthread(self.main) };
+        unsafe { ffi::lua_setmemcat(self.main, 0) };
         unsafe { ffi::lua_setmemcat(raw, SCRIPT_MEMORY.into()) };
         let anchor = self.main().keep(-1);
         self.main().pop(1);

@@ -211,6 +211,7 @@ impl<'a> Encoder<'a, '_> {
                 return Err(Cause::SecondName.into());
             }
         }
+        stack.meter().scan(table.places()).map_err(Cause::Stopped)?;
         let mut fields: SmallVec<[(Val, Val); 8]> = SmallVec::new();
         let (mut elements, mut last_index, mut key_bytes) = (0, 0, 0);
         for at in (0..table.element_count()).filter(|at| table.element(*at).is_some_and(|element| !element.is_nil())) {

@@ -5,11 +5,12 @@ pub mod marks;
 
 pub use encode::{Met, Refusal, encode, encode_field};
 
-use crate::luau::{Kind, Known, Stack, Table, Val};
+use crate::luau::{Known, Stack, Table, Val};
 use crate::meter::Stop;
 use crate::records;
-use lanternfall_model::Value;
 use lanternfall_model::packed::{Elements, Fields};
+use lanternfall_model::{Set, Value};
+use smallvec::SmallVec;
 use std::fmt::Display;
 
 const VALUE_COST: usize = 15;
@@ -129,15 +130,21 @@ fn tables_look_alike(values: (Value, Value)) -> bool {
     }
 }
 
-/// Freezes the table on top and every table in it. It must have been encoded, so it is small and has no cycle.
-pub fn freeze_encoded(stack: Stack) {
-    stack.reserve(3);
-    stack.freeze(-1);
-    let mut cursor = 0;
-    while stack.next_entry(-1, &mut cursor) {
-        if stack.kind(-1) == Kind::Table {
-            freeze_encoded(stack);
+/// Freezes a table and every table in it, however deep they lie, and however many ways lead to each.
+pub fn freeze_all<'a>(stack: Stack<'a>, table: Val<'a>) -> Result<(), Stop> {
+    let (mut pending, mut met_frozen) = (SmallVec::<[Table; 8]>::from_iter(table.table()), Set::default());
+    while let Some(table) = pending.pop() {
+        // A script's own freeze is shallow, so a frozen table is walked too, but only once.
+        if table.is_frozen() && !met_frozen.insert(table.value().identity()) {
+            continue;
         }
-        stack.pop(2);
+        stack.meter().charge(TABLE_COST);
+        stack.meter().scan(table.places())?;
+        stack.push(table.value());
+        stack.freeze(-1);
+        stack.pop(1);
+        let elements = (0..).map_while(|at| table.element(at));
+        pending.extend(elements.chain(table.fields().map(|(_, value)| value)).filter_map(Val::table));
     }
+    Ok(())
 }

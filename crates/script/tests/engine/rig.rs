@@ -7,6 +7,9 @@ use serde_json::{Value as Json, json};
 
 /// The first byte of the notes that release 76422ca wrote.
 pub const SECOND_FORMAT: u8 = 3;
+/// Release 62b93f0's, and today's.
+pub const THIRD_FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 
 pub fn packed(json: Json) -> Packed {
     Packed::from_json(&json)
@@ -25,6 +28,10 @@ pub struct Mock {
     pub cold: bool,
     /// Whether a wait only pauses the turn.
     pub pauses: bool,
+    /// Whether a read's wait does, in any case.
+    pub pauses_reads: bool,
+    /// Whether every read gets `not_found`.
+    pub finds_nothing: bool,
     pub creator: &'static str,
     pub calls: Vec<Call>,
     pub waiting: Vec<(Ticket, Call)>,
@@ -58,6 +65,12 @@ pub fn answer(call: &Call) -> Answer {
     })
 }
 
+impl Mock {
+    pub fn is_reading(&self) -> bool {
+        matches!(self.waiting[..], [(_, Call::Read { .. })])
+    }
+}
+
 impl Host for Mock {
     fn object(&self) -> (&Packed, u64) {
         (&self.state, self.version)
@@ -70,6 +83,9 @@ impl Host for Mock {
     fn call(&mut self, ticket: Ticket, call: Call) -> Option<Answer> {
         if let Call::Set { key, value, .. } = &call {
             self.sets.push((key.clone(), value.clone()));
+        }
+        if self.finds_nothing && matches!(call, Call::Read { .. }) {
+            return Some(Err(Code::NotFound.because("no such object")));
         }
         self.calls.push(call.clone());
         let waits = match call {
@@ -89,7 +105,7 @@ impl Host for Mock {
     }
 
     fn pause(&mut self) -> Option<usize> {
-        self.pauses.then_some(0)
+        (self.pauses || (self.pauses_reads && self.is_reading())).then_some(0)
     }
 
     fn has_had_effect(&self) -> bool {
@@ -219,6 +235,23 @@ impl Rig {
     pub fn replay(&mut self, script: &Script, notes: &[u8]) -> Result<Handler, Error> {
         let slice = self.engine.replay(script, &self.event, notes);
         self.finish_replay(slice)
+    }
+
+    /// Rebuilds a handler from its notes, as if a release had written them in this format.
+    pub fn as_format(&mut self, mut handler: Handler, format: Option<u8>) -> Handler {
+        let Some(format) = format else { return handler };
+        self.engine.take_notes(&mut handler, &mut self.notes);
+        self.engine.discard(handler);
+        self.notes[0] = format;
+        self.replay(&self.script.clone(), &self.notes.clone()).unwrap()
+    }
+
+    /// Puts other text of the same length into the compiled script, and starts a new engine.
+    pub fn change_constant(&mut self, old: &str, new: &str) {
+        let mut bytecode = self.script.bytecode.to_vec();
+        let at = bytecode.windows(old.len()).position(|window| window == old.as_bytes()).unwrap();
+        bytecode[at..at + old.len()].copy_from_slice(new.as_bytes());
+        (self.script.bytecode, self.engine) = (bytecode.into(), Engine::new(None));
     }
 
     fn finish_replay(&mut self, mut slice: (Result<Handler, Error>, u64)) -> Result<Handler, Error> {

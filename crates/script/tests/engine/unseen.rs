@@ -1,0 +1,167 @@
+//! A script cannot tell whether it has paused, been replayed or been traced, nor when the collector has run.
+
+use crate::rig::*;
+use lanternfall_model::Code;
+use lanternfall_script::Engine;
+use serde_json::{Value as Json, json};
+
+const GUILD: &str = "local NOVICE = { dues = 0 }
+    return { go = function(self)
+        self.state.members.ada = NOVICE
+        WAIT
+        self.state.members.ada.dues += 10
+        world.sleep(1)
+        return self.state.members.ada.dues
+    end }";
+
+/// Pauses at the first wait and ends the turn at the second, with the notes that a replay needs.
+fn past_a_pause(rig: &mut Rig, format: Option<u8>) -> Step {
+    let step = rig.start();
+    let handler = rig.as_format(step.waits(), format);
+    (rig.host.cold, rig.host.pauses) = (true, true);
+    let handler = rig.resume(handler, 0).waits();
+    rig.host.pauses = false;
+    rig.resume(handler, 0)
+}
+
+#[test]
+fn a_constant_that_was_stored_before_a_pause_replays() {
+    let trade = "world.trade({ with = 'ada', take = { coins = 10 } })";
+    for (wait, format) in [(trade, None), (trade, Some(THIRD_FORMAT)), ("world.read('a')", Some(THIRD_FORMAT))] {
+        let source =
+            GUILD.replace("WAIT", wait).replace("self.state.members.ada =", "world.sleep(1); self.state.members.ada =");
+        let mut rig = Rig::module(&source, json!({"members": {}}));
+        let handler = past_a_pause(&mut rig, format).waits();
+        let handler = rig.as_format(handler, Some(rig.notes.first().copied().unwrap_or(FORMAT)));
+        assert_eq!(rig.resume(handler, 0).outcome().unwrap(), 10, "{wait}");
+    }
+}
+
+#[test]
+fn a_table_is_never_weak() {
+    let body = "local meta = {}; local cache = setmetatable({}, meta); meta['__' .. string.lower('MODE')] = 'kv'
+        cache[1], cache[{}] = {}, 1
+        for _ = 1, 20 do for index = 1, 2000 do local _ = { index } end; world.sleep(1) end
+        return cache[1] ~= nil";
+    assert_eq!(result_of(body), true);
+}
+
+/// Runs a handler that waits once, while another changes `theme` inside `settings`, or leaves it.
+fn beside(rival: bool, body: &str, cells: Json) -> Result<Json, lanternfall_model::Error> {
+    let state = |theme| json!({"settings": {"fee": 1, "theme": theme, "cells": cells}, "other": {"n": 0}});
+    let mut rig = Rig::new(&format!("local fee = self.state.settings.fee; world.sleep(1); {body}"), state("light"));
+    rig.host.had_effect = true;
+    let step = rig.start();
+    rig.set(state(if rival { "dark" } else { "light" }));
+    rig.finish(step)
+}
+
+#[test]
+fn a_trace_makes_no_handler_meet_a_limit() {
+    let cells = |cell: Json, count| Json::Array(vec![cell; count]);
+    for (work, cells) in [
+        ("sum = table.find(cells, false)", cells(json!(false), 19_600)),
+        ("for _ in cells do sum += 1 end", cells(json!({}), 25_000)),
+        ("for index = 1, 200000 do sum += cells[index] or 1 end", json!([])),
+        ("for _ = 1, 9000 do sum += #table.remove(copy); next(cells) end", cells(json!(""), 9_000)),
+        ("table.sort(table.clone(cells), function(a, b) return a.n < b.n end)", cells(json!({"n": 1}), 5_000)),
+    ] {
+        let body = format!(
+            "local cells, sum = self.state.settings.cells, 0; local copy = table.clone(cells); {work}
+            self.state.other.n = sum; world.sleep(1); return self.state.other.n"
+        );
+        let alone = beside(false, &body, cells.clone()).expect(work);
+        assert_eq!(beside(true, &body, cells), Ok(alone), "{work}");
+    }
+}
+
+#[test]
+fn a_handler_whose_trace_was_given_up_loses_no_update_and_replays() {
+    let body = "local n = self.state.t.n; world.sleep(1)
+        local refused = not pcall(function() self.state.t.n = n + 1 end)
+        for index = 1, 200000 do local _ = self.state.t[index] end
+        world.sleep(1)
+        if event.args then self.state.t.n = n + 1 end
+        return refused";
+    for writes_back in [false, true] {
+        let mut rig = Rig::new(body, json!({"t": {"n": 1}}));
+        (rig.host.had_effect, rig.event.args) = (true, packed(json!(writes_back)));
+        let handler = rig.start().waits();
+        rig.set(json!({"t": {"n": 5}}));
+        let handler = rig.resume(handler, 0).waits();
+        let handler = rig.as_format(handler, Some(FORMAT));
+        match rig.resume(handler, 0).outcome() {
+            outcome if writes_back => assert_error(outcome, Code::Conflict, "too much"),
+            outcome => assert_eq!(outcome.unwrap(), true),
+        }
+        assert_eq!(rig.state()["t"]["n"], 5);
+    }
+}
+
+/// Statements whose results depend on what the engine leaves in a script's tables.
+fn statements(random: &mut fastrand::Rng) -> String {
+    let statement = |_| {
+        let (key, index) = (random.choice(["a", "b"]).unwrap(), random.u32(1..=8));
+        let statement = match random.u32(..14) {
+            0 => format!("self.state.t.{key} = CONSTANT"),
+            1 => format!("self.state.t.{key} = {{ inner = CONSTANT }}"),
+            2 => format!("self.state.t.{key}.n += 1"),
+            3 => format!("self.state.t.{key}.inner.n += 1"),
+            4 => format!("note(table.isfrozen(self.state.t.{key})); note(self.state.t.{key} == CONSTANT)"),
+            5 | 6 => format!("note(world.read('o{index}').id)"),
+            7 => "world.trade({ with = 'ada', take = { coins = 1 } }); world.sleep(1)".into(),
+            8 => format!("gaps[{index}] = true; gaps[{}] = nil", random.u32(1..=8)),
+            9 => format!(
+                "for _ = 1, 2 do local seen = gaps; world.read('o{index}'); seen[{index}] = not seen[{index}] or nil end"
+            ),
+            10 => "note(#gaps)".into(),
+            11 => format!("rows:set('{key}', {{ inner = CONSTANT }}); note(table.isfrozen(rows:get('{key}').inner))"),
+            12 => "for key in self.state.t do note(key) end; note(self.state.rival.mine)".into(),
+            _ => "world.sleep(1)".into(),
+        };
+        format!("note(pcall(function() {statement} end))\n")
+    };
+    (0..24).map(statement).collect()
+}
+
+/// What the script saw, and the state that it left. Bit 0 of `way` makes reads pause, bit 1 replays the handler at each
+/// turn's end, and bit 2 has a rival make it traced.
+fn seen(source: &str, way: u8) -> (Json, Json) {
+    let mut rig = Rig::module(source, json!({"t": {}, "rival": {"mine": 1, "theirs": 0}}));
+    (rig.host.had_effect, rig.host.cold, rig.host.pauses_reads) = (true, way & 1 != 0, true);
+    let (mut step, mut turns) = (rig.start(), 0);
+    while let Step::Waits(mut handler) = step {
+        if !rig.host.is_reading() {
+            turns += 1;
+            if way & 2 != 0 {
+                rig.engine.take_notes(&mut handler, &mut rig.notes);
+                rig.engine = Engine::new(None);
+                handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
+            }
+            if way & 4 != 0 {
+                rig.set(json!({"rival": {"mine": 1, "theirs": turns}}));
+            }
+        }
+        step = rig.resume(handler, 0);
+    }
+    (step.outcome().unwrap(), rig.state()["t"].clone())
+}
+
+#[test]
+fn generated_handlers_see_the_same_paused_replayed_and_traced() {
+    for seed in 0..150 {
+        let source = format!(
+            "local CONSTANT, rows = {{ n = 0 }}, world.store('rows')
+            return {{ go = function(self)
+                local log, gaps, mine = {{}}, table.create(8), self.state.rival.mine
+                local function note(x) table.insert(log, tostring(x)); world.send('o', 'f', log[#log]) end
+                {} return log
+            end }}",
+            statements(&mut fastrand::Rng::with_seed(seed))
+        );
+        let plain = seen(&source, 0);
+        for way in 1..8 {
+            assert_eq!(seen(&source, way), plain, "seed {seed}, way {way}");
+        }
+    }
+}

@@ -1,0 +1,19 @@
+# Bug 32: a rival's change made a handler fail with `limit` after its trade
+
+**How it showed.** Once a rival had changed a table, `table.find` on 19,600 cells never began, and a sum over 7,000 rows ran out
+of memory. Both worked alone.
+
+**Cause.** The trace's work for a call spent the slice, so the call gave way, and was shown to the trace again. And the trace's memory and
+CPU counted against the handler.
+
+**Fix.** A traced call passes its own safepoint. The trace has its own budgets. A larger budget alone would only move the failure, since a
+handler can read millions of absent keys with no memory of its own. So at its budget the trace is *given up*: the handler goes on
+untraced, and ends with `conflict` only if it then changes a field or key that a rival has changed. A note marks the place, so a replay refuses
+the same writes.
+
+That last case is still an error after an effect. It takes a real rival for the same field, and nothing is lost in silence.
+
+**Tests.** `a_trace_makes_no_handler_meet_a_limit` and `a_handler_whose_trace_was_given_up_loses_no_update_and_replays` in
+`crates/script/tests/engine/unseen.rs`.
+
+**Cost.** A new kind of note. A traced handler can hold the core for 12 ms once, and hold 32 MiB more, which counts for its creator.
