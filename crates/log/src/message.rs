@@ -231,6 +231,7 @@ pub struct Chunk {
     /// It only shortens the log of a member that is keeping up, and never takes the place of entries that one lacks.
     pub is_routine: bool,
     pub total: u64,
+    /// With no data, the chunk asks where the receiver is, and this numbers the question.
     pub offset: u64,
     pub data: Bytes,
 }
@@ -240,6 +241,8 @@ pub struct ChunkAck {
     pub file: u64,
     /// The bytes received without a gap.
     pub received: u64,
+    /// The latest that the receiver has heard.
+    pub question: u64,
     /// The receiver has all that the snapshot holds.
     pub done: bool,
 }

@@ -82,7 +82,7 @@ impl<M: Machine> Log<M> {
                 shard,
                 seat,
                 from,
-                Body::ChunkAck(ChunkAck { file: chunk.file, received: 0, done: true }),
+                Body::ChunkAck(ChunkAck { file: chunk.file, received: 0, question: 0, done: true }),
             );
         }
         if !is_installing && (now < self.bulk_retry_at || self.is_needed_for_replay(shard)) {
@@ -94,7 +94,7 @@ impl<M: Machine> Log<M> {
             let is_full =
                 others.fold(0, |sum, (_, other)| other.reserved_bytes().saturating_add(sum)) >= RECEIVING_BYTES_MAX;
             if is_installing || is_full || current.is_some_and(|current| current.from != from && !current.is_spent()) {
-                let wait = ChunkAck { file: chunk.file, received: 0, done: false };
+                let wait = ChunkAck { file: chunk.file, received: 0, question: chunk.offset, done: false };
                 // Only a sender that has stalled and asks is answered, so that it tries again slowly.
                 return if chunk.data.is_empty() {
                     self.reply(shard, seat, from, Body::ChunkAck(wait))
