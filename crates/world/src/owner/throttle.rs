@@ -156,10 +156,11 @@ impl Throttle {
         }
     }
 
-    fn needs_limit(&mut self, span: Micros, backlog: Backlog, intake: &mut Intake) -> bool {
+    fn needs_limit(&mut self, span: Micros, offered: f64, backlog: Backlog, intake: &mut Intake) -> bool {
         let lateness = intake.lateness();
         self.borne = (self.borne + (lateness as f64 - LATE as f64) * seconds(span)).max(0.0);
-        if lateness > LATE && self.easy_per_second > RATE_MIN {
+        // The usual load is not measured while frames are late, so alone it would be blamed long after it had gone.
+        if lateness > LATE && self.easy_per_second.min(offered) > RATE_MIN {
             intake.blame_load();
         }
         let has_surged = self.surplus > SURGE * self.easy_per_second;
@@ -184,7 +185,7 @@ impl Throttle {
             flow.per_second = if flow.per_second == 0.0 { latest } else { (3.0 * flow.per_second + latest) / 4.0 };
         }
         let offered: f64 = self.flows.values().map(|flow| flow.per_second).sum();
-        if self.limit.is_none() && self.needs_limit(span, backlog, intake) && offered > RATE_MIN {
+        if self.limit.is_none() && self.needs_limit(span, offered, backlog, intake) && offered > RATE_MIN {
             self.borne = 0.0;
             // A delay grows by the share of the load that is too much.
             let level = offered * (1.0 - delay.saturating_sub(last_delay) as f64 / span as f64).max(0.5);
