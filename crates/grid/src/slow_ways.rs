@@ -2,6 +2,9 @@
 //!
 //! It compares the round trips on its links, which include the time that a packet waits for the machine's switch.
 //! A client that is slow itself sees all alike, and stays.
+//!
+//! A machine that is cut off from the others answers quickly too. So a client is *stranded* while several machines
+//! acknowledge nothing, and then leaves the way that less comes through. It cannot tell that from their being down.
 
 use crate::StationId;
 use lanternfall_model::{MS, Map, Micros, SECOND};
@@ -10,6 +13,9 @@ const LOOK_INTERVAL: Micros = 500 * MS;
 /// A way is slow if it takes twice as long as the median and this much more, at this many looks in a row.
 const MARGIN: Micros = 4 * MS;
 const SLOW_LOOKS: u32 = 3;
+/// One silent machine is only down: a shard that still serves has three members.
+const STRANDED_MACHINES: usize = 2;
+const STRANDED_TIME: Micros = SECOND;
 /// How long a slow machine is avoided. It is also the longest rest between moves.
 const MEMORY: Micros = 60 * SECOND;
 
@@ -19,6 +25,15 @@ pub struct SlowWays {
     slow_looks: Vec<(StationId, u32)>,
     left_at: Map<StationId, Micros>,
     rests_until: Micros,
+    stranded_since: Option<Micros>,
+}
+
+pub enum Reach {
+    Enough,
+    /// Every machine should now be asked on both paths.
+    InDoubt,
+    /// They were asked at this time.
+    Poor(Micros),
 }
 
 impl SlowWays {
@@ -44,10 +59,29 @@ impl SlowWays {
         let looks_at = |way| self.slow_looks.iter().find(|(it, _)| *it == way).map_or(0, |(_, looks)| *looks);
         self.slow_looks = slow.map(|(_, way)| (*way, looks_at(*way) + 1)).collect();
         let (way, _) = *self.slow_looks.iter().rfind(|(_, looks)| *looks >= SLOW_LOOKS && now >= self.rests_until)?;
+        Some(way)
+    }
+
+    /// Takes how many machines have let an acknowledgement become late.
+    pub fn judge_reach(&mut self, now: Micros, silent_machines: usize) -> Reach {
+        if silent_machines < STRANDED_MACHINES || now < self.rests_until {
+            self.stranded_since = None;
+            return Reach::Enough;
+        }
+        match self.stranded_since {
+            Some(since) if now >= since + STRANDED_TIME => Reach::Poor(since),
+            Some(_) => Reach::Enough,
+            None => {
+                self.stranded_since = Some(now);
+                Reach::InDoubt
+            }
+        }
+    }
+
+    pub fn leave(&mut self, now: Micros, way: StationId) {
         self.slow_looks.clear();
         self.shun(now, way);
-        // There may be no quicker machine to find.
+        // There may be no better machine to find.
         self.rests_until = now + (SECOND << self.left_at.len().min(6)).min(MEMORY);
-        Some(way)
     }
 }

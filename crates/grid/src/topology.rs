@@ -2,7 +2,7 @@
 //!
 //! The map gives each machine its row, and past 32 rows they are grouped into planes. A path changes one coordinate at
 //! each hop, in rising order or in falling, so that the two paths between a pair share no machine. Rows may differ in
-//! length: a column that a row lacks wraps round to its start, which costs some paths a hop.
+//! length: a column that a row lacks wraps round to its start, as does a row that a plane lacks.
 
 use crate::{StationId, machine_id};
 use lanternfall_model::{Map, NodeId, Set, ShardMap};
@@ -94,18 +94,38 @@ impl Topology {
         &self.machines[row[x % row.len()]]
     }
 
-    fn first_hops(&self, from: &Machine, to: &Machine) -> [StationId; 2] {
-        let step = |dimension: usize| {
-            let mut place = from.place;
-            place[dimension] = to.place[dimension];
-            self.at(place)
+    /// Whether a client's paths through these two machines share none, to any third and back.
+    pub fn are_apart(&self, one: StationId, other: StationId) -> bool {
+        let (Some(one), Some(other)) = (self.machine(one), self.machine(other)) else { return false };
+        // In the plane of `way`, the path through `beside` must keep out of its row and never wrap round to it.
+        let is_clear = |way: &Machine, beside: &Machine| {
+            let beside = self.step(beside, way, 2);
+            beside.place[1] != way.place[1]
+                && self.step(beside, way, 1).id != way.id
+                && self.step(way, beside, 1).id != beside.id
         };
-        let differing = || (0..3).filter(|dimension| from.place[*dimension] != to.place[*dimension]);
-        let falling = differing().next_back().map_or(to, step);
-        // A step that wraps round would only have to be taken again.
-        let rising =
-            differing().next().map(|it| (it, step(it))).filter(|(it, next)| next.place[..=*it] == to.place[..=*it]);
-        [rising.map_or(falling, |(_, next)| next).id, falling.id]
+        let is_one_row = self.planes[0].len() == 1;
+        // A path may leave or enter its way's plane at any machine.
+        let share_a_plane = self.planes.len() > 1 && one.place[2] == other.place[2];
+        one.id != other.id && (is_one_row || (!share_a_plane && is_clear(one, other) && is_clear(other, one)))
+    }
+
+    /// The machine that `from` reaches by taking one coordinate of `to`.
+    fn step(&self, from: &Machine, to: &Machine, dimension: usize) -> &Machine {
+        let mut place = from.place;
+        place[dimension] = to.place[dimension];
+        self.at(place)
+    }
+
+    /// The rising path is the falling path of `to`, backwards. So it keeps to the plane and then the row of `from`, while
+    /// the falling path keeps to those of `to`.
+    fn first_hops(&self, from: &Machine, to: &Machine) -> [StationId; 2] {
+        let differing = (0..3).rfind(|dimension| from.place[*dimension] != to.place[*dimension]);
+        let falling = differing.map_or(to, |dimension| self.step(from, to, dimension));
+        let in_plane = self.step(to, from, 2);
+        let in_row = self.step(in_plane, from, 1);
+        let rising = [in_row, in_plane].into_iter().find(|next| next.id != from.id).unwrap_or(to);
+        [rising.id, falling.id]
     }
 
     pub fn neighbours(&self, me: StationId, map: &ShardMap) -> Neighbours {
@@ -164,6 +184,64 @@ mod tests {
             assert!(link_counts.iter().all(|count| *count == links), "{machines} machines: {link_counts:?}");
             assert_eq!(paths.iter().flatten().map(Vec::len).max(), Some(hops_between));
             assert!(paths.iter().all(|[a, b]| !a.iter().any(|machine| b.contains(machine))));
+        }
+    }
+
+    /// The machines between two others on a path, if no link cuts it short.
+    fn between(topology: &Topology, from: &Machine, to: &Machine, path: usize) -> Vec<StationId> {
+        let next = |at: &StationId| Some(topology.first_hops(topology.machine(*at)?, to)[path]);
+        let hops = std::iter::successors(Some(from.id), next).skip(1).take_while(|at| *at != to.id);
+        let hops = Vec::from_iter(hops.take(3));
+        assert!(hops.len() <= 2, "from {:?} to {:?}", from.place, to.place);
+        hops
+    }
+
+    /// Even rows for every size, as the director deals them, and ragged ones, as zones, joins and drains leave them.
+    fn shapes() -> impl Iterator<Item = Topology> {
+        let dealt = (33..=1_000).map(|machines: usize| {
+            let rows = machines.div_ceil(row_length(machines));
+            Vec::from_iter((0..rows).map(|row| (machines + rows - 1 - row) / rows))
+        });
+        let mut random = fastrand::Rng::with_seed(2);
+        let ragged = (2..100).map(move |rows| Vec::from_iter((0..rows).map(|_| random.usize(1..9))));
+        dealt.chain(ragged).map(|rows| Topology::of(&map_of(&rows)))
+    }
+
+    #[test]
+    fn two_paths_share_no_machine_in_a_grid_of_any_size() {
+        let mut random = fastrand::Rng::with_seed(3);
+        for topology in shapes() {
+            let all = &topology.machines;
+            for from in [all.last(), random.choice(all), random.choice(all)].map(Option::unwrap) {
+                for to in all.iter().filter(|to| to.id != from.id) {
+                    let [one, other] = [0, 1].map(|path| between(&topology, from, to, path));
+                    let (size, ends) = (all.len(), [from.place, to.place]);
+                    assert!(!one.iter().any(|hop| other.contains(hop)), "{size} machines: the paths of {ends:?} meet");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_clients_paths_share_no_machine_if_its_ways_are_apart() {
+        let mut random = fastrand::Rng::with_seed(4);
+        for topology in shapes() {
+            let all = &topology.machines;
+            let pairs = (0..200).map(|_| [(); 2].map(|()| random.choice(all).unwrap()));
+            let apart = Vec::from_iter(pairs.filter(|[one, other]| topology.are_apart(one.id, other.id)).take(2));
+            assert!(all.len() < 33 || apart.len() == 2, "{} machines have few ways that are apart", all.len());
+            for ways in apart {
+                for far in all.iter().filter(|far| ways.iter().all(|way| way.id != far.id)) {
+                    let out = [0, 1].map(|path| between(&topology, ways[path], far, path));
+                    let back = [0, 1].map(|path| between(&topology, far, ways[path], path));
+                    for [mut one, mut other] in [out, back] {
+                        one.push(ways[0].id);
+                        other.push(ways[1].id);
+                        let ends = [ways[0].place, ways[1].place, far.place];
+                        assert!(!one.iter().any(|hop| other.contains(hop)), "the paths of {ends:?} meet");
+                    }
+                }
+            }
         }
     }
 

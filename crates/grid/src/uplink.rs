@@ -9,7 +9,7 @@ use crate::port::read_all;
 use crate::ports::credit_for;
 use crate::record::{CREDIT_BYTES, Record};
 use crate::router::Group;
-use crate::slow_ways::SlowWays;
+use crate::slow_ways::{Reach, SlowWays};
 use crate::station::{Inbox, Station};
 use crate::switch::CLIENT_SILENCE_MAX;
 use crate::topology::{Machine, Neighbours, Topology};
@@ -123,24 +123,22 @@ impl Uplink {
         for machine in &self.topology.machines {
             self.homes.extend(machine.nodes.iter().map(|node| (*node, machine.id)));
         }
-        let is_unfit = [self.topology.machine(self.ways[0]).is_none(), self.ways[0] == self.ways[1]];
-        for path in [0, 1] {
-            if is_unfit[path] || self.topology.machine(self.ways[path]).is_none() {
-                self.replace_way(now, path);
-            }
+        if self.topology.machine(self.ways[0]).is_none() {
+            self.replace_way(now, 0);
+        }
+        if !self.topology.are_apart(self.ways[0], self.ways[1]) {
+            self.replace_way(now, 1);
         }
         self.set_neighbours(now);
     }
 
-    /// Paths from machines that share no row or column share no machine either.
     fn replace_way(&mut self, now: Micros, path: usize) {
-        let other = self.topology.machine(self.ways[1 - path]).map_or([usize::MAX; 3], |machine| machine.place);
         let random = &mut self.station.router.random;
         let fitness = |machine: &&Machine| {
-            let is_apart = [machine.place[0] != other[0], machine.place[1..] != other[1..]];
+            let is_apart = self.topology.are_apart(machine.id, self.ways[1 - path]);
             let is_fresh = [!self.ways.contains(&machine.id), !self.slow_ways.is_shunned(machine.id)];
             let is_linked = self.shortcuts.machines.contains(&machine.id);
-            (is_fresh, is_apart.into_iter().filter(|it| *it).count(), is_linked, random.u32(..))
+            (is_fresh, is_apart, is_linked, random.u32(..))
         };
         if let Some(machine) = self.topology.machines.iter().max_by_key(fitness).filter(|_| !self.is_pinned) {
             self.ways[path] = machine.id;
@@ -155,12 +153,31 @@ impl Uplink {
         }
         let ways = self.ways.iter().chain(&self.shortcuts.machines);
         let round_trips = ways.filter_map(|way| Some((self.station.router.take_round_trip(now, *way)?, *way)));
-        let slow = self.slow_ways.look(now, round_trips.collect());
+        let slow = self.slow_ways.look(now, round_trips.collect()).or_else(|| self.stranding_way(now));
+        slow.into_iter().for_each(|way| self.slow_ways.leave(now, way));
         if let Some(path) = self.ways.iter().position(|way| Some(*way) == slow) {
             self.replace_way(now, path);
         }
         if self.shortcuts.look(now, &self.topology) || slow.is_some() {
             self.set_neighbours(now);
+        }
+    }
+
+    /// The way that fewer machines have answered through, if the client has been stranded for a while.
+    fn stranding_way(&mut self, now: Micros) -> Option<StationId> {
+        let channels = || self.station.channels().filter(|channel| self.topology.machine(channel.peer).is_some());
+        match self.slow_ways.judge_reach(now, channels().filter(|channel| channel.is_stalled()).count()) {
+            Reach::Enough => None,
+            Reach::InDoubt => {
+                self.next_heartbeat = now;
+                None
+            }
+            Reach::Poor(since) => {
+                let heard = [0, 1].map(|path| channels().filter(|channel| channel.has_heard_on(path, since)).count());
+                let is_first_better =
+                    heard[0] > heard[1] || (heard[0] == heard[1] && self.station.router.random.bool());
+                Some(self.ways[usize::from(is_first_better)])
+            }
         }
     }
 

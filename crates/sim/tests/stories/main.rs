@@ -37,4 +37,5 @@ mod trades;
 mod turns;
 mod upgrades;
 mod watches;
+mod ways;
 mod world;
