@@ -25,6 +25,16 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         self.items.first().is_some_and(|item| item.body.is_bulk())
     }
+
+    /// Of the entries that it carries, whole or in part. For checks.
+    pub fn largest_entry_bytes(&self) -> usize {
+        let of_body = |body: &Body| match body {
+            Body::Append(append) => append.entries.iter().map(|entry| entry.data.len()).max(),
+            Body::Piece(piece) => Some(piece.total as usize),
+            _ => None,
+        };
+        self.items.iter().filter_map(|item| of_body(&item.body)).max().unwrap_or(0)
+    }
 }
 
 /// How fit a node is to be handed a shard.
@@ -102,6 +112,12 @@ pub enum Body {
     },
     Chunk(Chunk),
     ChunkAck(ChunkAck),
+    Piece(Box<Piece>),
+    /// Asks for more of the entry that follows `after`.
+    WantPiece {
+        after: Position,
+        offset: u64,
+    },
 }
 
 impl Body {
@@ -112,6 +128,7 @@ impl Body {
     pub fn payload_bytes(&self) -> usize {
         match self {
             Body::Append(append) | Body::Missed(append) => append.entries.iter().map(|entry| entry.data.len()).sum(),
+            Body::Piece(piece) => piece.append.entries.iter().map(|entry| entry.data.len()).sum(),
             Body::Chunk(chunk) => chunk.data.len(),
             _ => 0,
         }
@@ -154,6 +171,14 @@ pub struct Append {
     pub after: Position,
     pub commit: u64,
     pub entries: Vec<Entry>,
+}
+
+/// An append whose one entry has only a part of its data: that from `offset`, of `total` bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub append: Append,
+    pub total: u64,
+    pub offset: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

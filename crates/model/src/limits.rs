@@ -31,6 +31,8 @@ pub const SPAWNS_PER_TURN: usize = 100;
 /// Sends, emits, timer changes and the like in one turn.
 pub const ACTIONS_PER_TURN: usize = 1_000;
 pub const ACTION_BYTES_PER_TURN: usize = 1 << 20;
+/// The calls that one handler waits for, as they are logged with each of its turns.
+pub const WAITS_BYTES: usize = 2 << 20;
 pub const LOG_LINES_PER_TURN: usize = 100;
 pub const LOG_LINE_BYTES: usize = 2_000;
 /// One creator's objects, timers, watches and scripts in one shard.

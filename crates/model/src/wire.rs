@@ -44,6 +44,11 @@ pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
     bytes
 }
 
+/// The length of a message's encoding.
+pub fn size<T: Serialize + ?Sized>(message: &T) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+}
+
 /// Takes the next message off the front of a frame.
 #[inline]
 pub fn take<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, Error> {

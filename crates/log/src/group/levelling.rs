@@ -29,7 +29,10 @@ impl Group {
             && let Ok(entries) = log.entries(last.index + 1, APPEND_BYTES_MAX, GetEntriesContext::empty(false))
         {
             let entries = entries.iter().map(store::from_raft).collect();
-            self.send(cx, from, Body::Missed(Append { term, stamp: 0, after: last, commit: 0, entries }));
+            let missed = Append { term, stamp: 0, after: last, commit: 0, entries };
+            if !super::pieces::is_large(&missed) {
+                self.send(cx, from, Body::Missed(missed));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod handover;
 mod levelling;
 mod loading;
 mod owner;
+mod pieces;
 mod reconfigure;
 mod snapshots;
 mod store;
@@ -51,6 +52,7 @@ pub struct Group {
     election: Election,
     compaction: Compaction,
     transfers: Transfers,
+    partial: Option<pieces::Partial>,
     loading: Loading,
     /// How far the state goes that the node has loaded in case of a takeover. The entries after it stay in memory.
     pub standby_index: Option<u64>,
@@ -107,6 +109,7 @@ impl Group {
             election: Election::default(),
             compaction: Compaction::new(meta.position.index, snapshot_bytes),
             transfers: Transfers::default(),
+            partial: None,
             loading: Loading::default(),
             standby_index: None,
             membership: meta.membership,
@@ -204,6 +207,8 @@ impl Group {
     pub fn receive(&mut self, cx: &mut Context, from: Replica, body: Body) {
         match body {
             Body::Append(append) => self.on_append(cx, from, append),
+            Body::Piece(piece) => self.on_piece(cx, from, *piece),
+            Body::WantPiece { after, offset } => self.on_want_piece(cx, from, after, offset),
             Body::Appended(appended) => self.on_appended(cx, from, appended),
             Body::Beat(beat) => self.on_beat(cx, from, beat),
             Body::Echo(echo) => self.on_echo(cx, from, echo),
@@ -270,6 +275,7 @@ impl Group {
         if self.ending.is_some() {
             return;
         }
+        self.drop_abandoned_pieces(cx);
         if self.owner.is_some() {
             self.run_owner(cx, is_tick);
         } else {
@@ -383,7 +389,7 @@ impl Group {
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.iter().map(store::from_raft).collect();
-                Body::Append(Append { term, stamp: now, after: position, commit: commit.index, entries })
+                pieces::body_of(Append { term, stamp: now, after: position, commit: commit.index, entries })
             }
             MessageType::MsgAppendResponse => Body::Appended(Appended {
                 term,

@@ -6,5 +6,6 @@ mod loading;
 mod members;
 mod owners;
 mod patience;
+mod pieces;
 mod random;
 mod sim;

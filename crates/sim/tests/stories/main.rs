@@ -6,6 +6,7 @@ mod bulletins;
 mod capacities;
 mod claims;
 mod early;
+mod entries;
 mod failover;
 mod foresight;
 mod fuzz;

@@ -14,7 +14,7 @@ use crate::ledger::{Awaited, WATCH_BYTES, Wait, object_bytes};
 use crate::{Letter, Sender};
 use lanternfall_model::backup::Callers;
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Items, Name, Packed, check_id, limits};
+use lanternfall_model::{Code, Error, Items, Name, Packed, check_id, limits, wire};
 use lanternfall_script::{Answered, Call, Ticket};
 
 pub fn limit(is_within: bool, message: impl FnOnce() -> String) -> Result<(), Error> {
@@ -62,15 +62,17 @@ impl TurnHost<'_> {
                 self.owner.outbox.check_room(creator, id, &self.cx.link)?;
                 write.set.bytes().len() + write.add.bytes().len()
             }
-            Call::Call { id, args, .. } => {
+            Call::Call { id, args, offer, .. } => {
                 limit(self.start.depth < limits::CALL_DEPTH, || format!("calls may nest {} deep", limits::CALL_DEPTH))?;
                 self.owner.outbox.check_room(creator, id, &self.cx.link)?;
-                args.bytes().len()
+                args.bytes().len() + offer.as_ref().map_or(0, wire::size)
             }
             Call::Send { id, args, .. } => {
                 self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?
             }
-            Call::Trade { with, give, take, .. } => self.check_trade(with, give, take).map(|()| 0)?,
+            Call::Trade { with, give, take, .. } => {
+                self.check_trade(with, give, take).map(|()| wire::size(&(give, take)))?
+            }
             Call::Timer { args, .. } => self.check_timer(call).map(|()| args.bytes().len())?,
             Call::Watch { id, max_age_ms, .. } => {
                 self.owner.check_watch(self.start.kind, id, *max_age_ms)?;

@@ -15,6 +15,10 @@ use lanternfall_model::protocol::{Outcome, Reply, ToClient};
 use lanternfall_model::{Code, Error};
 
 const OUTCOMES_PER_UPDATE: u32 = 32;
+/// One change may have to log all of its session's unlogged outcomes with it. So past this much they are logged as they come.
+const UNLOGGED_BYTES: usize = 2 << 20;
+/// A larger outcome is not logged many times in one entry.
+pub const SMALL_OUTCOME_BYTES: usize = 1 << 10;
 
 impl Owner {
     /// Answers a request that has recorded effects. Its outcome is saved with them.
@@ -53,7 +57,11 @@ impl Owner {
         if let Some(claim) = key.filter(|claim| unlogged.is_none() || !self.keys.waive(claim, &mut outcome)) {
             needs = None;
             for repeat in self.save_key(*claim, &outcome, cx) {
-                self.answer_logged(repeat, outcome.clone(), cx);
+                if outcome_bytes(&outcome) <= SMALL_OUTCOME_BYTES {
+                    self.answer_logged(repeat, outcome.clone(), cx);
+                } else {
+                    self.keys.owed.push_back((repeat, outcome.clone()));
+                }
             }
         }
         let Some(session) = self.sessions.by_id.get_mut(&id) else { return };
@@ -67,7 +75,11 @@ impl Owner {
         session.outcomes[at].outcome = Some(outcome.clone());
         session.outcome_bytes += outcome_bytes(&outcome);
         session.settle(&mut self.sessions.accounts);
-        if let Some(needs) = needs.filter(|_| session.expires_ms != NEVER && !session.outcomes[at].is_overtaken) {
+        let is_backlog = session.outcome_bytes > UNLOGGED_BYTES
+            && session.outcomes[at].object != 0
+            && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+        let may_stay_unlogged = session.expires_ms != NEVER && !session.outcomes[at].is_overtaken && !is_backlog;
+        if let Some(needs) = needs.filter(|_| may_stay_unlogged) {
             session.outcomes[at].is_unlogged = true;
             if session.outcomes[at].is_read_behind && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
                 self.prepare_to_log(id, Some(at), cx);
@@ -87,6 +99,19 @@ impl Owner {
             }
             _ => self.store.emit_after(enough, Gated::Answer { session: id, seq, outcome }),
         }
+    }
+
+    /// Answers the resends that have waited for a large outcome, as fast as the log takes them. A later owner finds the key.
+    pub(super) fn answer_repeats(&mut self, cx: &mut Context) {
+        while self.owes_repeats() {
+            let (repeat, outcome) = self.keys.owed.pop_front().expect("just seen");
+            self.answer_logged(repeat, outcome, cx);
+            self.end_piece();
+        }
+    }
+
+    pub(super) fn owes_repeats(&self) -> bool {
+        !self.keys.owed.is_empty() && !self.is_log_full()
     }
 
     /// The log is about to name this request as still running, so a later owner must know its session.

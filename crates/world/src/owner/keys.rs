@@ -16,6 +16,8 @@ const PARTS_PER_SWEEP: usize = 4;
 #[derive(Default)]
 pub struct Keys {
     running: Map<u128, Running>,
+    /// Resends whose request has ended, and that have yet to be answered.
+    pub owed: std::collections::VecDeque<(Origin, Outcome)>,
     sweeps: usize,
 }
 
@@ -157,6 +159,7 @@ impl Owner {
                 part.filter(|(_, key)| key.expires_ms < self.clock_ms).map(|(hash, _)| *hash).collect();
             if !old.is_empty() {
                 self.record(Effect::ForgetKeys(old), cx);
+                self.end_piece();
             }
         }
     }

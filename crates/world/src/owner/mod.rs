@@ -249,6 +249,7 @@ impl Owner {
         self.check_backups(cx);
         self.retry_trades(cx);
         self.wake_settled(cx);
+        self.answer_repeats(cx);
         if cx.link.now >= self.next_housekeeping {
             self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
             self.expire_sessions(cx);
@@ -281,7 +282,12 @@ impl Owner {
     }
 
     pub fn deadline(&self) -> Micros {
-        if self.has_work() || self.readers.may_wake() || self.has_more_to_send || self.store.has_open_entry() {
+        if self.has_work()
+            || self.owes_repeats()
+            || self.readers.may_wake()
+            || self.has_more_to_send
+            || self.store.has_open_entry()
+        {
             return 0;
         }
         let on_shard_clock = [

@@ -10,7 +10,7 @@ use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect};
 use crate::resends::Sent;
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
-use lanternfall_model::protocol::{Op, Outcome, Reply};
+use lanternfall_model::protocol::{Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, wire};
 use lanternfall_script::Answered;
 use std::collections::BTreeSet;
@@ -20,12 +20,14 @@ use std::sync::Arc;
 const REWIND_INTERVAL: Micros = 50 * MS;
 /// A channel that stays empty reports what it has heard after one or two of these. If that is lost, it is reminded.
 const REPORT_INTERVAL: Micros = 200 * MS;
+/// A larger letter counts as several, so that a full window is a small part of what the grid will hold.
+const WINDOW_UNIT_BYTES: usize = 2 << 10;
 
 #[derive(Default)]
 struct Channel {
     sent: BTreeSet<u64>,
     unsent: BTreeSet<u64>,
-    /// The sent letters after `taken_up_to`. Only they fill the window, so slow calls hold up no others.
+    /// The weight of the sent letters after `taken_up_to`. Only they fill the window, so slow calls hold up no others.
     on_the_way: usize,
     taken_up_to: u64,
     /// The first sending since `sent` was empty. Its time moves on whenever the oldest letter is answered.
@@ -40,9 +42,9 @@ struct Channel {
 }
 
 impl Channel {
-    fn note_sent(&mut self, number: u64) {
+    fn note_sent(&mut self, number: u64, letter: &Letter) {
         self.sent.insert(number);
-        self.on_the_way += usize::from(number > self.taken_up_to);
+        self.on_the_way += usize::from(number > self.taken_up_to) * weight_of(letter);
     }
 }
 
@@ -57,12 +59,14 @@ pub struct Outbox {
     next_reports: Micros,
 }
 
+/// Its encoding, and its place in the tables.
 fn size_of(letter: &Letter) -> usize {
-    128 + match &letter.op {
-        Op::Event { args, .. } => args.bytes().len(),
-        Op::Write(write) => write.set.bytes().len() + write.add.bytes().len(),
-        _ => 0,
-    }
+    96 + wire::size(letter)
+}
+
+/// How much of its channel's window it fills.
+fn weight_of(letter: &Letter) -> usize {
+    1 + size_of(letter) / WINDOW_UNIT_BYTES
 }
 
 impl Outbox {
@@ -158,7 +162,8 @@ impl Owner {
         if channel.sent.first() == Some(&number) {
             channel.oldest.at = cx.link.now;
         }
-        channel.on_the_way -= usize::from(channel.sent.remove(&number) && number > channel.taken_up_to);
+        channel.on_the_way -=
+            usize::from(channel.sent.remove(&number) && number > channel.taken_up_to) * weight_of(letter);
         (channel.owes_report, channel.is_active) = (true, true);
         if !channel.unsent.remove(&number) && !channel.unsent.is_empty() {
             self.outbox.list(key);
@@ -182,7 +187,8 @@ impl Owner {
         let Some(channel) = self.outbox.channels.get_mut(&(session, to)) else { return };
         // Word of a batch from before a rewind says nothing of what has yet to go again.
         if up_to > channel.taken_up_to && channel.unsent.first().is_none_or(|next| up_to < *next) {
-            (channel.on_the_way, channel.taken_up_to) = (channel.sent.range(up_to + 1..).count(), up_to);
+            let later = channel.sent.range(up_to + 1..).filter_map(|number| self.store.outbox.get(number));
+            (channel.on_the_way, channel.taken_up_to) = (later.map(|letter| weight_of(letter)).sum(), up_to);
             self.outbox.list((session, to));
         }
     }
@@ -294,7 +300,7 @@ impl Owner {
             (batch.session, batch.heard, batch.from_slots) = (letter_at(first).session, 0, (0, Slot::MAX));
             batch.letters.push((first, letter_at(first).clone()));
             return channel.unsent.remove(&first).then(|| {
-                channel.note_sent(first);
+                channel.note_sent(first, letter_at(first));
                 batch
             });
         }
@@ -306,7 +312,7 @@ impl Owner {
             .flatten()
         {
             bytes += size_of(letter_at(number));
-            channel.note_sent(number);
+            channel.note_sent(number, letter_at(number));
             batch.letters.push((number, letter_at(number).clone()));
             batch.shortcuts.extend(self.shortcuts.send(number));
         }

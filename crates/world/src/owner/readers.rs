@@ -229,6 +229,7 @@ impl Owner {
                 Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
                 Settling::Request(job) => self.perform_settled(*job, since, cx),
             }
+            self.end_piece();
         }
     }
 

@@ -69,7 +69,10 @@ impl Owner {
             None => None,
             Some(Ok(Claim::New(claim))) => Some(Box::new(claim)),
             Some(Ok(Claim::Joined)) => return,
-            Some(Ok(Claim::Known(outcome))) => return self.answer(job.origin, outcome, Some(self.store.revision), cx),
+            Some(Ok(Claim::Known(outcome))) => {
+                self.answer(job.origin, outcome, Some(self.store.revision), cx);
+                return self.end_piece();
+            }
             Some(Err(error)) => return self.refuse(job, error, self.store.revision, cx),
         };
         let queue = self.queue_for(&job, cx.link.now);
