@@ -463,6 +463,8 @@ pub enum Reply {
     },
     Failed(Box<Failures>),
     Count(u64),
+    /// Only for a script's call: its handler had an effect, and then failed.
+    FailedAfterEffect(Error),
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

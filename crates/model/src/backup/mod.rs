@@ -22,7 +22,7 @@ pub use restoring::{Mail, Round, history_rounds, pieces_of};
 use crate::deliveries::Delivery;
 use crate::directory::Directory;
 use crate::protocol::{Outcome, TransferRecord, Write};
-use crate::{Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
+use crate::{Code, Items, Name, Offer, Packed, Set, ShardMap, Slot, format_name, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -161,6 +161,19 @@ pub struct Watch {
     pub handler: Name,
     pub max_age_ms: u32,
     pub gap_ms: u32,
+    #[serde(default)]
+    pub told: Told,
+}
+
+/// What a watch was told in its last run that had an effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Told {
+    /// Of its last view. It is 0 before the first, and in a restored world, where every object has a new version.
+    pub version: u64,
+    /// A hash of the object's state and items in that version.
+    pub digest: Option<u64>,
+    /// What `_watch_lost` was told, if there has been no view since.
+    pub lost: Option<Code>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod quiet;
 mod quotas;
 mod redelivery;
 mod remade;
+mod repeats;
 mod replicas;
 mod resends;
 mod restarts;

@@ -182,6 +182,11 @@ pub enum Effect {
         id: Name,
         place: Box<Place>,
     },
+    Told {
+        id: Name,
+        target: Name,
+        told: Told,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -338,6 +343,9 @@ impl Ledger {
                 if !self.state_versions.is_empty() {
                     self.state_versions.remove(&id);
                 }
+                if !self.told.is_empty() {
+                    self.told.remove(&id);
+                }
                 self.remove_stores(&id, object.kind)?;
                 self.remove_all_undelivered(&id, object.kind)?;
                 let (timers, plans) = self.plans.remove(&id).map_or((0, 0), |it| (it.timers.len(), it.bytes()));
@@ -364,7 +372,9 @@ impl Ledger {
             }
             Effect::KeepBeats { lost_ms } => self.keep_beats(lost_ms),
             Effect::Cancel { id, name } => self.unplan(&id, |plans| drop(plans.timers.remove(&name)))?,
+            Effect::Told { id, target, told } => self.set_told(&id, &target, told),
             Effect::Watch { id, watch } => {
+                self.set_told(&id, &watch.target, Told::default());
                 let watches = &mut self.plans.get_or_insert_with(&id, Plans::default).watches;
                 let old = watches.extract_if(.., |set| set.target == watch.target).count();
                 watches.reserve_exact(1);
@@ -372,6 +382,7 @@ impl Ledger {
                 self.resize_plans(&id, old * WATCH_BYTES, WATCH_BYTES)?;
             }
             Effect::Unwatch { id, target } => {
+                self.set_told(&id, &target, Told::default());
                 self.unplan(&id, |plans| plans.watches.retain(|set| set.target != target))?
             }
 
@@ -503,7 +514,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         Ok(Reply::Stored { found, .. }) => found.bytes(),
         Ok(Reply::Failed(list)) => list.failed.iter().chain(&list.retrying).map(Delivery::bytes).sum(),
         Ok(Reply::Page(page)) => page.bytes,
+        Ok(Reply::FailedAfterEffect(error)) | Err(error) => error.message.len(),
         Ok(_) => 0,
-        Err(error) => error.message.len(),
     }
 }

@@ -242,6 +242,24 @@ impl From<(Vec<Wait>, Vec<Name>, bool, Reach)> for Progress {
     }
 }
 
+/// Stands for the letter of a start's call whose handler had an effect and failed. No letter has this number.
+pub const SPENT: u64 = 0;
+
+/// What a letter's receipt has said.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Receipt {
+    /// With its object's version.
+    Done(u64),
+    NotDone,
+    FailedAfterEffect,
+}
+
+impl Receipt {
+    pub fn version(self) -> Option<u64> {
+        if let Receipt::Done(version) = self { Some(version) } else { None }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Wait {
     pub ticket: Ticket,
@@ -249,9 +267,8 @@ pub struct Wait {
     pub on: Awaited,
     /// The letter that this call sent. It leaves the outbox in the same record as the turn that gets its answer.
     pub letter: Option<u64>,
-    /// What the letter's receipt said of its object.
     #[serde(skip)]
-    pub version: Option<u64>,
+    pub receipt: Option<Receipt>,
     /// What the script allowed, which a later run of its turn must allow too to keep the deadline.
     #[serde(skip)]
     pub timeout_ms: u64,
@@ -267,7 +284,7 @@ impl Wait {
     #[inline]
     pub fn new(ticket: Ticket, due_ms: u64, on: Awaited) -> Wait {
         let is_rest = matches!(on, Awaited::Sleep | Awaited::Lock(_));
-        Wait { ticket, due_ms, on, letter: None, version: None, timeout_ms: 0, is_rest, lacking: None }
+        Wait { ticket, due_ms, on, letter: None, receipt: None, timeout_ms: 0, is_rest, lacking: None }
     }
 }
 

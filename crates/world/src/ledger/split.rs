@@ -24,6 +24,7 @@ impl Ledger {
         self.state_versions.retain(|id, _| is_own(id));
         self.stores.retain(|id, _| is_own(id));
         self.undelivered.retain(|id, _| is_own(id));
+        self.told.retain(|id, _| is_own(id));
         self.plans.retain(|id, _| is_own(id));
         self.holds.retain(|id, _| is_own(id));
         self.handlers.retain(|_, handler| is_own(&handler.start.event.object));

@@ -50,7 +50,9 @@ impl Owner {
             *error = self.free_key(&mut origin, error.clone(), cx);
         }
         let Origin { session: id, seq, key, place } = origin;
-        if let Some(error) = outcome.as_ref().err().filter(|error| error.code != Code::Overloaded) {
+        if let Err(error) | Ok(Reply::FailedAfterEffect(error)) = &outcome
+            && error.code != Code::Overloaded
+        {
             cx.link.counters.errors[error.code as usize] += 1;
         }
         let mut needs = unlogged;

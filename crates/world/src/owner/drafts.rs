@@ -235,6 +235,9 @@ impl Owner {
             self.abort_trade(number, cx);
         }
         self.drop_spare_trades(&mut handler.recall, cx);
+        if let Some(letter) = handler.recall.opening_letter() {
+            self.remove_letter(letter, cx);
+        }
         handler.recall.forget();
         if handler.draft.is_none() {
             return;

@@ -101,8 +101,13 @@ impl Export<'_> {
             page.bytes += 64 + Name::as_str(&name).len() + args.bytes().len();
             backup::Timer { name, in_ms: u64::saturating_sub(due_ms, ledger.clock_ms), every_ms, args }
         };
-        let watch =
-            |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch { target, handler, max_age_ms, gap_ms };
+        let watch = |Watch { target, handler, max_age_ms, gap_ms }| backup::Watch {
+            told: ledger.told(id, &target),
+            target,
+            handler,
+            max_age_ms,
+            gap_ms,
+        };
         let plans = ledger.plans.get(id).cloned().map(|plans| backup::Plans {
             awaits_init: plans.timers.get(&INIT_TIMER).is_some(),
             timers: plans.timers.iter().filter(|timer| !is_start_timer(&timer.name)).cloned().map(timer).collect(),

@@ -143,7 +143,7 @@ impl Owner {
             }
         }
         if kind == Kind::Watch {
-            self.watches.owe_view(id, &source);
+            self.set_told(id, &source, Default::default(), cx);
         }
         self.run_lane_soon(id, lane, cx);
         Ok(())

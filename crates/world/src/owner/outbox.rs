@@ -7,7 +7,7 @@
 use super::Owner;
 use super::gate::Gated;
 use crate::context::{Context, Link};
-use crate::ledger::{Awaited, Effect};
+use crate::ledger::{Awaited, Effect, Receipt, SPENT, Wait};
 use crate::resends::Sent;
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
 use lanternfall_model::protocol::{Outcome, Reply};
@@ -117,7 +117,7 @@ impl Owner {
         let letter = &self.store.outbox.get(&number).expect("the set-up ends no letter").clone();
         self.add_letter(number, letter, cx);
         if letter.waiter.is_some() {
-            self.shortcuts.open(number, letter, None);
+            self.shortcuts.open(number, letter, None, cx.link.now);
         }
     }
 
@@ -142,12 +142,23 @@ impl Owner {
     }
 
     /// The handler is about to get its letter's answer, so from now on its object must see what the letter did.
-    pub(super) fn close_letter(&mut self, number: u64, version: Option<u64>, cx: &mut Context) {
-        if let Some(letter) = self.store.outbox.get(&number) {
-            self.shortcuts.close(number, letter);
-            cx.replicas.raise(&letter.sender.object, &letter.to, version, cx.link.now);
+    ///
+    /// Gives what must stand for the letter if a start is to hear of a failure, since it may hear of that more than once.
+    pub(super) fn close_letter(
+        &mut self,
+        number: u64,
+        receipt: Option<Receipt>,
+        fails_start: bool,
+        cx: &mut Context,
+    ) -> Option<u64> {
+        let Some(letter) = self.store.outbox.get(&number) else { return fails_start.then_some(SPENT) };
+        self.shortcuts.close(number, letter);
+        cx.replicas.raise(&letter.sender.object, &letter.to, receipt.and_then(Receipt::version), cx.link.now);
+        if fails_start && receipt.is_none() {
+            return Some(number);
         }
         self.remove_letter(number, cx);
+        (fails_start && receipt != Some(Receipt::NotDone)).then_some(SPENT)
     }
 
     pub(super) fn remove_letter(&mut self, number: u64, cx: &mut Context) {
@@ -231,19 +242,32 @@ impl Owner {
         if self.backups.dormant.contains_key(&letter.sender.object) {
             return;
         }
-        let (version, answer) = match outcome {
-            Ok(Reply::Result { result, version }) => (Some(version), Ok(Answered::Value(result))),
-            Ok(Reply::Version(version)) => (Some(version), Ok(Answered::Value(Packed::number(version as f64)))),
+        let (receipt, answer) = match outcome {
+            Ok(Reply::Result { result, version }) => (Receipt::Done(version), Ok(Answered::Value(result))),
+            Ok(Reply::Version(version)) => {
+                (Receipt::Done(version), Ok(Answered::Value(Packed::number(version as f64))))
+            }
+            // Earlier releases said so only by this code.
+            Ok(Reply::FailedAfterEffect(error)) | Err(error @ Error { code: Code::Partial, .. }) => {
+                (Receipt::FailedAfterEffect, Err(error))
+            }
             Ok(_) => unreachable!("scripts only write, call and send"),
-            Err(error) => (None, Err(error)),
+            Err(error) => (Receipt::NotDone, Err(error)),
         };
-        match self.handlers.by_id.get_mut(&handler).and_then(|handler| handler.wait(ticket)) {
-            Some(wait) if wait.letter == Some(number) && matches!(wait.on, Awaited::Turn(_)) => {}
-            Some(wait) if wait.letter == Some(number) => {
-                wait.version = version;
+        let Some(waiter) = self.handlers.by_id.get_mut(&handler) else { return self.remove_letter(number, cx) };
+        let (is_start, is_opening) = (waiter.start.is_init, waiter.recall.opening_letter() == Some(number));
+        match waiter.wait(ticket).filter(|wait| wait.letter == Some(number)) {
+            Some(Wait { on: Awaited::Turn(heard), receipt: none @ None, .. }) if is_start => {
+                (*heard, *none) = (answer, Some(receipt));
+            }
+            Some(Wait { on: Awaited::Turn(_), .. }) => {}
+            Some(wait) => {
+                wait.receipt = Some(receipt);
                 self.end_wait(handler, ticket, answer);
             }
-            _ => self.remove_letter(number, cx),
+            // If that turn fails, the letter goes again and gets the same receipt.
+            None if is_opening => {}
+            None => self.remove_letter(number, cx),
         }
     }
 

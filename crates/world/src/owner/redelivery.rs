@@ -332,7 +332,8 @@ impl Owner {
         if delivery.had_effect || !may_pass(error) || !self.has_room_to_wait(id, &delivery) {
             return self.add_failed(id, delivery, cx);
         }
-        if lane.0 == Kind::Watch && !self.watches.owe_view(id, &lane.1) {
+        // All that it was told is news again.
+        if lane.0 == Kind::Watch && !self.set_told(id, &lane.1, Default::default(), cx) {
             return;
         }
         self.keep_undelivered(id, delivery, cx);

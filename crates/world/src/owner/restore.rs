@@ -10,7 +10,7 @@ use super::restore_letters::{UNLINKED, check_letter};
 use super::waits::{NO_TICKET, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Effect, INIT_TIMER, KeyClaim, Origin, Progress, SavedHandler, Start, Timer};
-use crate::ledger::{FORMAT, TurnRecord, Watch};
+use crate::ledger::{FORMAT, SPENT, TurnRecord, Watch};
 use bytes::Bytes;
 use lanternfall_model::backup::{self, Backup};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
@@ -56,7 +56,7 @@ impl HandlerFrame {
         let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);
         for wait in &mut frame.progress.waits {
             require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
-            wait.letter = wait.letter.map(|number| number | UNLINKED);
+            wait.letter = wait.letter.map(|number| if number == SPENT { SPENT } else { number | UNLINKED });
             if let Awaited::Trade { with, give, take, .. } = &wait.on {
                 check_id(with).and(give.check_inventory("give")).and(take.check_inventory("take"))?;
             }
@@ -80,7 +80,8 @@ pub fn check_request(request: &Backup) -> Result<(), Error> {
         Backup::RestoreDelivery(delivery) => super::failed::check_delivery(delivery),
         Backup::RestoreLetters(letters) => letters.iter().try_for_each(check_letter),
         Backup::RestoreAnswer { letter, outcome } => {
-            let is_receipt = matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_)) | Err(_));
+            let is_receipt =
+                matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_) | Reply::FailedAfterEffect(_)) | Err(_));
             require(is_receipt, "a write or a call cannot have this outcome").and(check_letter(letter))
         }
         Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), check_letter),
@@ -296,8 +297,9 @@ impl Owner {
         } else if !is_in_init {
             self.unpark(id, &self.store.kinds[kind as usize].creator.clone(), cx.link.now);
         }
-        for backup::Watch { target, handler, max_age_ms, gap_ms } in watches.iter().cloned() {
-            self.watch(id, Watch { target, handler, max_age_ms, gap_ms }, cx);
+        for backup::Watch { target, handler, max_age_ms, gap_ms, told } in watches.iter().cloned() {
+            self.watch(id, Watch { target: target.clone(), handler, max_age_ms, gap_ms }, cx);
+            self.set_told(id, &target, backup::Told { version: 0, ..told }, cx);
         }
         Reply::Version(0)
     }

@@ -2,7 +2,13 @@
 //!
 //! Such a start does not end when it fails: it *stalls*, with its failed turn undone, and stays in the log. It runs no
 //! turn while its object has a start timer. When that fires it is replayed, on newer code if that does the same up to
-//! there, and makes its failed calls again. A write or call that has timed out may still apply, so it is waited for again.
+//! there, and makes its failed calls again, if they are known to have done nothing. The wait's `letter` says which:
+//!
+//! | `letter` | The write or call | The next try |
+//! |---|---|---|
+//! | None | Did nothing, or is a read or a trade | Makes it again |
+//! | In the outbox | Has had no receipt, so it may still apply | Waits for that same letter |
+//! | `SPENT` | Had an effect, and then failed | Gets the same error |
 //!
 //! An error that no `pcall` would catch is not given to the start at all. Inside `world.all` it would be saved, and
 //! raised at every later try.
@@ -12,9 +18,25 @@ use super::handlers::{Frame, Handler};
 use super::init::timer_for;
 use super::turn::{Actions, Waiting};
 use crate::context::Context;
-use crate::ledger::{Awaited, Wait};
+use crate::ledger::{Awaited, Receipt, SPENT, Wait};
 use lanternfall_model::{Code, Error, Name};
 use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
+
+const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
+                         start over with `set-script --init`";
+
+impl Wait {
+    fn may_yet_apply(&self) -> bool {
+        let has_failed = matches!(self.on, Awaited::Turn(Err(_)));
+        has_failed && self.receipt.is_none() && self.letter.is_some_and(|letter| letter != SPENT)
+    }
+
+    fn has_done_nothing(&self) -> bool {
+        // An earlier release kept no `SPENT`.
+        let has_failed = matches!(&self.on, Awaited::Turn(Err(error)) if error.code != Code::Partial);
+        has_failed && (self.letter.is_none() || self.receipt == Some(Receipt::NotDone))
+    }
+}
 
 impl Owner {
     pub(super) fn unfinished_start(&self, id: &Name) -> Option<u64> {
@@ -74,8 +96,12 @@ impl Owner {
     ) -> Option<(Answer, Wait)> {
         match taken {
             (Err(error), wait) if self.must_go_on(handler) && !engine.catches(frame, wait.ticket) => {
-                self.add_wait(handler.id, &mut handler.progress, wait.ticket, 0, Awaited::Turn(Err(error.clone())));
-                self.stall_at_call(handler, error, cx);
+                let why = match wait.letter {
+                    Some(SPENT) => error.code.because(format!("{}; {NOT_AGAIN}", error.message)),
+                    _ => error.clone(),
+                };
+                self.wait_again(handler, Wait { on: Awaited::Turn(Err(error)), ..wait }, true, cx);
+                self.stall_at_call(handler, why, cx);
                 None
             }
             taken => Some(taken),
@@ -99,24 +125,27 @@ impl Owner {
         }
         let is_stalled = self.start_timer(&handler.start.event.object).is_some();
         let is_caught = matches!(&handler.frame, Frame::Suspended(frame) if engine.catches(frame, ticket));
-        let at = handler.progress.waits.iter().position(|wait| wait.ticket == ticket && self.may_yet_apply(wait));
-        let Some(at) = at.filter(|_| !is_caught) else { return !is_stalled };
-        let Wait { on: Awaited::Turn(Err(error)), letter, .. } = handler.progress.waits[at].clone() else {
-            unreachable!("it has timed out")
+        let Some(Wait { on: Awaited::Turn(Err(error)), .. }) =
+            handler.wait(ticket).filter(|wait| wait.may_yet_apply() && !is_caught).cloned()
+        else {
+            return !is_stalled;
         };
-        let wait = handler.progress.waits.remove(at);
-        self.handlers.deadlines.remove(&(wait.due_ms, handler.id, ticket));
-        self.wait_again(handler, Wait { on: Awaited::Receipt, ..wait }, true, cx);
-        handler.wait(ticket).expect("just added").letter = letter;
+        self.await_same_letter(handler, ticket, cx);
         if !is_stalled {
             self.stall_at_call(handler, error, cx);
         }
         false
     }
 
-    fn may_yet_apply(&self, wait: &Wait) -> bool {
-        let has_timed_out = matches!(wait.on, Awaited::Turn(Err(Error { code: Code::Timeout, .. })));
-        has_timed_out && wait.letter.is_some() && wait.due_ms <= self.clock_ms
+    fn await_same_letter(&mut self, handler: &mut Handler, ticket: Ticket, cx: &mut Context) {
+        let wait = self.take_wait(handler, ticket);
+        self.wait_again(handler, Wait { on: Awaited::Receipt, ..wait }, true, cx);
+    }
+
+    fn take_wait(&mut self, handler: &mut Handler, ticket: Ticket) -> Wait {
+        let wait = handler.progress.waits.extract_if(.., |wait| wait.ticket == ticket).next().expect("it was found");
+        self.handlers.deadlines.remove(&(wait.due_ms, handler.id, ticket));
+        wait
     }
 
     /// The timer of a start that has stalled has fired.
@@ -150,12 +179,13 @@ impl Owner {
         let Frame::Suspended(frame) = &mut handler.frame else { unreachable!("it has been replayed") };
         let mut actions = Actions::new(Waiting::AlwaysEnds, handler.progress.locks.len());
         for (ticket, call) in frame.take_replayed_calls() {
-            let has_failed = |wait: &Wait| matches!(wait.on, Awaited::Turn(Err(_))) && !self.may_yet_apply(wait);
-            let Some(at) = handler.progress.waits.iter().position(|wait| wait.ticket == ticket && has_failed(wait))
-            else {
+            if handler.wait(ticket).is_some_and(|wait| wait.may_yet_apply()) {
+                self.await_same_letter(handler, ticket, cx);
+            }
+            if !handler.wait(ticket).is_some_and(|wait| wait.has_done_nothing()) {
                 continue;
-            };
-            let wait = handler.progress.waits.remove(at);
+            }
+            let wait = self.take_wait(handler, ticket);
             self.drop_wait(handler.id, wait, cx);
             if let Some(answer) = self.host(handler, &mut actions, cx).0.call(ticket, call) {
                 self.add_wait(handler.id, &mut handler.progress, ticket, 0, Awaited::Turn(answer));

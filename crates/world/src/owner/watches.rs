@@ -4,6 +4,8 @@
 //! versions and holds up no one. If watermarks stop coming, the target is fetched directly before its bound runs out.
 //!
 //! A watch has one run at a time, `_watch_lost` included. Changes that come during a run make one more.
+//!
+//! What a run was told is logged with its first effect, so that no later owner repeats it.
 
 use super::Owner;
 use super::handlers::Handler;
@@ -14,9 +16,11 @@ use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
 use crate::replica::{Need, Part};
+use lanternfall_model::backup::Told;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, Value, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const CHECK_INTERVAL: Micros = 20 * MS;
 /// How long a direct fetch may take before a watch counts as lost: at least, and for a first view.
@@ -33,13 +37,11 @@ struct Watcher {
     handler: Name,
     gap_ms: u32,
     queue: usize,
-    /// The last version that it was given.
-    version: u64,
+    /// In its last run. The ledger has that of the last with an effect.
+    told: Told,
     not_before_ms: u64,
     /// It is in its creator's queue, or will be once its pace or its last run allows.
     is_queued: bool,
-    /// What `_watch_lost` was told, if there has been no view since.
-    lost: Option<Code>,
 }
 
 /// The watchers of one target that have the same bound.
@@ -76,6 +78,11 @@ fn rounded(max_age_ms: u32) -> u32 {
     max_age_ms - max_age_ms % 10u32.pow(max_age_ms.max(10).ilog10() - 1)
 }
 
+fn told_by(seen: &Seen) -> Told {
+    let digest = xxh3_64_with_seed(seen.part.bytes(), xxh3_64(seen.items.0.bytes()));
+    Told { version: seen.version, digest: Some(digest), lost: None }
+}
+
 /// The target, if a watch started this handler.
 #[inline]
 pub fn watch_of(Start { event, origin, .. }: &Start) -> Option<Name> {
@@ -96,11 +103,6 @@ impl Watches {
 
     fn watcher_mut(&mut self, id: &Name, target: &Name) -> Option<&mut Watcher> {
         self.by_target.get_mut(target)?.iter_mut().find_map(|group| group.watchers.get_mut(id))
-    }
-
-    /// Its handler has failed, so all that it was told is news again. Says whether there is such a watch.
-    pub fn owe_view(&mut self, id: &Name, target: &Name) -> bool {
-        self.watcher_mut(id, target).map(|watcher| (watcher.version, watcher.lost) = (0, None)).is_some()
     }
 
     pub fn next_ms(&self) -> Option<u64> {
@@ -124,7 +126,7 @@ impl Group {
 impl Owner {
     pub(super) fn restore_watches(&mut self, id: &Name, cx: &mut Context) {
         for watch in self.store.plans.get(id).map(|plans| plans.watches.clone()).unwrap_or_default() {
-            self.add_watcher(id, &watch, false, cx);
+            self.add_watcher(id, &watch, self.store.told(id, &watch.target), false, cx);
         }
     }
 
@@ -152,7 +154,7 @@ impl Owner {
 
     pub(super) fn watch(&mut self, id: &Name, watch: Watch, cx: &mut Context) {
         let is_queued = self.remove_watcher(id, &watch.target, cx).is_some_and(|old| old.is_queued);
-        self.add_watcher(id, &watch, is_queued, cx);
+        self.add_watcher(id, &watch, Told::default(), is_queued, cx);
         self.record(Effect::Watch { id: id.clone(), watch }, cx);
     }
 
@@ -168,7 +170,7 @@ impl Owner {
         }
     }
 
-    fn add_watcher(&mut self, id: &Name, watch: &Watch, is_queued: bool, cx: &mut Context) {
+    fn add_watcher(&mut self, id: &Name, watch: &Watch, told: Told, is_queued: bool, cx: &mut Context) {
         let (queue, max_age_ms) = (self.queue_of(id).expect("watches go with their object"), rounded(watch.max_age_ms));
         let groups = self.watches.by_target.entry(watch.target.clone()).or_default();
         let at = groups.iter().position(|group| group.max_age_ms == max_age_ms).unwrap_or_else(|| {
@@ -189,7 +191,7 @@ impl Owner {
             groups.len() - 1
         });
         let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
-        let watcher = Watcher { handler, gap_ms, queue, version: 0, not_before_ms: 0, is_queued: true, lost: None };
+        let watcher = Watcher { handler, gap_ms, queue, told, not_before_ms: 0, is_queued: true };
         groups[at].watchers.insert(id.clone(), watcher);
         if !is_queued {
             self.queues.push_watch(queue, id.clone(), watch.target.clone());
@@ -209,6 +211,26 @@ impl Owner {
             self.watches.by_target.remove(target);
         }
         Some(watcher)
+    }
+
+    /// Says whether there is such a watch.
+    pub(super) fn set_told(&mut self, id: &Name, target: &Name, told: Told, cx: &Context) -> bool {
+        let Some(watcher) = self.watches.watcher_mut(id, target) else { return false };
+        watcher.told = told;
+        if self.store.told(id, target) != told {
+            self.record(Effect::Told { id: id.clone(), target: target.clone(), told }, cx);
+        }
+        true
+    }
+
+    /// A handler has had an effect. A watch has one run at a time, so its watcher still has what this one was told, or else
+    /// has been set again and has been told nothing.
+    #[inline]
+    pub(super) fn log_told(&mut self, start: &Start, cx: &Context) {
+        let (id, Some(target)) = (&start.event.object, watch_of(start)) else { return };
+        if let Some(told) = self.watches.watcher_mut(id, &target).map(|watcher| watcher.told) {
+            self.set_told(id, &target, told, cx);
+        }
     }
 
     /// Has the watcher look for news. Says whether there is such a watch.
@@ -308,10 +330,10 @@ impl Owner {
         let group = groups.iter_mut().find(|group| group.max_age_ms == max_age_ms).expect("found above");
         let watcher = group.watchers.get_mut(&start.event.object).expect("found above");
         let Ok(Some(seen)) = seen else {
-            (watcher.version, group.is_behind, group.next_check) = (0, true, 0);
+            (watcher.told, group.is_behind, group.next_check) = (Told::default(), true, 0);
             return false;
         };
-        watcher.version = seen.version;
+        watcher.told = told_by(&seen);
         start.event.view = Some(Box::new(seen.into_view(&target)));
         true
     }
@@ -324,12 +346,14 @@ impl Owner {
         kind: u32,
         cx: &mut Context,
     ) -> Result<Option<Seen>, Unready> {
-        // Any view might lack a change that this object has made, and that its client already knows of.
-        if self.shortcuts.is_open(id, target) {
+        // Until then, its client may come to know of a change that this object has made. Only a later view surely has that.
+        let since = self.shortcuts.last_lapse(id, target).filter(|_| self.store.told(id, target).digest.is_none());
+        let since = since.unwrap_or(0);
+        if cx.link.now < since {
             return Err(Unready::Held);
         }
         let reader = Some((id, cx.link.now));
-        let need = Need { reader, part: Part::State, max_age_ms: Some(max_age_ms), since: 0, is_new: false };
+        let need = Need { reader, part: Part::State, max_age_ms: Some(max_age_ms), since, is_new: false };
         let seen = self.look(target, need, kind, &self.new_read(cx), &mut 0, cx);
         self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
         seen
@@ -362,26 +386,36 @@ impl Owner {
         let script = earlier.or_else(|| self.scripts.kinds[kind as usize].script.clone());
         let script = script.expect("only a script can have set a watch");
         watcher.is_queued = false;
+        // A script that has heard of a loss needs a view to know that it is over, even if nothing has changed.
+        let Told { version, digest, lost } = watcher.told;
+        let is_owed = lost.is_some() && script.has_handler(&WATCH_LOST);
         let event = match seen {
-            Ok(Some(seen)) if seen.version <= watcher.version && watcher.lost.is_none() => return None,
+            Ok(Some(seen)) if seen.version <= version && !is_owed => {
+                watcher.told.lost = None;
+                return None;
+            }
+            // A restore has only given the object a new version.
+            Ok(Some(seen)) if version == 0 && !is_owed && digest == told_by(&seen).digest => {
+                self.set_told(&id, &target, told_by(&seen), cx);
+                return None;
+            }
             Ok(Some(seen)) => {
-                (watcher.version, watcher.lost) = (seen.version, None);
-                watcher.not_before_ms = self.clock_ms + u64::from(watcher.gap_ms);
+                (watcher.told, watcher.not_before_ms) = (told_by(&seen), self.clock_ms + u64::from(watcher.gap_ms));
                 let view = Some(Box::new(seen.into_view(&target)));
                 Invocation { object: id, name: watcher.handler.clone(), view, ..Invocation::default() }
             }
-            Ok(None) if watcher.lost == Some(Code::NotFound) => return None,
+            Ok(None) if lost == Some(Code::NotFound) => return None,
             Ok(None) => {
-                watcher.lost = Some(Code::NotFound);
+                (watcher.told.digest, watcher.told.lost) = (None, Some(Code::NotFound));
                 self.report_loss(id, kind, &target, Code::NotFound, cx)
             }
             Err(_) => {
                 (group.is_behind, group.next_check) = (true, 0);
                 // An outage is no news about an object that is gone.
-                if !group.is_lost || watcher.lost.is_some() {
+                if !group.is_lost || lost.is_some() {
                     return None;
                 }
-                watcher.lost = Some(Code::Stale);
+                watcher.told.lost = Some(Code::Stale);
                 self.report_loss(id, kind, &target, Code::Stale, cx)
             }
         };
