@@ -38,11 +38,15 @@ IN_DOUBT = "no answer came in time; the request may have applied, or may yet, on
 TRANSIENT = frozenset({"overloaded", "refused", "stale", "timeout"})
 
 
+class _BadToken(LanternfallError):
+    """A 401, which speaks only for its own attempt."""
+
+
 def _read_error(response: HTTPResponse, key: str | None = None) -> LanternfallError:
     body = response.read()
     try:
         error = json.loads(body)["error"]
-        return LanternfallError(error["code"], error["message"], key)
+        return (_BadToken if response.status == 401 else LanternfallError)(error["code"], error["message"], key)
     except (ValueError, KeyError, TypeError):
         # A proxy's answer says nothing about what the node did.
         return LanternfallError("timeout", f"HTTP {response.status} from something that is not a node", key)
@@ -89,16 +93,21 @@ class Transport:
             try:
                 return self._attempt(node, method, target, body, key, wait_s + SOCKET_GRACE_S)
             except LanternfallError as error:
+                if may_have_applied and (isinstance(error, _BadToken) or error.code == "expired"):
+                    # Those are not the key's outcome, and no later attempt could learn it.
+                    raise LanternfallError("timeout", IN_DOUBT, key) from error
                 if error.code not in TRANSIENT:
                     raise
                 failure = error
                 if error.code != "overloaded" and time.monotonic() - sent_at < wait_s / 2:
                     quick_errors[str(error)] += 1
-            except ssl.SSLCertVerificationError:
+            except ssl.SSLCertVerificationError as error:
+                if may_have_applied:
+                    raise LanternfallError("timeout", IN_DOUBT, key) from error
                 raise
             except ConnectionRefusedError:
                 failure = LanternfallError("refused", f"nothing listens at {self._nodes[node].geturl()}", key)
-            except (OSError, HTTPException) as error:
+            except (OSError, HTTPException, json.JSONDecodeError) as error:
                 failure = LanternfallError("timeout", f"no answer from {self._nodes[node].geturl()}: {error}", key)
             if failure.code == "timeout":
                 may_have_applied = key is not None
@@ -165,7 +174,16 @@ class Transport:
             answer = response.read()
         except BaseException:
             connection.close()
+            # Its others are as likely to be dead, and each would cost an attempt.
+            with self._lock:
+                others = self._idle.pop(node, [])
+            for other in others:
+                other.close()
             raise
+        if isinstance(error, _BadToken):
+            # The node hangs up on a body that it has not read, which would put the next change in doubt.
+            connection.close()
+            raise error
         with self._lock:
             self._idle.setdefault(node, []).append(connection)
         if error:
