@@ -56,7 +56,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
+    terminal::exit_code(run(Cli::parse().command))
+}
+
+fn run(command: Command) -> ExitCode {
+    let outcome = match command {
         Command::Demo(args) => demo::run(args),
         Command::Check(args) => creator::check::run(args),
         Command::Test(args) => creator::with_room_to_compile(|| creator::test::run(args)),
@@ -79,7 +83,7 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            terminal::warn(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -2,13 +2,46 @@
 //! its control characters.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
+use std::process::ExitCode;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Prints a line that is already safe to show. A reader that has gone, as `head` does, ends the program quietly.
+/// The exit code of a command that did all its work but could not print. With 1, a caller might repeat the work.
+const OUTPUT_LOST: u8 = 4;
+
+static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
+static ONLY_READS: AtomicBool = AtomicBool::new(false);
+
+/// Prints a line that is already safe to show. If that fails, the command goes on, and [`exit_code`] tells.
 pub fn say(line: impl Display) {
-    if writeln!(std::io::stdout(), "{line}").is_err() {
-        std::process::exit(0);
+    if !is_output_lost()
+        && let Err(error) = writeln!(io::stdout(), "{line}")
+    {
+        _ = FIRST_FAILURE.set(error);
     }
+}
+
+/// Prints to standard error, and never stops the command.
+pub fn warn(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
+
+pub fn is_output_lost() -> bool {
+    FIRST_FAILURE.get().is_some()
+}
+
+/// Says that the command changes nothing, so that its reader may leave early, as `head` does.
+pub fn note_only_reads() {
+    ONLY_READS.store(true, Ordering::Relaxed);
+}
+
+/// What to exit with, given how the command itself ended.
+pub fn exit_code(own: ExitCode) -> ExitCode {
+    let is_harmless = |error: &&io::Error| error.kind() == ErrorKind::BrokenPipe && ONLY_READS.load(Ordering::Relaxed);
+    let Some(error) = FIRST_FAILURE.get().filter(|error| !is_harmless(error)) else { return own };
+    warn(format_args!("error: the output could not be written: {error}"));
+    if own == ExitCode::SUCCESS { OUTPUT_LOST.into() } else { own }
 }
 
 /// Prints one line of JSON, which is as safe as `say` needs and still parses to the same value.

@@ -23,7 +23,12 @@ impl Call {
     }
 
     /// Makes the call apply once even if another client, or this program after a restart, makes it again.
+    /// A `Key::Caller` means what its text does [anywhere else](crate::keys::parse).
     pub fn key(mut self, key: Key) -> Call {
+        let key = match &key {
+            Key::Caller(text) => crate::keys::parse(text.as_bytes()).unwrap_or(key),
+            Key::Made { .. } => key,
+        };
         self.extra.get_or_insert_default().key = Some(key);
         self
     }
@@ -31,9 +36,10 @@ impl Call {
     /// About how many bytes the request takes in a frame, and never fewer.
     pub(crate) fn weight(&self) -> usize {
         const FIXED: usize = 96;
+        const BEARER: usize = 24;
         let extra = self.extra.as_ref().map_or(0, |extra| {
             let key = if let Some(Key::Caller(text)) = &extra.key { text.len() } else { 0 };
-            key + extra.acting_for.as_ref().map_or(0, |holder| holder.name.len())
+            key + extra.acting_for.as_ref().map_or(0, |holder| holder.name.len()) + extra.bearer.map_or(0, |_| BEARER)
         });
         FIXED + self.object.len() + self.op.payload_bytes() + extra
     }

@@ -7,6 +7,7 @@ mod call;
 mod client;
 mod cluster_file;
 mod endpoint;
+pub mod keys;
 pub mod session;
 pub mod transport;
 

@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::StreamExt;
 use lanternfall_client::{Call, Pipeline};
+use lanternfall_model::tokens::revoked_error;
 use lanternfall_model::{Code, Error, Map, Name, Role, check_id};
 use serde::Serialize;
 use serde_json::json;
@@ -52,7 +53,7 @@ struct Load {
     created: u64,
     failed: u64,
     failures: BTreeMap<u64, BadLine>,
-    /// Set when an owner does not answer, since every further batch would wait as long.
+    /// Set when an owner does not answer or the token is revoked, since every further batch would fare the same.
     has_stopped: bool,
 }
 
@@ -83,7 +84,8 @@ impl Load {
         let mut chunks = body.into_data_stream();
         let mut line = Vec::new();
         loop {
-            let next = match upload.unless_stopped(timeout(BODY_TIMEOUT, chunks.next())).await {
+            let next = upload.unless_stopped(timeout(BODY_TIMEOUT, chunks.next())).await;
+            let next = match self.caller.check_token().and(next) {
                 Ok(next) => next,
                 Err(error) => {
                     self.has_stopped = true;
@@ -141,7 +143,7 @@ impl Load {
         let call = self.caller.call(&id, new.into_op());
         Ok(Some(match &self.caller.key {
             // With the line in the key, an id that is listed twice gets `exists`, as it does without a key.
-            Some(key) => call.key(keys::caller_key(format!("{}#{}", keys::format(key), self.lines).as_bytes())),
+            Some(key) => call.key(keys::parse(format!("{}#{}", keys::format(key), self.lines).as_bytes())?),
             None => call,
         }))
     }
@@ -174,7 +176,8 @@ impl Load {
                     again.push((line, sent));
                 }
                 Err(error) => {
-                    self.has_stopped |= matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded);
+                    self.has_stopped |= matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded)
+                        || error == revoked_error();
                     self.fail(line, Some(sent.call.object), error);
                 }
             }
@@ -199,11 +202,12 @@ impl Load {
         let Some(BadLine { line, error, .. }) = failures.first() else {
             return Json(json!({ "created": created })).into_response();
         };
+        let status = status_of(error);
         let rest = if has_stopped { format!(", and nothing after line {lines} was tried") } else { String::new() };
         let error =
             error.code.because(format!("line {line}: {} ({created} created, {failed} failed{rest})", error.message));
         let body =
             json!({ "error": error, "created": created, "failed": failed, "failures": failures, "lines": lines });
-        (status_of(error.code), Extension(error.code), Json(body)).into_response()
+        (status, Extension(error.code), Json(body)).into_response()
     }
 }

@@ -9,7 +9,7 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, StatusCode, Uri, header, request::Parts};
 use axum::response::IntoResponse;
 use lanternfall_client::{Call, Client};
-use lanternfall_model::protocol::{Extra, Key, Op, Reply};
+use lanternfall_model::protocol::{Admin, Extra, Key, Op, Reply};
 use lanternfall_model::tokens::{TokenHolder, TokenId};
 use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -53,7 +53,10 @@ pub fn identify(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, 
     bearer_token(headers)
         .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
         .and_then(|token| gateway.config.tokens.identify(token))
-        .map_err(|error| Failure { status: StatusCode::UNAUTHORIZED, error })
+        .map_err(|error| match error.code {
+            Code::Denied => Failure { status: StatusCode::UNAUTHORIZED, error },
+            _ => error.into(),
+        })
 }
 
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -73,7 +76,7 @@ impl Caller {
             }
             ms => ms.map(|ms| ms as u32),
         };
-        let key = headers.get(keys::HEADER).map(keys::parse).transpose()?;
+        let key = headers.get(keys::HEADER).map(|key| keys::parse(key.as_bytes())).transpose()?;
         Ok(Caller {
             gateway: gateway.clone(),
             asker: grant.asker(),
@@ -106,7 +109,12 @@ impl Caller {
         let read = tokio::time::timeout(BODY_TIMEOUT, self.gateway.uploads.read(&self.holder, body));
         let (bytes, upload) = read.await.map_err(|_| broken_off())??;
         _ = upload.map(|upload| self.upload.set(upload));
-        Ok(bytes)
+        self.check_token().map(|()| bytes)
+    }
+
+    /// For a request that has been open for a while.
+    pub fn check_token(&self) -> Result<(), Error> {
+        self.gateway.config.tokens.check_unrevoked(self.token_id)
     }
 
     /// Reads a JSON object, whatever the `Content-Type` says. An empty body is an empty object.
@@ -125,7 +133,10 @@ impl Caller {
     pub fn call(&self, object: &str, op: Op) -> Call {
         // A transfer gives up on its other side a little early, so that the verdict arrives in time.
         let timeout_ms = self.timeout_ms.map(|ms| ms - ms / 10);
-        let extra = Extra { acting_for: Some(self.holder.clone()), timeout_ms, ..Extra::default() };
+        // The register checks its asker itself, after the key. So a token that has ended itself still hears the outcome.
+        let is_checked = matches!(&op, Op::Admin(admin) if matches!(&**admin, Admin::Tokens(it) if it.has_asker()));
+        let bearer = self.gateway.config.tokens.bearer(self.token_id).filter(|_| !is_checked);
+        let extra = Extra { acting_for: Some(self.holder.clone()), bearer, timeout_ms, ..Extra::default() };
         Call { object: object.into(), op, extra: Some(Box::new(extra)), timeout_ms: self.timeout_ms() }
     }
 

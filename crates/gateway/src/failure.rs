@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use lanternfall_model::tokens::revoked_error;
 use lanternfall_model::{Code, Error};
 use serde_json::json;
 
@@ -14,8 +15,9 @@ pub struct Failure {
 
 pub type Answer<T = Response> = Result<T, Failure>;
 
-pub fn status_of(code: Code) -> StatusCode {
-    match code {
+pub fn status_of(error: &Error) -> StatusCode {
+    match error.code {
+        Code::Denied if *error == revoked_error() => StatusCode::UNAUTHORIZED,
         Code::Invalid => StatusCode::BAD_REQUEST,
         Code::Denied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
@@ -31,7 +33,7 @@ pub fn status_of(code: Code) -> StatusCode {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
-        Failure { status: status_of(error.code), error }
+        Failure { status: status_of(&error), error }
     }
 }
 

@@ -7,6 +7,7 @@
 use futures_util::FutureExt;
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_model::protocol::{Key, Outcome, Relay};
+use lanternfall_model::tokens::revoked_error;
 use lanternfall_model::{Code, Error, Role};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
@@ -83,7 +84,8 @@ impl Sessions {
 
 /// `first` and `second` are the codes with which the client gave up on each. `outcome` is the second's.
 fn of_both_tries(first: Code, second: Option<Code>, outcome: Outcome) -> Outcome {
-    let says_not_done = second == Some(Code::Refused) || outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+    let is_turned_away = |error: &Error| error.code == Code::Overloaded || *error == revoked_error();
+    let says_not_done = second == Some(Code::Refused) || outcome.as_ref().is_err_and(is_turned_away);
     if says_not_done && first == Code::Timeout { Err(Error::in_doubt()) } else { outcome }
 }
 
@@ -107,7 +109,8 @@ mod tests {
     #[test]
     fn a_second_try_s_refusal_is_not_told_while_the_first_is_in_doubt() {
         let unsent = (Some(Code::Refused), Err(Code::Refused.because("nothing was sent")));
-        for (second, outcome) in [unsent, (None, Err(Code::Overloaded.because("too many events wait their turn")))] {
+        let crowded = (None, Err(Code::Overloaded.because("too many events wait their turn")));
+        for (second, outcome) in [unsent, crowded, (None, Err(revoked_error()))] {
             assert_eq!(of_both_tries(Code::Timeout, second, outcome.clone()), Err(Error::in_doubt()));
             assert_eq!(of_both_tries(Code::Refused, second, outcome.clone()), outcome);
         }

@@ -1,9 +1,12 @@
 //! Bearer tokens: `role.name.id.signature`, signed with the cluster's secret so that any node can check one alone.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use lanternfall_model::tokens::{ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS};
+use lanternfall_model::tokens::{
+    Bearer, ERAS, RETIRED, TokenHolder, TokenId, TokenRole, UNLISTED_TOKENS, revoked_error,
+};
 use lanternfall_model::{Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, RwLock};
 
 /// The id that the root token shows.
@@ -37,6 +40,8 @@ pub struct Tokens {
     key: hmac::Key,
     signer: u64,
     revoked: RwLock<Set<u64>>,
+    /// Whether that list can be relied on.
+    is_current: AtomicBool,
     /// Tokens whose signatures were good, since HTTP shows one with every request.
     verified: Mutex<Map<Box<str>, (TokenHolder, TokenId)>>,
 }
@@ -45,7 +50,18 @@ impl Tokens {
     pub fn new(secret: &[u8]) -> Tokens {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let signer = *hmac::sign(&key, b"signer").as_ref().first_chunk().expect("a tag has 32 bytes");
-        Tokens { key, signer: u64::from_le_bytes(signer), revoked: RwLock::default(), verified: Mutex::default() }
+        let (revoked, verified) = Default::default();
+        Tokens { key, signer: u64::from_le_bytes(signer), revoked, is_current: true.into(), verified }
+    }
+
+    /// While the list of revocations is not current, every token that could be on it gets `refused`.
+    pub fn set_current(&self, is_current: bool) {
+        self.is_current.store(is_current, Ordering::Release);
+    }
+
+    /// What an owner needs to check the token again. The nodes' own needs no check.
+    pub(crate) fn bearer(&self, id: TokenId) -> Option<Bearer> {
+        (id.number != NODES).then_some(Bearer { id, signer: self.signer })
     }
 
     /// Names the secret. It is also the root token's number, so that a backup which revokes one cluster's root token
@@ -91,10 +107,17 @@ impl Tokens {
 
     pub(crate) fn identify(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
-        if self.is_revoked(id) {
-            return Err(Code::Denied.because("the token has been revoked, or retired by a restore"));
+        // Read first, since the list is filled before it is marked as current.
+        let is_current = self.is_current.load(Ordering::Acquire);
+        self.check_unrevoked(id)?;
+        if !is_current && id.number != NODES {
+            return Err(Code::Refused.because("this node has yet to learn from the others which tokens are revoked"));
         }
         Ok((holder, id))
+    }
+
+    pub(crate) fn check_unrevoked(&self, id: TokenId) -> Result<(), Error> {
+        if self.is_revoked(id) { Err(revoked_error()) } else { Ok(()) }
     }
 
     fn read(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {

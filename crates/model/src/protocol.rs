@@ -187,6 +187,8 @@ pub struct Extra {
     /// Whose request this is. Only an operator's connection, such as a node's HTTP gateway, may say. Such a
     /// request does not wait behind the session's events for an object that has yet to start.
     pub acting_for: Option<Principal>,
+    /// That holder's token. The owner refuses the request if it has been revoked.
+    pub bearer: Option<crate::tokens::Bearer>,
     /// How long a transfer may wait for its other side. The default is `limits::DEFAULT_TIMEOUT_MS`.
     pub timeout_ms: Option<u32>,
     /// How long its caller will go on waiting after the client has given up, by asking again under its key.

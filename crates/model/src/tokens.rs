@@ -3,7 +3,8 @@
 //! A restore must end tokens that no one has a list of. It does so with marks in the list of revoked numbers, which
 //! every node already has: one of [`ERAS`], with which each later token's number begins, and then [`RETIRED`].
 
-use crate::{Name, Role};
+use crate::directory::Revocations;
+use crate::{Code, Error, Name, Role};
 use serde::{Deserialize, Serialize};
 
 /// The object that holds the register. It shares the map's region, so one log entry can change both.
@@ -43,6 +44,24 @@ impl TokenId {
         let is_exempt = || self.number == signer || (ERAS.contains(&era) && has(&era)) || has(&sparing(self.number));
         self.is_among(&has) || (has(&RETIRED) && !is_exempt())
     }
+}
+
+/// The token that a gateway was shown, so that an owner can check it against its own node's list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bearer {
+    pub id: TokenId,
+    pub signer: u64,
+}
+
+impl Bearer {
+    pub fn is_dead(self, revoked: &Revocations) -> bool {
+        self.id.is_dead(self.signer, |number| revoked.contains(number))
+    }
+}
+
+/// It says nothing of an earlier try of the same request.
+pub fn revoked_error() -> Error {
+    Code::Denied.because("the token has been revoked, or retired by a restore")
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +134,12 @@ pub enum TokenRequest {
     ListRevoked {
         from: usize,
     },
+}
+
+impl TokenRequest {
+    pub fn has_asker(&self) -> bool {
+        matches!(self, TokenRequest::Make { .. } | TokenRequest::Rotate { .. } | TokenRequest::Revoke { .. })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -15,11 +15,12 @@ pub struct Admission {
     /// Each with its place in the order of opening.
     open: Map<StationId, (u64, Grant)>,
     opened: u64,
+    is_current: bool,
 }
 
 impl Admission {
     pub fn new(tokens: Arc<Tokens>) -> Admission {
-        Admission { tokens, open: Map::default(), opened: 0 }
+        Admission { tokens, open: Map::default(), opened: 0, is_current: false }
     }
 
     #[inline]
@@ -60,6 +61,15 @@ impl Admission {
         let displaced = (own.count() > CLIENTS_PER_CREATOR).then_some(*oldest)?;
         self.open.remove(&displaced);
         Some(displaced)
+    }
+
+    /// For when every revocation that the core has put out has been passed to `revoke`.
+    #[inline]
+    pub fn follow(&mut self, core: &Node) {
+        if !self.is_current && core.knows_revocations() {
+            self.is_current = true;
+            self.tokens.set_current(true);
+        }
     }
 
     pub fn revoke(&mut self, numbers: &[u64], core: &mut Node) {

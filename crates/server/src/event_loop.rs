@@ -148,6 +148,7 @@ impl EventLoop {
                 _ => unreachable!("frames have been passed on"),
             }
         }
+        self.admission.follow(&self.core);
         self.port.flush();
     }
 

@@ -81,6 +81,7 @@ pub fn run(config: Config) -> Result<()> {
     let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
     directory.bulletins().into_iter().for_each(|bulletin| core.handle_bulletin(bulletin));
     // The gateway starts before the core's first turn.
+    tokens.set_current(false);
     tokens.revoke(directory.revoked.numbers().iter().copied());
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, switch.credentials.cluster_id());
     tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, "started");

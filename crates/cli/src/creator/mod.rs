@@ -19,6 +19,7 @@ pub fn with_room_to_compile<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 /// `lanternfall types`.
 pub fn print_types() -> anyhow::Result<()> {
+    crate::terminal::note_only_reads();
     crate::terminal::say(include_str!("lanternfall.d.luau").trim_end());
     Ok(())
 }

@@ -23,6 +23,9 @@ pub struct Args {
 
 pub async fn run(Args { id, retry, clear }: Args, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
+    if retry.is_none() && clear.is_none() {
+        terminal::note_only_reads();
+    }
     if let Some(number) = retry {
         let count = client.retry_failed(&id, number).await?;
         let scope = if number.is_none() { " that had no effect" } else { "" };

@@ -1,7 +1,7 @@
 //! `lanternfall logs`.
 
 use super::Common;
-use crate::terminal::{escaped, time};
+use crate::terminal::{escaped, is_output_lost, time};
 use console::style;
 use lanternfall_model::NodeId;
 use lanternfall_model::limits::LIST_PAGE;
@@ -66,6 +66,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
                 if line.seq > *last_seq {
                     (*last_seq, newest_ms) = (line.seq, newest_ms.max(line.logged.unix_ms));
                     show(&line, common);
+                }
+                if is_output_lost() {
+                    return Ok(());
                 }
             }
         }

@@ -15,7 +15,7 @@ mod scripts;
 mod status;
 mod tokens;
 
-use crate::terminal::{escaped, say, say_json};
+use crate::terminal::{self, escaped, say, say_json, warn};
 use anyhow::Context;
 use lanternfall_client::{Client, ClusterFile};
 use lanternfall_model::{Code, Error};
@@ -141,12 +141,13 @@ impl Common {
     fn report(&self, failure: &anyhow::Error) -> ExitCode {
         let error = failure.downcast_ref::<Error>();
         let code = error.map_or(Code::Invalid, |error| error.code);
-        let mut message = format!("{failure:#}");
+        let message = format!("{failure:#}");
         if self.json {
-            message = message.replacen(&format!("{}: ", code.as_str()), "", 1);
+            let message = message.replacen(&format!("{}: ", code.as_str()), "", 1);
             say_json(&json!({ "error": { "code": code, "message": message } }));
-        } else {
-            eprintln!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message));
+        }
+        if !self.json || terminal::is_output_lost() {
+            warn(format_args!("{} {}", console::style("error:").for_stderr().red().bold(), escaped(&message)));
         }
         if code == Code::Timeout { ExitCode::from(OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }
     }
@@ -166,6 +167,10 @@ pub fn runtime() -> tokio::runtime::Runtime {
 }
 
 pub fn run(command: Command) -> ExitCode {
+    use Command::{Get, List, Logs, Status, Transfers, Watch};
+    if matches!(command, Get(_) | List(_) | Logs(_) | Status(_) | Transfers(_) | Watch(_)) {
+        terminal::note_only_reads();
+    }
     match command {
         Command::Deploy(with) => with.run(deploy::run),
         Command::Scripts(with) => with.run(scripts::run),

@@ -3,9 +3,9 @@
 use super::Common;
 use crate::terminal::{self, say, say_json, say_table};
 use console::style;
-use lanternfall_client::{Call, Peek, Update};
+use lanternfall_client::{Call, Client, Peek, Update, keys};
 use lanternfall_model::protocol::{self, Create, Key, ObjectView, Op, Reply, Supply};
-use lanternfall_model::{Items, Name, Offer, Packed, limits, whole};
+use lanternfall_model::{Code, Items, Name, Offer, Packed, limits, whole};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -41,19 +41,16 @@ pub fn show_items(items: &Items) -> String {
 struct Target {
     /// The object: `region:name`, or a bare `name`
     id: String,
-    /// Apply only once, however often the command is run with this key in 24 hours
-    #[arg(long)]
-    key: Option<String>,
+    /// Apply only once, however often the command is run with this key in 24 hours. A timeout's brief key works too
+    #[arg(long, value_parser = |text: &str| keys::parse(text.as_bytes()))]
+    key: Option<Key>,
 }
 
 impl Target {
     async fn change(self, op: Op, common: &Common) -> anyhow::Result<()> {
-        let mut call = Call::new(&self.id, op).timeout_ms(common.timeout_ms as u32);
-        if let Some(key) = self.key {
-            call = call.key(Key::Caller(key));
-        }
+        let call = Call::new(&self.id, op).timeout_ms(common.timeout_ms as u32);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
-        match common.client().await?.request(call).await? {
+        match request_under_key(&common.client().await?, call, self.key).await? {
             Reply::Result { result, version } => {
                 common.answer(json!({ "result": result, "version": version }), terminal::json(&result));
             }
@@ -67,6 +64,21 @@ impl Target {
         }
         Ok(())
     }
+}
+
+/// With no key given, one is made, so that a timeout can name the way to settle it.
+async fn request_under_key(client: &Client, call: Call, key: Option<Key>) -> anyhow::Result<Reply> {
+    if let Some(key) = key {
+        return Ok(client.request(call.key(key)).await?);
+    }
+    let (answer, mut made) = client.request_with_made_key(call);
+    answer.await.map_err(|error| match made.try_recv() {
+        Ok(key) if error.code == Code::Timeout => {
+            let advice = "to learn its one outcome, run the command again within two minutes with --key";
+            error.code.because(format!("{}; {advice} {}", error.message, keys::format(&key))).into()
+        }
+        _ => error.into(),
+    })
 }
 
 #[derive(clap::Args)]
@@ -289,6 +301,9 @@ pub async fn watch(args: Watch, common: &Common) -> anyhow::Result<()> {
         let mut line: Json = data;
         (line["event"], line["id"]) = (event.into(), id.as_str().into());
         common.answer(line, format!("{} {id} {text}", style(event).dim()));
+        if terminal::is_output_lost() {
+            break;
+        }
     }
     Ok(())
 }
@@ -306,7 +321,7 @@ pub async fn list(args: List, common: &Common) -> anyhow::Result<()> {
     loop {
         let ids = client.list(&args.region, &after, limits::LIST_PAGE as u32).await?;
         ids.iter().for_each(|id| common.answer(json!({ "id": id }), id));
-        let Some(last) = ids.last() else { return Ok(()) };
+        let Some(last) = ids.last().filter(|_| !terminal::is_output_lost()) else { return Ok(()) };
         after = last.clone();
     }
 }

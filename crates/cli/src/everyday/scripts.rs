@@ -1,7 +1,7 @@
 //! `lanternfall scripts`.
 
 use super::Common;
-use crate::terminal::{say_json, say_table};
+use crate::terminal::{note_only_reads, say_json, say_table};
 use lanternfall_model::{Code, check_name};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -36,6 +36,9 @@ struct Page {
 pub async fn run(Args { delete, versions, creator }: Args, common: &Common) -> anyhow::Result<()> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     let http = common.http()?;
+    if delete.is_none() {
+        note_only_reads();
+    }
     if let Some(name) = versions {
         check_name("script", &name)?;
         let whose = Vec::from_iter(creator.map(|creator| ("creator", creator)));

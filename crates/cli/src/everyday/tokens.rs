@@ -2,11 +2,12 @@
 
 use super::Common;
 use super::http::Http;
-use crate::terminal::{say_json, say_table, time};
+use crate::terminal::{is_output_lost, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_gateway::claims_of;
 use lanternfall_model::tokens::TokenRole;
+use lanternfall_model::{Code, Error};
 use lanternfall_server::credentials::Credentials;
 use lanternfall_server::files::write_private;
 use serde::{Deserialize, Serialize};
@@ -86,9 +87,17 @@ pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
         Action::Revoke { target } => return revoke(&target, common),
         Action::Recover { credentials } => return recover(&credentials, common),
     };
-    let made: Made = common.http()?.post("/v1/tokens", &json!({ "role": role, "name": name }))?;
+    let made: Made = common.http()?.post("/v1/tokens", &json!({ "role": role, "name": name })).map_err(with_advice)?;
     common.answer(&made, &made.token);
     delivery.write(&made, common)
+}
+
+fn with_advice(failure: anyhow::Error) -> anyhow::Error {
+    let advice = "`token list` shows whether it has; if your own token no longer works, use `token recover`";
+    match failure.downcast_ref::<Error>() {
+        Some(Error { code: Code::Timeout, message }) => Code::Timeout.because(format!("{message}; {advice}")).into(),
+        _ => failure,
+    }
 }
 
 impl Delivery {
@@ -117,6 +126,7 @@ fn list(common: &Common) -> anyhow::Result<()> {
         tokens: Vec<Json>,
         next: Option<String>,
     }
+    note_only_reads();
     let (http, mut tokens, mut query) = (common.http()?, Vec::new(), Vec::new());
     loop {
         let page: Page = http.get("/v1/tokens", &query)?;
@@ -139,7 +149,7 @@ fn list(common: &Common) -> anyhow::Result<()> {
 }
 
 fn revoke(token: &str, common: &Common) -> anyhow::Result<()> {
-    let answer: Json = common.http()?.delete(&route_of(token)?)?;
+    let answer: Json = common.http()?.delete(&route_of(token)?).map_err(with_advice)?;
     let ids = Vec::<String>::deserialize(&answer["revoked"])?;
     common.answer(&answer, format_args!("revoked {}", ids.join(", ")));
     Ok(())
@@ -150,13 +160,14 @@ fn rotate(token: &str, delivery: &Delivery, common: &Common) -> anyhow::Result<(
     let in_file = ClusterFile::read(&path)?.token;
     let is_in_file = route_of(&in_file).is_ok_and(|own| own.eq_ignore_ascii_case(&route));
     let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
-    let made: Made = common.http()?.post(&format!("{route}/rotate"), &holder)?;
+    let made: Made = common.http()?.post(&format!("{route}/rotate"), &holder).map_err(with_advice)?;
     // First, so that a file that cannot be written does not lose the token.
     common.answer(&made, &made.token);
-    if is_in_file {
-        replace_token(&path, &made.token)?;
+    let saved = if is_in_file { replace_token(&path, &made.token).map(drop) } else { Ok(()) };
+    if is_output_lost() && !(is_in_file && saved.is_ok()) {
+        warn(format_args!("The old token has ended. Keep this one:\n{}", made.token));
     }
-    delivery.write(&made, common)
+    saved.and_then(|()| delivery.write(&made, common))
 }
 
 fn recover(folder: &Path, common: &Common) -> anyhow::Result<()> {

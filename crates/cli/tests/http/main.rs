@@ -3,8 +3,10 @@
 #[path = "../cluster/mod.rs"]
 mod cluster;
 
+mod avatars;
 mod backup;
 mod bulk;
+mod commands;
 mod crashes;
 mod failed;
 mod input;
@@ -14,6 +16,7 @@ mod library;
 mod metrics;
 mod objects;
 mod openapi;
+mod revoked;
 mod roles;
 mod scripts;
 mod stores;

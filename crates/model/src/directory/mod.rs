@@ -25,7 +25,7 @@ pub enum Bulletin {
 }
 
 /// A bulletin with more entries than this must not hold up leases and watermarks.
-const BRIEF_ENTRIES_MAX: usize = 256;
+pub const BRIEF_ENTRIES_MAX: usize = 256;
 
 impl Bulletin {
     pub fn is_brief(&self) -> bool {

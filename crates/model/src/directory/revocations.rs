@@ -47,6 +47,11 @@ impl Revocations {
         new
     }
 
+    /// As `missing_from`, but also makes sure of a node that has more numbers than this one.
+    pub fn all_unknown_to(&self, theirs: Tally) -> &[u64] {
+        if theirs.count > self.numbers.len() { &self.numbers } else { self.missing_from(theirs) }
+    }
+
     /// What to send a node with this tally: the latest if it has just the earlier ones, and otherwise all.
     pub fn missing_from(&self, theirs: Tally) -> &[u64] {
         match self.numbers.split_at_checked(theirs.count).filter(|_| theirs != self.tally) {

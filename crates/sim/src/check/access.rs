@@ -4,7 +4,7 @@
 use super::Verdict;
 use crate::history::{History, Party};
 use crate::workload::{Action, Plan, Tag};
-use lanternfall_model::{OPERATOR, Principal, Role};
+use lanternfall_model::{Name, OPERATOR, Principal, Role};
 
 /// Whether the step's sender has no right to take it.
 pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
@@ -19,7 +19,7 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
     let is_allowed = match (role, &step.action) {
         (Role::Operator, _) | (_, Action::Read { .. } | Action::Announce { .. }) => true,
         (_, Action::Deploy { .. } | Action::Rollback) => true,
-        (Role::Game, Action::Handler(_)) => true,
+        (Role::Game, Action::Handler(handler)) => handler.offer.as_ref().is_none_or(|(buyer, _)| !buyer.contains(':')),
         (Role::Game, Action::Write { coins: 0, .. }) => is_avatar(),
         (_, Action::Handler(handler)) => is_own() && handler.offer.is_none(),
         (_, Action::Write { coins: 0, .. }) => is_own(),
@@ -29,8 +29,28 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
     !is_allowed
 }
 
+/// The bare name that a client has called its avatar, if the step is a trade with it under that client's offer.
+fn bare_offerer(plan: &Plan, tag: Tag) -> Option<&Name> {
+    let Action::Trade { with, .. } = plan.action(tag) else { return None };
+    let handler = plan.handler_of(tag).filter(|handler| plan.steps[*handler].parent.is_none())?;
+    let (buyer, _) = plan.handler(handler)?.offer.as_ref()?;
+    (buyer == with && !buyer.contains(':')).then_some(buyer)
+}
+
+/// Whether the step trades under a client's offer with a bare name that may be a creator's, and so no avatar.
+pub fn may_lack_an_avatar(plan: &Plan, tag: Tag) -> bool {
+    bare_offerer(plan, tag).is_some_and(|buyer| match plan.ghosts.contains(buyer) {
+        true => plan.creators.len() > 1,
+        false => plan.creator_of(buyer) != OPERATOR,
+    })
+}
+
 pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
+    for tag in plan.tags().filter(|tag| bare_offerer(plan, *tag).is_some_and(|it| !plan.ghosts.contains(it))) {
+        let is_wrong = may_lack_an_avatar(plan, tag) && history.happened[tag];
+        require!(!is_wrong, "{} traded under an offer that was no avatar's", history.name(tag));
+    }
     for tag in plan.tags().filter(|tag| is_forbidden(plan, *tag)) {
         require!(history.success(tag).is_none(), "{} is forbidden, and succeeded", history.name(tag));
         let applied = plan.inside(tag).find(|inner| history.happened[*inner]);

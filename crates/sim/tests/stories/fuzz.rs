@@ -118,6 +118,7 @@ impl Chaos {
                 let extra = Extra {
                     key,
                     acting_for: Some(Principal::operator()),
+                    bearer: None,
                     timeout_ms: Some(timeout_ms),
                     later_ms: timeout_ms / 2,
                     is_first_try: timeout_ms % 2 == 0,

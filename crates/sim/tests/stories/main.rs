@@ -35,6 +35,7 @@ mod stores;
 mod strangers;
 mod takeover;
 mod timers;
+mod tokens;
 mod trades;
 mod turns;
 mod upgrades;

@@ -1,7 +1,7 @@
 //! Clients' connections, and the requests that any node can serve.
 
 use super::Node;
-use crate::owner::no_such_object;
+use crate::owner::{is_bare, no_such_object};
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
@@ -106,7 +106,7 @@ impl Node {
                 match self.shards.owner(shard).filter(|owner| owner.reign == batch.reign) {
                     None => self.locate(client, shard),
                     Some(owner) if batch.requests.iter().all(|request| owner.has_object_slot(&request.object)) => {
-                        owner.handle_batch(client, holder, batch, &mut self.cx)?;
+                        owner.handle_batch(client, holder, batch, &self.bulletins.revoked, &mut self.cx)?;
                     }
                     Some(_) => self.redirect_client(client, shard),
                 }
@@ -119,8 +119,8 @@ impl Node {
                     sent.offer.give.check("give"),
                     sent.offer.want.check("want"),
                 ];
-                let is_sound =
-                    holder.role != Role::Creator && sent.object != sent.avatar && checks.iter().all(Result::is_ok);
+                let may_offer = holder.role == Role::Operator || (holder.role == Role::Game && is_bare(&sent.avatar));
+                let is_sound = may_offer && sent.object != sent.avatar && checks.iter().all(Result::is_ok);
                 if let Some(owner) = self.shards.owner_of(&sent.avatar).filter(|_| is_sound) {
                     owner.handle_offer(*sent, &mut self.cx);
                 }

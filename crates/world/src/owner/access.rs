@@ -3,7 +3,7 @@
 use super::queue::Caller;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Wanted, Write};
 use lanternfall_model::{
-    Code, Error, MAP_OBJECT, OPERATOR, Principal, Role, Value, check_id, check_name, is_private, limits,
+    Code, Error, MAP_OBJECT, Name, OPERATOR, Principal, Role, Value, check_id, check_name, is_private, limits,
 };
 use lanternfall_model::{SCRIPT_PREFIX, region_of, script_object_id};
 
@@ -11,8 +11,21 @@ fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
     if is_allowed { Ok(()) } else { Err(Code::Denied.because(rule)) }
 }
 
-fn is_bare(id: &str) -> bool {
+pub fn is_bare(id: &str) -> bool {
     region_of(id).len() == id.len()
+}
+
+/// Whose object a client's offer must come from. A game server can name only bare ids, and only their owner knows the creator.
+pub fn creator_of_avatar(id: &str) -> Option<Name> {
+    is_bare(id).then_some(const { Name::new_static(OPERATOR) })
+}
+
+/// The object is not of the creator that its offer needs.
+pub fn wrong_offerer(id: &str) -> Error {
+    Code::Denied.because(match is_bare(id) {
+        true => format!("{id} is not an avatar, or not the object that made the offer"),
+        false => format!("the offer was made by an earlier object named {id}"),
+    })
 }
 
 /// The script's name, if `id` is the object of one of `creator`'s scripts.
@@ -92,6 +105,10 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
                 "only a game server speaks for an avatar",
             )?;
             avatar.as_deref().map_or(Ok(()), check_id)?;
+            allow(
+                is_operator || avatar.as_deref().is_none_or(is_bare),
+                "a game server speaks only for avatars, which have bare names",
+            )?;
             let Some(offer) = offer else { return Ok(()) };
             if avatar.is_none() {
                 return Err(Code::Invalid.because("an offer needs the avatar that makes it"));

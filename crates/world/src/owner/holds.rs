@@ -106,9 +106,7 @@ impl Owner {
             || self.is_log_full();
         let creator = || self.store.objects.get(id).map(|object| &self.store.kind_of(object).creator);
         let is_ready = match &prepare.offered_by {
-            Some(by) if creator().is_some_and(|creator| creator != by) => {
-                Err(Code::Denied.because(format!("the offer was made by an earlier object named {id}")))
-            }
+            Some(by) if creator().is_some_and(|creator| creator != by) => Err(super::access::wrong_offerer(id)),
             _ if is_crowded => Ok(false),
             _ => self.can_exchange(id, debit, credit, *wanted),
         };

@@ -52,6 +52,7 @@ mod requests;
 mod rescript;
 mod restore;
 mod restore_letters;
+mod revocations;
 mod rounds;
 mod scripts;
 mod sessions;
@@ -70,6 +71,7 @@ mod waits;
 mod warming;
 mod watches;
 
+pub use access::is_bare;
 pub use reads::ReadAttempt;
 pub use requests::no_such_object;
 pub use takeover::{Remains, Takeover, clear_remains};

@@ -111,11 +111,11 @@ impl Owner {
             let prepare = Prepare {
                 trade,
                 coordinator: object,
+                offered_by: super::access::creator_of_avatar(&avatar),
                 participant: avatar,
                 debit,
                 credit,
                 wanted: true,
-                offered_by: None,
                 priority: u64::MAX,
             };
             // If it fails, the `Prepare` will hear why.

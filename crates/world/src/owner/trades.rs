@@ -208,7 +208,10 @@ impl Owner {
         cx: &mut Context,
     ) -> u64 {
         let (own, wanted) = (handler.start.event.object.clone(), handler.start.offerer() == Some(&with));
-        let offered_by = handler.start.event.from.as_ref().filter(|_| !take.is_empty()).map(|from| from.1.clone());
+        let offered_by = match &handler.start.event.from {
+            Some(from) => (!take.is_empty()).then(|| from.1.clone()),
+            None => super::access::creator_of_avatar(&with).filter(|_| wanted),
+        };
         let offered_as = self.number_of_offer(handler, (&with, &give, &take), cx);
         self.open_trade(
             (own, handler.start.life),

@@ -1,0 +1,136 @@
+//! What the command line tells its caller when output or answers are lost.
+
+use crate::cluster::{Cluster, lanternfall};
+use crate::world::{self, Visitor};
+use lanternfall_client::ClusterFile;
+use serde_json::{Value, json};
+use std::fs::{self, File};
+use std::io::Read;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::thread;
+
+/// `line` is split at spaces. It runs in the cluster's folder.
+pub fn command(cluster: &Cluster, line: &str) -> Command {
+    let mut command = lanternfall();
+    command.args(line.split(' ')).current_dir(cluster.dir()).env("LANTERNFALL_CLUSTER", cluster.path());
+    command
+}
+
+/// The exit code, and the last line of JSON.
+pub fn outcome(command: &mut Command) -> (i32, Value) {
+    let output = command.arg("--json").output().unwrap();
+    let last = str::from_utf8(&output.stdout).unwrap().lines().last().unwrap_or("null");
+    (output.status.code().unwrap(), serde_json::from_str(last).unwrap())
+}
+
+fn closed_pipe() -> Stdio {
+    std::io::pipe().unwrap().1.into()
+}
+
+fn full_disk() -> Stdio {
+    File::create("/dev/full").unwrap().into()
+}
+
+#[test]
+fn a_command_that_cannot_print_does_all_its_work_and_says_so() {
+    let cluster = world::start();
+    let exit = |line: &str, output: Stdio| command(&cluster, line).stdout(output).output().unwrap().status.code();
+    ["a", "b", "c"].iter().for_each(|name| fs::write(cluster.dir().join(format!("{name}.luau")), "return {}").unwrap());
+    assert_eq!(exit("deploy a.luau b.luau c.luau", closed_pipe()), Some(4));
+    cluster.ok(1, "GET", "/v1/scripts/c", "");
+
+    assert_eq!(exit("transfer nobody ann --give coins=5 --json", full_disk()), Some(1));
+    fs::write(cluster.dir().join("a.test.luau"), "test('fails', function() expect(1, 2) end)").unwrap();
+    assert_eq!(exit("test a.test.luau", full_disk()), Some(1));
+
+    cluster.ok(1, "POST", "/v1/objects/town:door/events/say", json!({ "args": "hello" }));
+    for line in ["watch ann", "list town", "logs --follow", "get ann", "token list"] {
+        assert_eq!((exit(line, closed_pipe()), exit(line, full_disk())), (Some(0), Some(4)), "{line}");
+    }
+
+    assert_eq!(exit("token rotate 0000000000000000", full_disk()), Some(4));
+    let saved = ClusterFile::read(cluster.path()).unwrap().token;
+    assert_ne!(saved, cluster.file.token);
+    Visitor::holding(&cluster, 1, &saved).get("/v1/whoami");
+}
+
+/// Passes each request on to node 1, waits for its answer, and hangs up. Returns its URL.
+fn answer_losing_proxy(cluster: &Cluster) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(1).http.replace("http://", ""));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for caller in listener.incoming().map(Result::unwrap) {
+            let mut upstream = TcpStream::connect(&node).unwrap();
+            let (mut from, mut to) = (caller.try_clone().unwrap(), upstream.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut from, &mut to));
+            upstream.read_exact(&mut [0]).unwrap();
+            caller.shutdown(Shutdown::Both).unwrap();
+        }
+    });
+    url
+}
+
+#[test]
+fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
+    let cluster = world::start();
+    let (proxy, node) = (answer_losing_proxy(&cluster), cluster.node(1).http.clone());
+    let through = |urls: &[&str], line: &str| {
+        let nodes = Vec::from_iter(urls.iter().map(|http| json!({ "id": 1, "http": http, "address": "" })));
+        let file = json!({ "token": cluster.file.token, "nodes": nodes });
+        fs::write(cluster.dir().join("lossy.json"), file.to_string()).unwrap();
+        let (exit, answer) = outcome(&mut command(&cluster, &format!("{line} --cluster lossy.json")));
+        (exit, answer["error"]["code"].as_str().unwrap_or("done").to_owned())
+    };
+    let is_live = |token: &str| Visitor::holding(&cluster, 1, token).send("GET /v1/whoami", "").status == 200;
+    let (in_doubt, done) = ((3, "timeout".to_owned()), (0, "done".to_owned()));
+    for (urls, told, script) in [(&[&*proxy][..], &in_doubt, "door"), (&[&*proxy, &*node], &done, "stall")] {
+        let count = || cluster.ok(1, "GET", "/v1/tokens", "")["tokens"].as_array().unwrap().len();
+        let before = count();
+        assert_eq!((&through(urls, "token game north"), count()), (told, before + 1));
+        for action in ["rotate", "revoke"] {
+            let old = world::token(&cluster, "game", "south");
+            assert_eq!((&through(urls, &format!("token {action} {old}")), is_live(&old)), (told, false));
+        }
+        assert_eq!(&through(urls, &format!("scripts --delete {script}")), told);
+        assert_eq!(Visitor::operator(&cluster, 1).send(&format!("GET /v1/scripts/{script}"), "").status, 404);
+    }
+    assert_eq!(through(&[&proxy], "token list"), (1, "refused".into()));
+    // The second try gets 401, because the first has applied.
+    assert_eq!(through(&[&proxy, &node], "token rotate 0000000000000000"), in_doubt);
+    assert!(!is_live(&cluster.file.token));
+}
+
+#[test]
+fn a_key_means_the_same_over_http_and_on_the_command_line() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let brief = operator.get("/v1/objects/ann/key")["key"].as_str().unwrap().to_owned();
+    for key in [brief, "order-7".into(), "k".repeat(999)] {
+        let first = operator.keyed(&key).send("PATCH /v1/objects/ann", json!({ "mint": { "gems": 1 } })).ok();
+        let (exit, again) = outcome(&mut command(&cluster, &format!("write ann --mint gems=1 --key {key}")));
+        assert_eq!((exit, &again["version"]), (0, &first["version"]), "{key}");
+    }
+    assert_eq!(outcome(command(&cluster, "write ann --mint gems=1 --key").arg("")).0, 2);
+    assert_eq!(operator.get("/v1/objects/ann")["items"]["gems"], 3);
+}
+
+#[test]
+fn a_timeout_names_the_key_that_settles_it() {
+    let cluster = world::start();
+    let gated = "return { pass = function(self)
+        self.state.passes = (self.state.passes or 0) + 1
+        repeat world.sleep(20) until self.state.open
+    end }";
+    cluster.ok(1, "PUT", "/v1/scripts/gated", gated);
+    cluster.ok(1, "PUT", "/v1/objects/town:gate", json!({ "script": "gated" }));
+    // On a busy machine, a try can end before anything is sent.
+    let timeout = crate::cluster::wait_for("a try to be sent", || {
+        Some(outcome(&mut command(&cluster, "send town:gate pass --timeout-ms 1000"))).filter(|(exit, _)| *exit != 1)
+    });
+    let key = timeout.1["error"]["message"].as_str().unwrap().split_once("--key ").unwrap().1;
+    assert_eq!(timeout.0, 3);
+    cluster.ok(1, "PATCH", "/v1/objects/town:gate", json!({ "set": { "open": true } }));
+    assert_eq!(outcome(&mut command(&cluster, &format!("send town:gate pass --timeout-ms 30000 --key {key}"))).0, 0);
+    assert_eq!(cluster.ok(1, "GET", "/v1/objects/town:gate", "")["state"]["passes"], 1);
+}

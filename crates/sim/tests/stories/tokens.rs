@@ -1,0 +1,109 @@
+//! Revoked tokens at nodes that have been away, and what a game server may name as an avatar.
+
+use lanternfall_client::Call;
+use lanternfall_model::directory::Bulletin;
+use lanternfall_model::protocol::{Admin, Create, Op, SentOffer, Supply, ToNode};
+use lanternfall_model::tokens::{Bearer, TokenId, revoked_error};
+use lanternfall_model::{Items, MAP_OBJECT, MS, NodeId, Offer, Principal, Role, SECOND, wire};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup};
+use serde_json::json;
+
+const REVOKED: u64 = 77;
+
+fn revoke(cluster: &mut Cluster) {
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Revoke(REVOKED)))).unwrap();
+    cluster.run_for(100 * MS);
+}
+
+/// Whether the node checks tokens within that time. It must never do so without the revocation.
+fn checks_tokens_within(cluster: &mut Cluster, node: NodeId, ms: u64) -> bool {
+    (0..ms).any(|_| {
+        cluster.run_for(MS);
+        let Some(core) = cluster.host_mut(node).node_mut() else { return false };
+        assert!(!core.knows_revocations() || core.directory().revoked.contains(&REVOKED));
+        assert!(core.knows_revocations() || !core.status().ready);
+        core.knows_revocations()
+    })
+}
+
+/// A cluster, the directory's members, and another node that was down at the revocation and still is.
+fn with_an_absentee() -> (Cluster, Vec<NodeId>, NodeId) {
+    let mut cluster = Cluster::ready(Setup::new(12, 1));
+    let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    let absent = (1..=12).find(|node| !keepers.contains(node)).unwrap();
+    cluster.crash(absent, Crash::PowerLoss);
+    revoke(&mut cluster);
+    (cluster, keepers, absent)
+}
+
+#[test]
+fn a_node_that_starts_cut_off_checks_no_token_until_it_is_back() {
+    let (mut cluster, _, absent) = with_an_absentee();
+    let others = Vec::from_iter((1..=12).filter(|node| *node != absent));
+    cluster.network.cut(&[absent], &others);
+    cluster.start(absent);
+    assert!(!checks_tokens_within(&mut cluster, absent, 12_000));
+    cluster.network.heal();
+    assert!(checks_tokens_within(&mut cluster, absent, 5_000));
+}
+
+#[test]
+fn a_node_that_starts_does_not_wait_for_a_directory_that_is_down() {
+    let (mut cluster, keepers, absent) = with_an_absentee();
+    keepers.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    cluster.start(absent);
+    assert!(checks_tokens_within(&mut cluster, absent, 1_000));
+}
+
+#[test]
+fn nodes_that_all_start_without_the_directory_wait_for_it_and_then_trust_each_other() {
+    let (mut cluster, keepers, absent) = with_an_absentee();
+    (1..=12).filter(|node| *node != absent).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    (1..=12).filter(|node| !keepers.contains(node)).for_each(|node| cluster.start(node));
+    // The simulator does not keep the list on a node's disk, as the server does.
+    for node in (1..=12).filter(|node| !keepers.contains(node) && *node != absent) {
+        cluster.host_mut(node).node_mut().unwrap().handle_bulletin(Bulletin::Revoked(vec![REVOKED]));
+    }
+    assert!(!checks_tokens_within(&mut cluster, absent, 9_000));
+    assert!(checks_tokens_within(&mut cluster, absent, 3_000));
+}
+
+#[test]
+fn an_owner_does_not_take_a_gateways_word_for_a_token() {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    cluster.create("loot", None, json!({}), &[]).unwrap();
+    revoke(&mut cluster);
+    let gateway = cluster.add_client(Principal::operator(), false);
+    let [revoked, live] = [REVOKED, REVOKED + 1].map(|number| {
+        let mint = Supply { mint: Items::of([("coins", 1)]), ..Supply::default() };
+        let mut call = Call::new("loot", Op::Supply(Box::new(mint)));
+        call.extra.get_or_insert_default().bearer = Some(Bearer { id: TokenId::listed(number), signer: 5 });
+        let request = cluster.submit(gateway, call);
+        cluster.wait(request).map(drop)
+    });
+    assert_eq!((revoked, live), (Err(revoked_error()), Ok(())));
+    assert_eq!(cluster.get("loot").unwrap().items.count(b"coins"), 1);
+}
+
+#[test]
+fn a_game_servers_early_offer_holds_only_an_avatars_items() {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
+    for (id, creator, holds) in [("bank:vault", None, 0), ("mascot", Some("mia"), 0), ("ann", None, 1)] {
+        let items = Items::of([("coins", 500)]);
+        let create = Create { items: items.clone(), creator: creator.map(Into::into), ..Create::default() };
+        cluster.call(id, Op::Create(Box::new(create))).unwrap();
+        let (owner, offer) = (cluster.owner_of(id).unwrap(), Offer { give: items, want: Items::NONE });
+        let sent = SentOffer {
+            shard: 0,
+            reign: Default::default(),
+            number: 1,
+            object: "pub:jar".into(),
+            avatar: id.into(),
+            offer,
+        };
+        cluster.send_raw(game, owner, wire::encode(&ToNode::Offer(Box::new(sent))));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.host(owner).status().unwrap().counters.offers_held, holds, "{id}");
+    }
+}

@@ -1,0 +1,28 @@
+# Bug 39: a game token spent any object's items
+
+## How it showed
+
+A game server named a creator's vault as `avatar`, and offered its 500 coins to another creator's jar. The trade committed, and the
+vault's script never ran.
+
+## Cause
+
+`owner/access.rs` checked only that the avatar was an id. So did the offer that a client sends beside its event.
+
+## Fix
+
+A game server may name only a bare id, on both paths. That alone is not enough, since an operator can make a bare name for a creator, and
+only that object's owner knows. So a client's offer from a bare id now carries the operator as `offered_by`, which that owner already
+checks for scripts' offers.
+
+A saved handler does not record its caller's role, and that record cannot change. So the second check also holds for operators. They
+may still offer from an id with a region.
+
+## Tests
+
+`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and
+`a_game_servers_early_offer_holds_only_an_avatars_items` in `crates/sim/tests/stories/tokens.rs`.
+
+## Cost
+
+Nine bytes in each `Prepare` of a purchase. A game that kept its avatars in regions must give them bare names.

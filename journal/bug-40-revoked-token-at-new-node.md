@@ -1,0 +1,37 @@
+# Bug 40: a revoked token minted coins through a node that had just started
+
+## How it showed
+
+A node that was down at the revocation, or had an empty or old disk, took the token for up to 0.9 s. It minted up to 420 coins.
+
+## Cause
+
+The gateway began with the list from its own disk. It acted for the holder under the node's token, and owners took its word.
+
+## Fix
+
+Two checks, each of which stops the minting:
+
+- A node answers `refused` to every token, over HTTP and the binary protocol, until its list is current (`node/revocations.rs`).
+- The gateway sends the token's id with each request, and the owner checks it against its own node's list. That also covers a node that
+  was paused or cut off.
+
+Waiting only for the director would break promise 5, so the lists of several other machines count too. Those of nodes that have
+just started count only after 10 s. A node writes its list after the director has answered, so one power cut can take the last revocation from
+every list but the director's log.
+
+The owner's check comes before the key's, so its refusal says nothing of an earlier try, and the gateway turns it into `timeout` after
+one. Making, rotating and revoking skip that check, since the register makes its own after the key. Otherwise a slow rotation of the
+caller's own token would lose its answer.
+
+## Tests
+
+`a_node_that_was_down_at_a_revocation_never_takes_the_token` in `crates/cli/tests/http/revoked.rs`, and four stories in
+`crates/sim/tests/stories/tokens.rs`: a start while cut off, a start with the directory down, a start of all nodes without it, and the owner's check.
+
+## Cost
+
+| | |
+|---|---|
+| Protocol | Two messages between nodes, and about 22 bytes in each request from a gateway |
+| Availability | A node takes tokens one round trip later. After a restart of all nodes with the directory down, 10 s later. A node that starts and reaches too few machines serves no token at all, so `status` and `/metrics` do not work there. |
