@@ -15,5 +15,5 @@ mod lines;
 mod market;
 mod render;
 
-pub use check::{Remains, Sent, Touch, Try, check, check_waits};
+pub use check::{Remains, Sent, Try, check, check_waits};
 pub use market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, is_raised_by_script};

@@ -2,7 +2,7 @@
 
 use crate::ledger::{Start, Uses};
 use lanternfall_model::{Name, Packed, Reign, ShardId};
-use lanternfall_script::{Ahead, Call, Invocation, Ticket};
+use lanternfall_script::{Call, Invocation, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct WitnessedCall {
@@ -35,13 +35,11 @@ pub enum Move {
     /// It joins its object's line, or waits there again.
     Waits(Uses),
     Leaves,
-    /// It has found `uses` free. A claim that lapses has no code ahead, and no turn with calls.
+    /// It has found `uses` free.
     Claims {
         uses: Uses,
         had_claim: bool,
         is_called_back: bool,
-        ahead: Option<Ahead>,
-        calls: Vec<Call>,
     },
 }
 

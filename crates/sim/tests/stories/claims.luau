@@ -101,7 +101,7 @@ function shop.pair(self: any)
     world.trade({ with = far, give = { pearl = 1 } })
     ask(far)
     local _, problem = pcall(world.trade, { with = far, give = { pearl = 1 } })
-    return problem.code
+    return if problem then problem.code else "both"
 end
 
 function shop.close(self: any)
@@ -268,9 +268,14 @@ end
 
 function shop.swap(self: any, event: any)
     local keys = world.store("keys")
-    keys:set(event.args[1], true)
+    keys:set(event.args[1], event.args[1])
     ask(self.state.far)
-    keys:set(event.args[2], true)
+    keys:set(event.args[2], event.args[1])
+end
+
+function shop.swapped()
+    local keys = world.store("keys")
+    return keys:get("a") ~= nil and keys:get("a") == keys:get("b")
 end
 
 function shop.nap(self: any)

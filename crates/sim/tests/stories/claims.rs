@@ -56,9 +56,10 @@ impl Shop {
         self.cluster.object_on(3, &format!("buyer{n}-"), &[("coins", 10)])
     }
 
-    /// Begins a handler, and lets it get as far as its first call.
+    /// Begins a handler, and lets it get as far as its first call. Word of whether the callee may call back comes before that.
     fn begin_holder(&mut self, op: Op) -> RequestId {
-        self.cluster.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+        self.cluster
+            .hold(|it| matches!(it, PeerMessage::Receipts { .. }) && !format!("{it:?}").contains("never calls back"));
         let request = self.begin(op);
         self.cluster.await_held();
         request
@@ -198,34 +199,35 @@ fn two_trades_under_way_do_not_both_count_on_the_goods_beside_an_escrow() {
 }
 
 #[test]
-fn of_two_handlers_that_split_the_last_goods_one_hears_of_the_other() {
+fn of_two_handlers_that_want_the_last_pair_one_gets_both() {
     let mut shop = Shop::new(&[("pearl", 2)]);
     let sent = shop.crowd("pair", vec![json!(null); 2]);
-    let results = shop.results(sent);
-    assert_eq!((count_of(&results, "conflict"), count_of(&results, "insufficient")), (1, 1));
+    let results: Vec<_> = sent.into_iter().map(|it| shop.cluster.wait_for_result(it).map_err(|it| it.code)).collect();
+    assert!(results.contains(&Ok(json!("both"))) && results.contains(&Err(Code::Insufficient)), "{results:?}");
+    assert_eq!((shop.cluster.count(&shop.id, "pearl"), shop.cluster.count(&shop.far, "pearl")), (0, 2));
 }
 
 #[test]
-fn in_a_circle_over_the_last_goods_only_the_short_trade_fails_whoever_waits_last() {
+fn a_rival_for_the_last_goods_runs_wholly_after_the_handler_that_has_them() {
     let mut shop = Shop::new(&[("pearl", 1)]);
     let giver = shop.begin_holder(event("hand_out", json!(null)));
     let rival = shop.begin(event("promise", json!(null)));
     shop.assert_waits(rival);
     shop.cluster.let_go();
-    assert_eq!(shop.results(vec![giver, rival]), [json!("given"), json!([3, "conflict"])]);
+    assert_eq!(shop.results(vec![giver, rival]), [json!("given"), json!([2, "insufficient"])]);
     assert_eq!(shop.cluster.field(&shop.id, "left"), json!(2));
 }
 
 #[test]
-fn a_restock_in_a_circle_with_a_handler_that_found_no_goods_ends_neither_handler() {
+fn a_restock_runs_wholly_after_a_handler_that_found_no_goods() {
     let mut shop = Shop::new(&[]);
     let (buyer, offer) = (shop.buyer(0), Offer { give: Items::of([("coins", 10)]), want: Items::NONE });
     let payer = shop.begin_holder(event("apologise", json!(null)));
     let rival = shop.begin(event_op("collect", json!(null), Some(&buyer), Some(offer)));
     shop.assert_waits(rival);
     shop.cluster.let_go();
-    assert_eq!(shop.results(vec![payer, rival]), [json!(false), json!([3, "conflict"])]);
-    assert_eq!((shop.cluster.field(&shop.id, "left"), shop.cluster.count(&buyer, "coins")), (json!(2), 10));
+    assert_eq!(shop.results(vec![payer, rival]), [json!(false), json!([2])]);
+    assert_eq!((shop.cluster.field(&shop.id, "left"), shop.cluster.count(&buyer, "coins")), (json!(2), 0));
 }
 
 #[test]
@@ -356,11 +358,12 @@ fn of_two_mutual_calls_one_gives_up_and_never_applies() {
 }
 
 #[test]
-fn the_last_to_wait_in_a_circle_of_keys_fails_at_once() {
+fn handlers_that_use_two_keys_in_opposite_orders_both_succeed() {
     let mut shop = Shop::new(&[]);
     let (began, sent) = (shop.cluster.now(), shop.crowd("swap", [json!(["a", "b"]), json!(["b", "a"])]));
     let codes: Vec<_> = sent.into_iter().filter_map(|request| code(shop.cluster.wait(request))).collect();
-    assert!(codes == [Code::Conflict] && shop.cluster.now() - began < 500 * MS, "{codes:?}");
+    assert!(codes.is_empty() && shop.cluster.now() - began < 500 * MS, "{codes:?}");
+    assert_eq!(shop.cluster.event(&shop.id, "swapped", json!(null)), Ok(json!(true)));
 }
 
 #[test]

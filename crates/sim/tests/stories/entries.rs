@@ -78,8 +78,11 @@ fn a_handlers_open_reads_have_a_bound() {
 
 #[test]
 fn offers_count_towards_a_turn_the_outbox_and_its_window() {
-    let (mut cluster, reader, shelf) =
+    let (mut cluster, _, shelf) =
         library(Capacities { queued_message_bytes: 8 << 20, letter_window: 512, ..Capacities::default() });
+    // An offer claims its object's items, so each handler has an object of its own in the one shard.
+    let readers: [Name; 20] = std::array::from_fn(|n| cluster.id_on(1, &format!("reader{n}-")));
+    readers.iter().for_each(|id| drop(cluster.create(id, Some("library"), json!({}), &[]).unwrap()));
     let sent = Rc::new(Cell::new(0));
     let counted = sent.clone();
     cluster.steer(move |message| {
@@ -87,12 +90,12 @@ fn offers_count_towards_a_turn_the_outbox_and_its_window() {
         counted.set(counted.get() + if letters.round == 0 { wire::size(letters) } else { 0 });
         Fate::Drop
     });
-    let mut offer_twenty = || {
+    let offer_twenty = |reader: Name| {
         cluster.begin_event(&reader, "offer", json!({ "id": shelf, "count": 20 }));
         cluster.run_for(10 * MS);
         cluster.host(1).status().unwrap().gauges.queued_messages
     };
-    let queued = [(); 20].map(|()| offer_twenty());
+    let queued = readers.map(offer_twenty);
     assert!((10..15).contains(&queued[0]), "a turn made {} offers of 77 KB", queued[0]);
     assert!((100..125).contains(&queued[19]), "the outbox took {} offers of 77 KB", queued[19]);
     assert!(sent.get() < 2 << 20, "{} bytes were on their way at once", sent.get());

@@ -53,6 +53,8 @@ pub enum Obstacle {
     Claims,
     /// An earlier event for the same avatar.
     Precedent,
+    /// Word of whether the handler that it calls may call back.
+    Callee,
 }
 
 impl Handler {

@@ -6,6 +6,7 @@
 
 use super::Owner;
 use super::gate::Gated;
+use super::waits::NO_TICKET;
 use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect, Receipt, SPENT, Wait};
 use crate::resends::Sent;
@@ -238,6 +239,10 @@ impl Owner {
             }
             return self.remove_letter(number, cx);
         };
+        if ticket == NO_TICKET {
+            self.hear(handler, number, &outcome);
+            return self.remove_letter(number, cx);
+        }
         // A restore has yet to wake the handler. The letter will go again, and get the same receipt.
         if self.backups.dormant.contains_key(&letter.sender.object) {
             return;

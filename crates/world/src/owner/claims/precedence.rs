@@ -23,11 +23,11 @@ impl Owner {
             let contest = self.handlers.claims.contests.entry(key(&handler.start)).or_default();
             if contest.is_blocked(handler.id, &want) {
                 self.drop_spare_trades(&mut handler.recall, cx);
-                return self.wait_in_line(handler, want, cx);
+                return self.wait_in_line(handler, want, engine, cx);
             }
             contest.hold(handler.id | LAPSING, &want.uses);
             contest.leave(handler.id, Some(cx.link.now));
-            self.witness(handler, cx, || handler.claims(&want, &callers, None, &[]));
+            self.witness(handler, cx, || handler.claims(&want, &callers));
             self.witness(handler, cx, || Move::Leaves);
             let draft = handler.draft.as_mut().expect("just seen");
             let lapses_ms = self.clock_ms + (2 * draft.waited_ms + MARGIN_MS).min(limits::DEFAULT_TIMEOUT_MS.into());

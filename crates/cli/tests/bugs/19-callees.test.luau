@@ -1,0 +1,114 @@
+-- A caller with nothing left to do keeps its rivals out only if its callee can call back.
+
+local PURSE = [[
+local purse = {}
+function purse.give(self, event) %s end
+function purse.receive(self, event) self.state.gold += 10; %s end
+function purse.thanks(self) self.state.thanks += 1 end
+function purse.note(self) self.state.notes += 1 end
+return purse
+]]
+
+local function purses(count, give, receive)
+    sim.deploy("purse", string.format(PURSE, give, receive))
+    local ids = {}
+    for index = 0, count do
+        ids[index] = `ring{index}:purse`
+        sim.spawn(ids[index], { script = "purse", state = { gold = 100, thanks = 0, notes = 0, gifts = {} } })
+        sim.send(ids[index], "note")
+    end
+    return ids
+end
+
+local GIFTS = {
+    ["pays, calls and returns"] = 'self.state.gold -= 10; world.call(event.args, "receive")',
+    ["checks first"] = 'if self.state.gold < 10 then return end; self.state.gold -= 10; world.call(event.args, "receive")',
+    ["keeps a list"] = [[table.insert(self.state.gifts, event.args); self.state.gold -= 10
+        world.call(event.args, "receive"); return "given"]],
+    ["calls twice"] = 'self.state.gold -= 10; world.call("ring0:purse", "note"); world.call(event.args, "receive")',
+    ["answers from a local"] = [[local left = { self.state.gold - 10 }; self.state.gold = table.remove(left)
+        world.call(event.args, "receive"); return #left]],
+}
+local RECEIPTS = {
+    ["ends at once"] = "",
+    ["sleeps"] = "world.sleep(5)",
+    ["writes to another"] = 'world.write("ring0:purse", { add = { notes = 1 } })',
+    ["calls back"] = 'world.call(event.from, "thanks")',
+}
+
+for gift, give in GIFTS do
+    for receipt, receive in RECEIPTS do
+        for _, count in { 2, 3, 5 } do
+            test(`in a ring of {count}, each {gift}, and the next {receipt}`, function()
+                local ids, pending = purses(count, give, receive), {}
+                for index, id in ipairs(ids) do
+                    sim.slow(id, 20)
+                    pending[index] = sim.start(id, "give", { args = ids[index % count + 1] })
+                end
+                for _, one in pending do
+                    sim.wait(one)
+                end
+                for _, id in ipairs(ids) do
+                    local state = sim.get(id).state
+                    expect({ state.gold, state.thanks }, { 100, if receipt == "calls back" then 1 else 0 })
+                end
+            end)
+        end
+    end
+end
+
+for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
+    test(`a callee that is cut off delays no other call of an object that {gift}`, function()
+        local ids = purses(2, GIFTS[gift], "")
+        sim.cut(ids[1])
+        local stuck = sim.start(ids[0], "give", { args = ids[1] })
+        sim.advance(50)
+        local began = sim.now()
+        sim.send(ids[0], "give", { args = ids[2] })
+        expect(sim.now() - began < 50, true)
+        expect_error("timeout", sim.wait, stuck)
+        expect(sim.now() - began < 2100, true)
+        expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 80, 110 })
+    end)
+end
+
+local DESK = [[
+local desk = {}
+function desk.take(self) self.state.ticket += 1; return world.call("far:desk", "serve") end
+function desk.serve(_, event) return world.call(event.from, "showing") end
+function desk.showing(self) return self.state.ticket end
+function desk.arm(self) if world.count(self.id, "sword") == 0 then world.call("far:desk", "lend") end end
+function desk.lend(_, event) world.trade({ with = event.from, give = { sword = 1 } }) end
+return desk
+]]
+
+local function crowd(name, crash_ms)
+    sim.deploy("desk", DESK)
+    sim.spawn("near:desk", { script = "desk", state = { ticket = 0 } })
+    sim.spawn("far:desk", { script = "desk", items = { sword = 9 } })
+    sim.slow("far:desk", 40)
+    local pending, answers = {}, {}
+    for index = 1, 4 do
+        pending[index] = sim.start("near:desk", name)
+    end
+    if crash_ms then
+        sim.advance(crash_ms)
+        sim.crash("near:desk")
+    end
+    for _, one in pending do
+        table.insert(answers, sim.wait(one) or 0)
+    end
+    table.sort(answers)
+    return answers
+end
+
+for ms = 0, 300, 20 do
+    test(`a call back sees its own caller's count, with a crash at {ms} ms`, function()
+        expect(crowd("take", ms), { 1, 2, 3, 4 })
+    end)
+end
+
+test("a count of items guards a call whose callee gives them", function()
+    crowd("arm")
+    expect(sim.get("near:desk").items, { sword = 1 })
+end)

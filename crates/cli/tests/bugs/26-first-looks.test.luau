@@ -1,0 +1,81 @@
+-- Three handlers read a value, sleep, and write it back with 1 added. The total is the number that succeed.
+
+local PAY = "world.trade({ with = event.avatar, take = { coins = 10 } })"
+
+local function case(name, body, total)
+    test(name, function()
+        sim.deploy("tally", string.format([[
+            local book = world.store("book")
+            local function merge(old, changes)
+                local new = table.clone(old)
+                for key, value in changes do new[key] = value end
+                return new
+            end
+            return {
+                _init = function() book:set("card", { n = 0 }) end,
+                add = function(self, event) %s return "ok" end,
+                total = function(self) return %s end,
+            }
+        ]], (string.gsub(body, "PAY", PAY)), total))
+        sim.spawn("hall:tally", { script = "tally", state = { n = 0, card = { n = 0 } } })
+        local avatars, events, oks = { "ada", "bo", "cy" }, {}, 0
+        for _, avatar in avatars do
+            sim.spawn(avatar, { items = { coins = 10 } })
+        end
+        for index, avatar in avatars do
+            events[index] = sim.start("hall:tally", "add", { avatar = avatar, offer = { give = { coins = 10 } } })
+        end
+        for _, event in events do
+            oks += if pcall(sim.wait, event) then 1 else 0
+        end
+        expect(sim.send("hall:tally", "total"), oks)
+    end)
+end
+
+case("a ticket's number from store:count", [[
+    PAY
+    local number = book:count()
+    world.sleep(100)
+    book:set(tostring(number), event.avatar)
+]], "book:count() - 1")
+
+case("a record from store:top, which is empty", [[
+    local best = book:top(1)[1]
+    world.sleep(100)
+    book:set("record", (best and best.value or 0) + 1)
+]], 'book:get("record")')
+
+case("a field from world.read of the object itself", [[
+    local n = world.read(self.id).state.n
+    world.sleep(100)
+    self.state.n = n + 1
+]], "self.state.n")
+
+case("an old number in a clone of a store's table", [[
+    PAY
+    local n = book:get("card").n
+    world.sleep(100)
+    local card = table.clone(book:get("card"))
+    card.n = n + 1
+    book:set("card", card)
+]], 'book:get("card").n')
+
+case("an old number merged into a field's table", [[
+    PAY
+    local n = self.state.card.n
+    world.sleep(100)
+    self.state.card = merge(self.state.card, { n = n + 1 })
+]], "self.state.card.n")
+
+case("control: a field", [[
+    local n = self.state.n
+    world.sleep(100)
+    self.state.n = n + 1
+]], "self.state.n")
+
+case("control: an edit of a store's table", [[
+    PAY
+    local n = book:get("card").n
+    world.sleep(100)
+    book:get("card").n = n + 1
+]], 'book:get("card").n')

@@ -1,0 +1,166 @@
+//! Whether a call can lead to a call back, which only the callee knows. If it cannot, its caller may not need the gate.
+//!
+//! A caller that has changed nothing just calls, and allows the callee one turn. A callee that needs more turns it away
+//! before any effect, and the caller starts again. Any other caller cannot start again once its turn stands, so it first
+//! asks, with its turn undone. It holds nothing meanwhile, so a callee that has failed delays none of its rivals.
+
+use super::callers::Mark;
+use crate::context::Context;
+use crate::ledger::{Awaited, Wait};
+use crate::owner::Owner;
+use crate::owner::drafts::Obstacle;
+use crate::owner::handlers::{Handler, Lived};
+use crate::owner::turn::Actions;
+use crate::owner::waits::RUN_AGAIN;
+use lanternfall_model::protocol::{Op, Outcome};
+use lanternfall_model::{Code, Error, Name};
+use lanternfall_script::{Call, Engine};
+
+const MAY_CALL: &str = "this handler may call back";
+const NEVER_CALLS: &str = "this handler never calls back";
+/// Each run of a turn may call another handler. Past this many, the caller takes the gate.
+const QUESTIONS: usize = 3;
+
+/// An object and one of its handlers.
+#[derive(Clone, PartialEq)]
+pub struct Callee(pub Name, pub Name);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Word {
+    NeverCalls,
+    MayCall,
+    /// The call's own time has run out while its caller waited to hear.
+    Silence,
+}
+
+/// What one turn has heard of its callees.
+#[derive(Default)]
+pub struct Questions {
+    heard: Vec<(Callee, Word)>,
+    /// For the last of them: the letter that asks, and when its time runs out.
+    open: Option<(u64, u64)>,
+}
+
+impl Word {
+    fn of(error: &Error) -> Option<Word> {
+        match &*error.message {
+            NEVER_CALLS => Some(Word::NeverCalls),
+            MAY_CALL => Some(Word::MayCall),
+            _ => None,
+        }
+    }
+}
+
+impl Handler {
+    fn heard(&self) -> &[(Callee, Word)] {
+        self.draft.as_ref().map_or(&[], |draft| &draft.standing.questions.heard)
+    }
+
+    pub(super) fn word_of(&self, callee: &Callee) -> Option<Word> {
+        self.heard().iter().find(|(asked, _)| asked == callee).map(|(_, word)| *word)
+    }
+
+    /// A start has no rivals, and one that holds the gate has nothing to gain.
+    pub(super) fn may_ask(&self) -> bool {
+        self.heard().len() < QUESTIONS && !self.start.is_init && !self.is_placed()
+    }
+
+    /// A call whose question got no answer in time is still made, and times out at once.
+    #[inline]
+    pub fn count_time_spent_asking(&self, actions: &mut Actions) {
+        for (_, call) in actions.calls.iter_mut().take(if self.heard().is_empty() { 0 } else { usize::MAX }) {
+            if let Call::Call { id, name, timeout_ms, .. } = call
+                && self.word_of(&Callee(id.clone(), name.clone())) == Some(Word::Silence)
+            {
+                *timeout_ms = 1;
+            }
+        }
+    }
+}
+
+impl Owner {
+    /// Ends a call that has done nothing, and tells its caller whether it could have called back.
+    #[cold]
+    pub fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let (may_call, cost) = engine.may_call(&handler.script, &handler.start.event.name);
+        let word = if may_call { MAY_CALL } else { NEVER_CALLS };
+        self.end(handler, Err(Code::Conflict.because(word)), cx);
+        (false, cost)
+    }
+
+    /// What the callee said, if the handler's call was all that it had done and has been turned away.
+    #[inline]
+    pub fn refusal(&self, handler: &Handler) -> Option<(Callee, Word)> {
+        let [Wait { on: Awaited::Turn(Err(error)), letter: Some(letter), .. }] = &handler.progress.waits[..] else {
+            return None;
+        };
+        let letter = self.store.outbox.get(letter).filter(|it| Mark::of(&it.sender.callers) == Some(Mark::OneTurn))?;
+        let Op::Event { name, .. } = &letter.op else { return None };
+        Some((Callee(letter.to.clone(), name.clone()), Word::of(error)?))
+    }
+
+    /// Nothing has happened, so the handler runs from its start, and knows what its callee may do.
+    #[cold]
+    pub fn start_again(
+        &mut self,
+        handler: &mut Handler,
+        refusal: (Callee, Word),
+        engine: &mut Engine,
+        cx: &mut Context,
+    ) -> Lived {
+        (handler.progress.had_effect, handler.was_turned_away) = (false, true);
+        self.wind_back(handler, cx);
+        handler.needs = self.store.revision;
+        self.handlers.precedents.carry_over(handler);
+        handler.draft.get_or_insert_default().standing.questions.heard.push(refusal);
+        self.first_turn_again(handler, engine, cx)
+    }
+
+    /// The turn has been undone. Its vote goes, which would hold another's items for as long as the callee is silent.
+    pub fn ask(&mut self, handler: &mut Handler, callee: Callee, timeout_ms: u32, cx: &mut Context) -> Lived {
+        if let Err(error) = self.may_suspend(handler) {
+            self.fail(handler, error, None, cx);
+            return (false, 0);
+        }
+        self.drop_calls(handler, cx);
+        self.leave_contest(handler, cx);
+        self.keep_turn_in_order(handler, cx);
+        let letter = self.post_marked(&handler.start, handler.id, &callee, Mark::Question.after(Vec::new()), cx);
+        let due_ms = self.due_in(timeout_ms.into());
+        self.handlers.deadlines.insert((due_ms, handler.id, RUN_AGAIN));
+        let draft = handler.draft.get_or_insert_default();
+        draft.obstacle = Some(Obstacle::Callee);
+        draft.standing.questions.heard.push((callee, Word::Silence));
+        draft.standing.questions.open = Some((letter, due_ms));
+        (true, 0)
+    }
+
+    /// Takes the receipt of a marked letter. Any other error will also be the call's, which may as well have the gate.
+    pub fn hear(&mut self, id: u64, letter: u64, outcome: &Outcome) {
+        let Some(draft) = self.handlers.by_id.get_mut(&id).and_then(|handler| handler.draft.as_mut()) else { return };
+        let Questions { heard, open } = &mut draft.standing.questions;
+        if let (Some((_, due_ms)), Some((_, word))) = (open.take_if(|(open, _)| *open == letter), heard.last_mut()) {
+            *word = outcome.as_ref().err().and_then(Word::of).unwrap_or(Word::MayCall);
+            self.handlers.deadlines.remove(&(due_ms, id, RUN_AGAIN));
+            self.wake(id, RUN_AGAIN);
+        }
+    }
+
+    /// Runs the turn again, if its question has its answer or has had its time.
+    pub fn stop_asking(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
+        let draft = handler.draft.as_mut().expect("it asks");
+        if draft.standing.questions.open.is_some_and(|(_, due_ms)| due_ms > self.clock_ms) {
+            return (true, 0);
+        }
+        draft.obstacle = None;
+        self.forget_question(handler, cx);
+        self.run_again(handler, engine, cx)
+    }
+
+    pub(super) fn forget_question(&mut self, handler: &mut Handler, cx: &mut Context) {
+        if let Some((letter, due_ms)) = handler.draft.as_mut().and_then(|draft| draft.standing.questions.open.take()) {
+            self.handlers.deadlines.remove(&(due_ms, handler.id, RUN_AGAIN));
+            self.remove_letter(letter, cx);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Objects whose handlers call each other, and each keep the next one's call waiting.
+//!
+//! A call that waits for a holder sends a *tracer* after that holder's own call, and so on, with the claims that it has
+//! met. If it comes round, one holder that seems to have nothing left to do lets go. It is then ordered before all who
+//! pass it, so a later use by it or by a call back is refused if it clashes with theirs. If no one can let go, a call runs
+//! out of patience.
+
+use super::callees::Callee;
+use super::callers::Mark;
+use super::{LOOK_COST, key};
+use crate::context::Context;
+use crate::ledger::{Claim, Mode, Part, Role, Uses, Wait};
+use crate::owner::Owner;
+use crate::owner::handlers::{Frame, Handler};
+use lanternfall_model::protocol::Op;
+use lanternfall_script::Engine;
+use std::sync::Arc;
+
+/// A tracer goes no further, so a longer circle ends as one in which no one can let go.
+const STEPS: usize = 128;
+/// How many of an object's handlers it looks through for the call that it follows.
+const LOOKS: usize = 2_000;
+
+/// The token of each claim that a tracer has met, and 1 if its holder can let go.
+type Path = Vec<(u64, u32)>;
+
+impl Handler {
+    fn is_under(&self, token: u64) -> bool {
+        self.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| *above == token)
+    }
+
+    /// Whether it has looked at its object and changed nothing. A call back may be about to record what it has checked.
+    fn has_only_checked(&self) -> bool {
+        let uses = self.progress.claim.iter().flat_map(|claim| &claim.uses.0);
+        let (changes, reads): (Vec<_>, Vec<_>) = uses
+            .filter(|(part, _)| *part != Part::Gate)
+            .partition(|(_, mode)| matches!(mode, Mode::Changes | Mode::ChangesSome));
+        changes.is_empty() && reads.iter().any(|(_, mode)| *mode == Mode::Reads)
+    }
+}
+
+impl Owner {
+    /// Of a handler's open calls, the first that has no offer.
+    fn open_callee(&self, handler: &Handler) -> Option<Callee> {
+        let mut letters = handler.progress.waits.iter().filter_map(|wait| self.store.outbox.get(&wait.letter?));
+        letters.find_map(|letter| match &letter.op {
+            Op::Event { name, offer: None, .. } => Some(Callee(letter.to.clone(), name.clone())),
+            _ => None,
+        })
+    }
+
+    /// The holder that a waiter waits for, unless that is one of its own callers.
+    fn blocker_of(&self, waiter: &Handler) -> Option<&Handler> {
+        let blocker = self.handlers.by_id.get(&self.contest(waiter)?.first_blocker(waiter.id)?)?;
+        (!waiter.is_under(blocker.progress.claim.as_ref()?.token)).then_some(blocker)
+    }
+
+    /// Whether a holder waits for one call, and the search for the code ahead finds nothing after it.
+    fn seems_done(&mut self, id: u64, engine: &Engine) -> bool {
+        let holder = &self.handlers.by_id[&id];
+        let (Frame::Suspended(frame), [Wait { letter: Some(_), .. }], None) =
+            (&holder.frame, &holder.progress.waits[..], &holder.draft)
+        else {
+            return false;
+        };
+        if frame.is_replaying() || !holder.is_placed() || self.open_callee(holder).is_none() {
+            return false;
+        }
+        let (cost, is_empty) = (engine.search_ahead(frame), engine.ahead(frame).is_empty());
+        self.queues.charge(cost as usize);
+        is_empty
+    }
+
+    fn let_go(&mut self, id: u64, cx: &Context) {
+        let holder = self.handlers.by_id.get_mut(&id).expect("it holds a claim");
+        let (claim, start) = (holder.progress.claim.as_ref().map(|it| Claim::done(it.token)), holder.start.clone());
+        let claim = claim.map(Arc::new);
+        self.handlers.claims.replace(holder, claim.clone());
+        let contest = self.handlers.claims.contests.get_mut(&key(&start)).expect("it holds a claim");
+        contest.passed.insert(id, Uses::default());
+        self.log_claim(id, claim, cx);
+        self.wake_next(&start);
+    }
+
+    /// A call whose caller holds a claim has joined its object's line.
+    pub(super) fn begin_tracer(&mut self, waiter: &Handler, engine: &Engine, cx: &mut Context) {
+        if let Some(blocker) = self.blocker_of(waiter).filter(|_| waiter.holds_up_a_claim()) {
+            self.trace_past(blocker.id, Path::new(), engine, cx);
+        }
+    }
+
+    /// A tracer has come to the object of the call that it follows.
+    #[cold]
+    pub fn follow_tracer(&mut self, tracer: &Handler, engine: &Engine, cx: &mut Context) {
+        let mut path = tracer.progress.callers.as_ref().map_or_else(Path::new, |callers| callers.claims.clone());
+        path.pop();
+        let Some(&(token, can_let_go)) = path.last() else { return };
+        let mut looks = 0;
+        let handlers = self.handlers_of(&tracer.start.event.object).take(LOOKS).inspect(|_| looks += 1);
+        // A call back is newer than the handler that waits for it.
+        let called = handlers.filter(|handler| handler.is_under(token)).last();
+        match called.map(|called| (called, self.blocker_of(called))) {
+            Some((_, Some(blocker))) => self.trace_past(blocker.id, path, engine, cx),
+            Some((called, None)) => self.send_tracer(called.id, path, (token, can_let_go), cx),
+            None => {}
+        }
+        self.queues.charge(LOOK_COST * looks);
+    }
+
+    fn trace_past(&mut self, id: u64, path: Path, engine: &Engine, cx: &mut Context) {
+        let holder = &self.handlers.by_id[&id];
+        let token = holder.progress.claim.as_ref().expect("it is in the way").token;
+        let can_let_go = !holder.has_only_checked() && self.seems_done(id, engine);
+        if let Some(first) = path.iter().position(|(met, _)| *met == token) {
+            // Each call in a circle sends a tracer, and all choose the same holder.
+            match path[first..].iter().filter(|(_, can_let_go)| *can_let_go == 1).max() {
+                Some((chosen, _)) if *chosen != token => {}
+                Some(_) if can_let_go => return self.let_go(id, cx),
+                _ => return,
+            }
+        }
+        self.send_tracer(id, path, (token, can_let_go.into()), cx);
+    }
+
+    fn send_tracer(&mut self, id: u64, mut path: Path, step: (u64, u32), cx: &mut Context) {
+        let handler = &self.handlers.by_id[&id];
+        if let Some(callee) = self.open_callee(handler).filter(|_| path.len() < STEPS) {
+            path.push(step);
+            let letter = self.post_marked(&handler.start.clone(), id, &callee, Mark::Tracer.after(path), cx);
+            // The new one goes the same way, and none may pile up for a callee that has failed.
+            let earlier = self.handlers.by_id.get_mut(&id).expect("just seen").tracer.replace(letter);
+            earlier.into_iter().for_each(|earlier| self.remove_letter(earlier, cx));
+        }
+    }
+
+    /// A call is about to give up on a holder that is calling its sender. No tracer finds that circle if the holder's call
+    /// waits for the sender to start, or for a lock.
+    #[cold]
+    pub(super) fn break_mutual_wait(&mut self, waiter: &Handler, engine: &Engine, cx: &Context) {
+        let (Some((from, _)), Some(holder)) = (waiter.start.event.from.as_deref(), self.blocker_of(waiter)) else {
+            return;
+        };
+        let id = holder.id;
+        if self.open_callee(holder).is_some_and(|Callee(to, _)| to == *from) && self.seems_done(id, engine) {
+            self.let_go(id, cx);
+        }
+    }
+
+    /// Whether a turn comes too late to use this, since its handler or one of its `callers` has let rivals in.
+    pub(super) fn is_too_late(&self, handler: &Handler, callers: &[u64], used: &Uses) -> bool {
+        let all = callers.iter().map(|caller| &*self.handlers.by_id[caller]).chain([handler]);
+        let mut done = all.filter(|it| it.role() == Some(Role::Done));
+        done.any(|done| match self.contest(handler).and_then(|contest| contest.passed.get(&done.id)) {
+            Some(passed) => passed.clashes_with(used),
+            // A call back with a claim has kept its rivals out by itself.
+            None => !handler.is_placed(),
+        })
+    }
+
+    /// A turn stands, and so has passed all that have let go, apart from its own handler and its `callers`.
+    pub(super) fn note_passing(&mut self, handler: &Handler, callers: &[u64], used: &Uses) {
+        let Some(contest) = self.handlers.claims.contests.get_mut(&key(&handler.start)) else { return };
+        for (_, passed) in contest.passed.iter_mut().filter(|(id, _)| **id != handler.id && !callers.contains(id)) {
+            passed.join(used);
+        }
+    }
+}

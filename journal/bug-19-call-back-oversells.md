@@ -1,0 +1,55 @@
+# Bug 19: a check whose record was made by a call back oversold
+
+A shop checked its stock and called a bank, which called back to lower it. With no fault, ten buyers got the one seat. A handler claimed only if a
+search found that its own code would touch the object again, and no search of the caller can see a call back. Bugs 20 to 25 have the same root:
+handlers ran together unless a clash was foreseen.
+
+## The fix
+
+What is not proved harmless waits.
+
+1. Every turn is judged by what it really used, and a handler that waits claims all of that.
+2. It also takes its object's gate, which one waiting handler has at a time, with its calls back. Handlers that end in one turn hold nothing, so
+   no circle can form within an object.
+3. A whitelist of instructions proves what a plain handler can still use. Those share the gate, and one that only returns lets go.
+4. With a call open, 3 applies only if no call back can come. The callee's owner knows that, from a search of its handler for `world.call` and
+   `world.write`. A caller that has only read allows the callee one turn, and starts again if it is turned away. Any other asks first, with its turn undone.
+5. Objects that call each other can still form a circle. A tracer follows the calls, and one holder with nothing left to do lets go.
+
+If the search in 4 or 5 is wrong, or the callee is redeployed between the question and the call, the use that was not foreseen raises `conflict`.
+The exception is a caller that has used nothing: it holds no claim, so such calls back run as handlers of their own.
+
+Claims that an earlier release logged count as sharing the gate, so they keep new holders out until they end.
+
+## What did not work
+
+| Try | Result |
+|---|---|
+| The gate for every "count, call, return" | Three objects in a ring got `conflict` after a debit. A failed callee held up its caller's calls to healthy ones. |
+| Only a holder that is calling the waiter's sender lets go | Mends two objects, and not three. It remains for waits behind `_init` and locks, which a tracer does not follow. |
+| A claim that blocks no one, and that a rival's change spoils (not built) | Of ten rivals that reserve, call, and are confirmed by a call back, nine would get `conflict` after their effects. |
+
+## Tests
+
+`crates/cli/tests/bugs/19-*.test.luau`: the two cases, 83 races in varied styles and with crashes, 60 rings, and callees that are cut off. The `serial` check now allows
+no `conflict` from a circle within an object and no answered call back outside its cause, and its search is complete. Four stories that expected such a `conflict` now
+expect the serial result. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. Nothing seeded now checks that a
+handler takes the gate only when it must, apart from the bounds on time in `isolation` and `service`.
+
+## Cost
+
+20 rivals at 40 ms, in simulated milliseconds:
+
+| Shape | Before | After |
+|---|---|---|
+| Check, trade, record; a door; a bare write or call; price, call, count; a key for each avatar; count or trade, then write | 62–102 | The same |
+| Check, call, record | 821 | 821 |
+| Count, call, return | 62 | 103 |
+| Trade, call, return | 102 | 184 |
+| Two calls; a call to a handler that sleeps | 63–103 | 104–143 |
+| Price, call, count, with `pcall` | 82 | 821 |
+
+Any handler that is not plain and has work left, and any caller of a handler that calls or writes, now runs one at a time with its object's other waiting handlers.
+If it needs a failed node, they wait until its call times out. An avatar's later events wait while a call may still be turned away, or a question is open.
+
+Claims have three new parts, and letters three marks among their callers' claims. An earlier release cannot read a log that has them.
