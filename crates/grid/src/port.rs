@@ -43,12 +43,13 @@ pub(crate) enum Command<'a> {
         news: &'a [u8],
     },
     Revoke(Cow<'a, [u64]>),
+    World(u32),
     /// The node has said all that it will in this beat.
     Answer(Beat),
 }
 
 /// A node's output, until its switch has room for it. Each class waits in its own line, and so do frames for clients.
-/// The first batch after attaching must start with the node's whole directory.
+/// The first batch after attaching must start with the node's world and its whole directory.
 #[derive(Default)]
 pub struct Commands {
     lines: [Queue; 5],
@@ -97,6 +98,11 @@ impl Commands {
     /// The node gets `Closed`, and the client a reset.
     pub fn close_client(&mut self, client: StationId) {
         self.put(Command::CloseClient(client));
+    }
+
+    /// Says which world the maps that follow are of. The first of them must be whole.
+    pub fn name_world(&mut self, world: u32) {
+        self.put(Command::World(world));
     }
 
     pub fn inform(&mut self, bulletin: &Bulletin) {

@@ -75,7 +75,9 @@ impl Cluster {
             let members = |shard| (0..4).map(|rank| (shard + rank) % 4).collect();
             let founding = (0..SHARDS).map(|shard| Founding { shard, members: members(shard), machine: Nothing });
             let config = Config { node, boot: node.into(), snapshot_after_bytes: 8 << 20 };
-            Log::open(config, founding.collect(), &mut Snapshots::default(), 0).expect("an empty disk")
+            let mut log = Log::open(config, founding.collect(), &mut Snapshots::default(), 0).expect("an empty disk");
+            log.enter_world(lanternfall_log::World::drawn(0));
+            log
         };
         let mut cluster = Cluster {
             logs: (0..4).map(open).collect(),

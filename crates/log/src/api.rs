@@ -106,6 +106,6 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// On the owner, the members that it has not heard from lately.
     pub silent: Vec<NodeId>,
-    /// False until this copy has caught up since the node started, and is a full voter.
+    /// False until this copy has caught up since the node started, and is a full voter, and while it falls behind.
     pub caught_up: bool,
 }

@@ -30,8 +30,10 @@ mod patience;
 mod returns;
 mod timing;
 mod transfer;
+mod world;
 
 pub use api::*;
 pub use disk::{DiskDone, DiskJob};
 pub use message::Message;
 pub use node::Log;
+pub use world::{World, WorldId};

@@ -28,6 +28,8 @@ pub const PATIENCE_MAX: Micros = 3 * SECOND;
 pub const MEMBER_MISSED: Micros = 300 * MS;
 /// After this long, the status calls the member silent.
 pub const MEMBER_SILENT: Micros = SECOND;
+/// A copy that has lacked a committed entry for this long no longer counts as caught up.
+pub const FALLEN_BEHIND: Micros = 2 * SECOND;
 /// A group that counts on a seat writes to it more often than this, with an owner or without.
 pub const SEAT_MISSED: Micros = 500 * MS;
 

@@ -7,6 +7,7 @@ use crate::files::write_private;
 use anyhow::{Context, Result, ensure};
 use lanternfall_client::transport::{SERVER_NAME, crypto, trust_roots};
 use lanternfall_gateway::Tokens;
+use lanternfall_model::NodeId;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{KeyPair, KeyUsagePurpose};
 use ring::digest::{SHA256, digest};
@@ -100,6 +101,25 @@ impl Credentials {
 
     pub fn write_operator_token(&self, token: &str) -> Result<()> {
         write_private(&self.dir.join(TOKEN_FILE), &format!("{token}\n"))
+    }
+
+    fn drain_mark(&self, founder: NodeId) -> PathBuf {
+        self.dir.join(format!("drained-{founder}"))
+    }
+
+    pub(crate) fn mark_drained(&self, founder: NodeId) -> Result<()> {
+        write_private(&self.drain_mark(founder), "")
+    }
+
+    pub(crate) fn check_not_drained(&self, founder: NodeId) -> Result<()> {
+        let mark = self.drain_mark(founder);
+        ensure!(
+            !mark.exists(),
+            "node {founder} has been drained: to use its machine again, start it with --join. Only to found a new world \
+             in place of the old one, remove {}",
+            mark.display()
+        );
+        Ok(())
     }
 
     /// A key for one purpose. Unlike a token, it is never sent anywhere.

@@ -78,7 +78,7 @@ impl EventLoop {
                 match mail {
                     Mail::Disk(done) => self.core.handle_disk_done(done),
                     Mail::Compiled { job, script } => self.core.handle_compiled(job, script),
-                    Mail::Attached(socket) => self.port.adopt(socket, &self.core.directory())?,
+                    Mail::Attached(socket) => self.port.adopt(socket, self.core.world().id, &self.core.directory())?,
                     Mail::ToClient(client, frame) => self.port.commands.send_to_client(client, &frame),
                     Mail::WantStatus(asker) => {
                         let (began, mut status) = (clock::now(), self.status());
@@ -99,7 +99,7 @@ impl EventLoop {
             } else {
                 self.core.acknowledge();
             }
-            self.write_outputs(now);
+            self.write_outputs(now)?;
             longest_turn = longest_turn.max(clock::now() - now);
 
             if now >= phase_check_at {
@@ -132,7 +132,7 @@ impl EventLoop {
         });
     }
 
-    fn write_outputs(&mut self, now: Micros) {
+    fn write_outputs(&mut self, now: Micros) -> io::Result<()> {
         self.port.commands.set_stamp(now);
         while let Some(output) = self.core.poll_output() {
             let Some(output) = output.pass_to(&mut self.port.commands) else { continue };
@@ -141,6 +141,7 @@ impl EventLoop {
                 Output::Compile { job, purpose, name, source } => self.compiler.submit(job, purpose, name, source),
                 Output::Inquiry { client, number, question } => self.inquire(client, number, question),
                 Output::Log(line) => self.logs.push(line),
+                Output::Stop(reason) => return Err(io::Error::other(reason)),
                 Output::Note(note) => tracing::warn!("{note}"),
                 Output::Bulletin(Bulletin::Revoked(numbers)) => self.revoke(numbers),
                 Output::Bulletin(Bulletin::Map(_)) => {}
@@ -150,6 +151,7 @@ impl EventLoop {
         }
         self.admission.follow(&self.core);
         self.port.flush();
+        Ok(())
     }
 
     /// A gateway that is too far behind stays silent, as if it were down.
@@ -186,7 +188,7 @@ impl EventLoop {
                 Some(group) if group.leader.is_some() && group.caught_up => continue,
                 Some(group) if group.leader.is_some() => "its copy to catch up",
                 Some(group) if group.term > 0 => "an owner",
-                _ => "a copy, or for all four founders",
+                _ => "a copy, or for all the founders",
             };
             tracing::warn!(shard = shard.id, members = ?shard.members, waits_for, "not ready");
         }

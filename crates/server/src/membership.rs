@@ -156,7 +156,7 @@ fn read_map(folder: &mut Folder) -> Option<Directory> {
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?
 }
 
-fn write_map(folder: &mut Folder, directory: &Directory) -> io::Result<()> {
+pub fn write_map(folder: &mut Folder, directory: &Directory) -> io::Result<()> {
     let mut bytes = MAP_VERSION.to_le_bytes().to_vec();
     wire::put(&mut bytes, directory);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());

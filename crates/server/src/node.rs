@@ -4,12 +4,13 @@ use crate::admission::Admission;
 use crate::disk::{Folder, Lanes};
 use crate::door::Door;
 use crate::mailbox::{Mail, Mailer};
-use crate::membership::{Membership, Origin, Seeds, start_map_keeper};
+use crate::membership::{Membership, Origin, Seeds, start_map_keeper, write_map};
 use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
 use lanternfall_client::{ClusterFile, ClusterNode, Options};
 use lanternfall_gateway::{Inquiry, LocalNode, LogRing, SwitchStatus};
+use lanternfall_model::NodeId;
 use lanternfall_world::{Node, Status};
 use mio::{Poll, Token, Waker};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -56,8 +57,10 @@ pub fn run(config: Config) -> Result<()> {
         // A busy port must not leave a node in the map that never runs.
         drop(bind()?);
     }
-    let Membership { node, first_map, directory, layout } = find_membership(&config, &mut folder)?;
+    let Membership { node, first_map, mut directory, layout } = find_membership(&config, &mut folder)?;
+    let is_founder = matches!(config.origin, Origin::Founder { .. });
     if directory.map.node(node).is_none() {
+        remember_drain(&config, node);
         tracing::warn!(node, "this node has been drained; to use its machine again, join with an empty folder");
         return Ok(());
     }
@@ -72,13 +75,21 @@ pub fn run(config: Config) -> Result<()> {
     let core_config = lanternfall_world::Config {
         node,
         boot: getrandom::u64()?,
-        founding: first_map,
+        founding: first_map.clone(),
         snapshot_after_bytes: config.snapshot_after_bytes,
         capacities: Default::default(),
         watchdog: Some(clock::stopwatch),
     };
     let core = Node::open(core_config, &mut folder, started);
     let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
+    if is_founder && core.world().is_blank() {
+        switch.credentials.check_not_drained(node)?;
+        // The log that said which world the saved map is of has been lost.
+        if directory.map != first_map {
+            directory.map = first_map;
+            write_map(&mut folder, &directory)?;
+        }
+    }
     directory.bulletins().into_iter().for_each(|bulletin| core.handle_bulletin(bulletin));
     // The gateway starts before the core's first turn.
     tokens.set_current(false);
@@ -114,7 +125,20 @@ pub fn run(config: Config) -> Result<()> {
         inquiries,
         map_keeper: start_map_keeper(folder, directory)?,
     });
-    Ok(event_loop.run()?)
+    event_loop.run()?;
+    if event_loop.core.map().node(node).is_none() {
+        remember_drain(&config, node);
+    }
+    Ok(())
+}
+
+/// Founders that have all left their world, and lost their folders, could not otherwise tell that it exists.
+fn remember_drain(config: &Config, node: NodeId) {
+    if matches!(config.origin, Origin::Founder { .. })
+        && let Err(error) = config.switch.credentials.mark_drained(node)
+    {
+        tracing::warn!(node, %error, "cannot note the drain beside the credentials: never start this node again");
+    }
 }
 
 fn find_membership(config: &Config, folder: &mut Folder) -> Result<Membership> {

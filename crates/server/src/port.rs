@@ -55,8 +55,9 @@ impl Port {
         Ok(Port { commands, stream, is_readable, part_seen_at, registry, token, attacher, scratch, batch })
     }
 
-    pub fn adopt(&mut self, socket: Socket, directory: &Directory) -> io::Result<()> {
+    pub fn adopt(&mut self, socket: Socket, world: u32, directory: &Directory) -> io::Result<()> {
         self.stream = Some(Stream::new(socket, None, &self.registry, self.token)?);
+        self.commands.name_world(world);
         directory.bulletins().iter().for_each(|bulletin| self.commands.inform(bulletin));
         Ok(())
     }

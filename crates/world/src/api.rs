@@ -2,7 +2,7 @@
 
 use crate::Ledger;
 use lanternfall_grid::{Beat, Class, Commands, StationId};
-use lanternfall_log::GroupStatus;
+use lanternfall_log::{GroupStatus, WorldId};
 use lanternfall_model::directory::Bulletin;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{Micros, Name, NodeId, ShardId, ShardMap};
@@ -66,6 +66,10 @@ pub enum Output {
     Log(LogLine),
     /// Something for the operator's log, such as damage found on the disk.
     Note(String),
+    /// The node must not go on, for this reason.
+    Stop(String),
+    /// For the switch: the node has entered this world, whose whole map follows.
+    World(WorldId),
     /// A change of the map or new revocations, for the switch and the driver.
     Bulletin(Bulletin),
     /// The map that the last bulletin has made.
@@ -81,6 +85,7 @@ impl Output {
             Output::Peers { to, class, frame } => commands.multicast(to, *class, frame),
             Output::Client { to, frame } => commands.send_to_client(*to, frame),
             Output::CloseClient(client) => commands.close_client(*client),
+            Output::World(world) => commands.name_world(*world),
             Output::Hold => commands.hold(),
             Output::Answer(beat) => commands.answer(*beat),
             Output::Bulletin(bulletin) => {
@@ -107,7 +112,7 @@ pub struct LogLine {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
-    /// Whether every group that this node belongs to has an owner, and this node's copies have caught up.
+    /// Whether its groups have owners, its disk and copies keep up, and the map has no more for it to take over.
     pub ready: bool,
     pub map: Arc<ShardMap>,
     /// How many revoked tokens it knows of.

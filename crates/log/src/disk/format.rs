@@ -1,7 +1,7 @@
 //! The bytes of segments and snapshots, and the names of their files.
 
 use crate::{
-    Machine,
+    Machine, World,
     membership::{DiskId, Membership, Seat, Tombstone},
     message::{Entry, Position},
 };
@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const VERSION: u32 = 1;
+/// Version 2 adds `Record::World`.
+const VERSION: u32 = 2;
 const SEGMENT_MAGIC: &[u8; 4] = b"LFLG";
 const SNAPSHOT_MAGIC: &[u8; 4] = b"LFSN";
 /// The size of the header of a file, and of a frame: four little-endian words.
@@ -53,11 +54,12 @@ pub struct HardState {
 pub enum Record {
     Group(GroupRecord),
     Dropped(ShardId, Box<Tombstone>),
-    /// In each segment's first frame, which also repeats every hard state and tombstone.
+    /// In each segment's first frame, which also repeats the world and every hard state and tombstone.
     Checkpoint {
         node: NodeId,
         oldest_segment: u64,
     },
+    World(World),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -101,10 +103,10 @@ fn file_header(name: &str, bytes: &[u8], magic: &[u8; 4]) -> io::Result<Option<[
         return Ok(None);
     }
     match (word(bytes, 0) >> 32) as u32 {
-        VERSION => Ok(Some([word(bytes, 1), word(bytes, 2)])),
+        1..=VERSION => Ok(Some([word(bytes, 1), word(bytes, 2)])),
         other => Err(io::Error::new(
             io::ErrorKind::Unsupported,
-            format!("{name} has disk format version {other}, and this program reads only version {VERSION}"),
+            format!("{name} has disk format version {other}, and this program reads only up to version {VERSION}"),
         )),
     }
 }

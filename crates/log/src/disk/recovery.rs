@@ -11,7 +11,7 @@ use super::{
     wal::Wal,
 };
 use crate::{
-    Config, Disk,
+    Config, Disk, World,
     membership::{Replica, Seat, Tombstone},
     message::{Entry, Position},
 };
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub struct Recovered {
     pub wal: Wal,
+    pub world: World,
     pub copies: Vec<(Snapshot, RecoveredLog)>,
     /// Logs with no snapshot. A forked group is like this until its first, and its parent's replay claims it.
     pub orphans: BTreeMap<ShardId, RecoveredLog>,
@@ -97,6 +98,7 @@ struct Replay {
     logs: BTreeMap<ShardId, RecoveredLog>,
     tombstones: BTreeMap<ShardId, Tombstone>,
     next_sequence: Option<u64>,
+    world: Option<World>,
 }
 
 /// The segments in use.
@@ -145,7 +147,9 @@ pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<
             None
         }
     };
-    let Replay { mut logs, mut tombstones, next_sequence, .. } = replay;
+    let Replay { mut logs, mut tombstones, next_sequence, world, .. } = replay;
+    let is_used = !logs.is_empty() || !tombstones.is_empty();
+    let world = world.unwrap_or(World { id: if is_used { World::UNNAMED } else { World::BLANK }, is_whole: false });
     let first_segment = match &span {
         Some(span) => SegmentId { number: span.newest.number + 1, ..span.newest },
         None => SegmentId { disk: xxh3_64_with_seed(&config.boot.to_le_bytes(), config.node.into()), number: 1 },
@@ -193,7 +197,7 @@ pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<
     }
     let sequence = next_sequence.unwrap_or(1);
     let wal = Wal::new(first_segment, oldest, sequence, config.snapshot_after_bytes, disk.block_bytes(), now);
-    Ok(Recovered { wal, copies, orphans: logs, tombstones, notes })
+    Ok(Recovered { wal, world, copies, orphans: logs, tombstones, notes })
 }
 
 /// Removes leftovers and sets damaged files aside, in place of any that were set aside before.
@@ -262,6 +266,7 @@ impl Replay {
                 }
                 self.tombstones.insert(shard, *tombstone);
             }
+            Record::World(world) => self.world = Some(world),
             Record::Checkpoint { .. } => {}
         }
     }

@@ -55,6 +55,7 @@ pub struct Wal {
     next_sequence: u64,
     durable: u64,
     is_identity_durable: bool,
+    has_written: bool,
     writing_since: Option<Micros>,
     retry: Option<(Micros, Write)>,
     steady_from: Micros,
@@ -91,6 +92,7 @@ impl Wal {
             next_sequence: sequence,
             durable: sequence - 1,
             is_identity_durable: oldest < id.number,
+            has_written: false,
             writing_since: None,
             retry: None,
             steady_from: now,
@@ -105,6 +107,11 @@ impl Wal {
     /// Until this holds, a crash would give the disk another id, so no peer may be told it.
     pub fn is_identity_durable(&self) -> bool {
         self.is_identity_durable
+    }
+
+    /// Since the start.
+    pub fn has_written(&self) -> bool {
+        self.has_written
     }
 
     pub fn segment(&self) -> u64 {
@@ -215,7 +222,7 @@ impl Wal {
         self.writing_since = None;
         self.offset += bytes;
         self.durable += 1;
-        self.is_identity_durable = true;
+        (self.is_identity_durable, self.has_written) = (true, true);
         self.spares.extend((self.oldest..self.next_oldest).map(segment_name));
         self.oldest = self.next_oldest;
         self.spares.split_off(self.spares.len().min(SPARES_MAX))

@@ -5,7 +5,7 @@ use crate::{
     context::Context,
     membership::Replica,
     message::{Append, Beat, Body, Echo},
-    timing::DISK_STUCK,
+    timing::{DISK_STUCK, FALLEN_BEHIND},
 };
 use lanternfall_model::Micros;
 use raft::{
@@ -61,6 +61,8 @@ impl Group {
         self.heard_stamp = self.heard_stamp.max((term, stamp));
         self.promise(cx, from);
         self.heard_commit = commit;
+        let saved = self.raft.raft_log.persisted;
+        self.owed = self.owed.filter(|&(_, index)| index > saved).or((commit > saved).then_some((cx.now, commit)));
         self.catch_up_to.get_or_insert(commit);
         self.check_caught_up();
         true
@@ -69,6 +71,11 @@ impl Group {
     /// Whether an owner is there, and has committed entries that this copy lacks.
     pub fn is_lagging(&self, cx: &Context) -> bool {
         self.heard_commit > self.last_index() && self.has_owner(cx)
+    }
+
+    /// Whether this disk still lacks an entry that was committed long ago.
+    pub(super) fn has_fallen_behind(&self, cx: &Context) -> bool {
+        self.owed.is_some_and(|(since, index)| index > self.raft.raft_log.persisted && cx.since(since) >= FALLEN_BEHIND)
     }
 
     /// A new owner's commit index can lag, so this copy must also have reached the owner's term.

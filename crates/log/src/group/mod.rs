@@ -63,6 +63,8 @@ pub struct Group {
     is_caught_up: bool,
     /// The commit index that the owner last named.
     heard_commit: u64,
+    /// A commit index that was heard at this time, and is not yet on this disk.
+    owed: Option<(Micros, u64)>,
     /// The term and vote last given to the disk, and the frame that holds this group's last record.
     logged: (u64, u64),
     last_frame: u64,
@@ -117,6 +119,7 @@ impl Group {
             catch_up_to: None,
             is_caught_up: false,
             heard_commit: 0,
+            owed: None,
             logged: (0, 0),
             last_frame: 0,
             membership_frame: 0,
@@ -183,6 +186,7 @@ impl Group {
             term: self.raft.term,
             leader: self.leader(),
             caught_up: self.is_caught_up
+                && !self.has_fallen_behind(cx)
                 && voters.contains(&self.me)
                 && !self.membership.is_joint()
                 && self.membership_frame <= cx.wal.durable(),

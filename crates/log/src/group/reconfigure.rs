@@ -6,7 +6,7 @@
 use super::{Group, owner::Owner};
 use crate::{
     context::Context,
-    membership::{Member, Membership, Replica, is_target},
+    membership::{DiskId, Member, Membership, Replica, is_target},
     message::{Body, EntryKind, Health, Position, Standing},
     timing::MEMBER_SILENT,
 };
@@ -51,6 +51,14 @@ impl Group {
         {
             self.offer_first_copy(cx, member.replica);
         }
+    }
+
+    /// Worlds that have no ids share their seats' numbers. So the word of a disk that this copy knows to be another than
+    /// its node's is not taken, nor is anyone's but the owner's while the owner counts on this copy.
+    pub fn believes_removal(&self, node: NodeId, disk: DiskId, cx: &Context) -> bool {
+        let mut seats = self.membership.members().filter(|member| member.replica.node == node).peekable();
+        let is_stranger = seats.peek().is_some() && seats.all(|member| member.disk != disk);
+        !is_stranger && (!self.has_owner(cx) || self.leader() == Some(node))
     }
 
     /// A member that has left may be the only one to know that its leaving was committed, if the owner then lost its

@@ -1,13 +1,13 @@
 //! How a new cluster's groups come to exist, and why an empty disk in an old cluster founds nothing.
 //!
 //! Only a group's first member founds it, and only once the other three have said that their disks have never held it.
-//! It seats those very disks, and they get their copies as any newcomer would. A disk remembers the shards that it has
-//! given up, so this holds even after a group has moved away from all its founders.
+//! It seats those very disks, and they get their copies as any newcomer would. The disks that once held a group may all
+//! have been replaced, so nothing is founded by a disk that is in no world, or in one that is known to be whole.
 
 use super::Log;
 use crate::{
-    Founding, GroupStatus, Machine,
-    disk::{Job, SnapshotMeta},
+    Founding, GroupStatus, Machine, World,
+    disk::{Job, Record, SnapshotMeta},
     membership::{DiskId, Membership, is_target},
     message::{Body, Item, Position, Standing},
 };
@@ -38,6 +38,36 @@ const fn ask(shard: ShardId) -> Item {
 }
 
 impl<M: Machine> Log<M> {
+    pub fn world(&self) -> World {
+        self.world
+    }
+
+    /// What a restart would find. Peers are told no more than this.
+    pub fn saved_world(&self) -> World {
+        self.saved_world
+    }
+
+    /// A blank disk enters `world`, and one that is in it learns whether it is whole. No disk changes worlds.
+    pub fn enter_world(&mut self, world: World) {
+        let is_news = self.world.is_blank() || (world.id == self.world.id && !self.world.is_whole);
+        if is_news && !world.is_blank() && world != self.world {
+            self.world = world;
+            self.world_frame = self.cx.wal.push(Record::World(world));
+        }
+    }
+
+    pub(super) fn note_world_saved(&mut self) {
+        if self.world != self.saved_world && self.world_frame <= self.cx.wal.durable() {
+            self.saved_world = self.world;
+            self.ask_founders();
+        }
+    }
+
+    /// The caller knows that the group exists.
+    pub fn forgo_founding(&mut self, shard: ShardId) {
+        self.awaited.get_mut(&shard).into_iter().for_each(|awaited| awaited.machine = None);
+    }
+
     pub(super) fn await_founding(&mut self, founding: Vec<Founding<M>>) -> io::Result<()> {
         for Founding { shard, members, machine } in founding {
             if !is_target(&members) {
@@ -89,6 +119,8 @@ impl<M: Machine> Log<M> {
         awaited.blank_disks.insert(self.cx.node, self.cx.wal.disk());
         if let Some(machine) = &awaited.machine
             && awaited.blank_disks.len() == VOTERS
+            && !self.saved_world.is_blank()
+            && !self.world.is_whole
             && self.cx.wal.is_identity_durable()
             && self.cx.now >= self.bulk_retry_at
             && self.installing.insert(shard)

@@ -9,3 +9,4 @@ mod patience;
 mod pieces;
 mod random;
 mod sim;
+mod worlds;

@@ -3,8 +3,8 @@
 use super::links::{LinkWires, News, Signal};
 use super::{Address, Clock, Cluster, Crash, Event, Host, MachineNumber, Processor};
 use lanternfall_grid::{Counters, LinkId, NodeWires, Opening, StationId, Switch, Wires, machine_id};
-use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardMap};
-use std::{collections::BTreeMap, sync::Arc};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
+use std::collections::BTreeMap;
 
 /// The longest that input waits for a switch.
 const SWITCH_DELAY: Micros = 20;
@@ -12,7 +12,8 @@ const SWITCH_DELAY: Micros = 20;
 pub(super) enum Input {
     Link(LinkId, Signal),
     /// With the life of the node's process, and its map.
-    Attach(NodeId, u32, Arc<ShardMap>),
+    /// With the node's life, and its first batch of commands.
+    Attach(NodeId, u32, Vec<u8>),
     Detach(NodeId),
     Commands(NodeId, Vec<u8>),
 }
@@ -267,10 +268,10 @@ impl Cluster {
                     Some(News::Closed) => switch.link_closed(now, link),
                     None => {}
                 },
-                Input::Attach(node, life, map) => {
+                Input::Attach(node, life, batch) => {
                     attached.insert(node, life);
                     switch.attach(now, node);
-                    switch.set_map(now, map);
+                    switch.handle_commands(now, node, &batch).expect("commands are valid");
                 }
                 Input::Detach(node) => switch.detach(now, node),
                 Input::Commands(node, batch) => switch.handle_commands(now, node, &batch).expect("commands are valid"),

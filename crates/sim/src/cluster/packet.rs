@@ -1,6 +1,7 @@
 //! Who takes part in a simulation, and the frames that nodes and clients send each other.
 
 use lanternfall_grid::Class;
+use lanternfall_log::World;
 use lanternfall_model::protocol::{ToClient, ToNode};
 use lanternfall_model::{Micros, NodeId, wire};
 use lanternfall_world::PeerMessage;
@@ -84,9 +85,15 @@ impl Packet {
         Flow { from: self.from, to: self.to, class: self.class }
     }
 
+    /// The frame's messages, and between nodes the name of its sender's world.
+    fn parts(&self) -> (&[u8], &[u8]) {
+        let tag_bytes = if self.is_between_nodes() { World::TAG_BYTES } else { 0 };
+        self.frame.split_at(self.frame.len().saturating_sub(tag_bytes))
+    }
+
     /// The frame's messages, if they are of this type.
     pub fn messages<T: DeserializeOwned>(&self) -> Vec<T> {
-        let mut rest = &self.frame[..];
+        let mut rest = self.parts().0;
         std::iter::from_fn(|| if rest.is_empty() { None } else { wire::take(&mut rest).ok() }).collect()
     }
 
@@ -103,7 +110,8 @@ impl Packet {
         if !self.is_between_nodes() {
             return vec![self];
         }
-        self.messages::<PeerMessage>().iter().map(|message| Packet { frame: wire::encode(message), ..self }).collect()
+        let alone = |message| Packet { frame: [&wire::encode(message), self.parts().1].concat(), ..self };
+        self.messages::<PeerMessage>().iter().map(alone).collect()
     }
 
     pub(super) fn describe(&self) -> String {

@@ -8,6 +8,7 @@ mod claims;
 mod early;
 mod entries;
 mod failover;
+mod folders;
 mod foresight;
 mod fuzz;
 mod grid;

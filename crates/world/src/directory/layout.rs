@@ -105,6 +105,19 @@ pub fn active(map: &ShardMap) -> Vec<&NodeInfo> {
     map.plan.ring.iter().filter(is_active).filter_map(|node| map.node(*node)).collect()
 }
 
+/// Whether a shard has two copies on one machine, and is to have one on `node`, whose machine has none.
+pub fn is_doubled_without(map: &ShardMap, node: NodeId) -> bool {
+    let machine = |node: &NodeId| map.node(*node).map(|node| &node.machine);
+    let (ring, own) = (active(map), machine(&node));
+    map.shards.iter().any(|shard| {
+        let machines = Vec::from_iter(shard.members.iter().map(machine));
+        let home = || ring.iter().position(|it| Some(&it.id) == map.plan.homes.get(shard.id as usize));
+        (1..machines.len()).any(|at| machines[..at].contains(&machines[at]))
+            && !machines.contains(&own)
+            && home().is_some_and(|home| voters(&ring, home).contains(&node))
+    })
+}
+
 /// The voters of a shard whose home is at this place in the ring, home first.
 pub fn voters(ring: &[&NodeInfo], home: usize) -> Vec<NodeId> {
     let mut chosen = vec![ring[home]];

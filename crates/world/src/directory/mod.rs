@@ -13,12 +13,12 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{drain, join, relocate};
+pub use layout::{drain, is_doubled_without, join, relocate};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use stored::{Change, decode, encode};
 
-use crate::{Report, ShardReport, Strain};
+use crate::{DiskState, Report, ShardReport, Strain};
 use lanternfall_model::directory::Directory;
 use lanternfall_model::{Map, Micros, Name, NodeId, SECOND, ShardId, ShardMap};
 
@@ -43,6 +43,7 @@ struct Heard {
     at: Micros,
     strain: Strain,
     is_unneeded: bool,
+    disk: DiskState,
 }
 
 /// What the director has heard in this reign.
@@ -58,8 +59,14 @@ pub struct Director {
 }
 
 impl Director {
+    /// Only owners report, so all of them have been founded.
+    pub fn has_heard_every_shard(&self, map: &ShardMap) -> bool {
+        self.shards.len() >= map.shards.len() && map.shards.iter().all(|shard| self.shards.contains_key(&shard.id))
+    }
+
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: Micros) {
-        self.heard.insert(from, Heard { at: now, strain: report.strain, is_unneeded: report.is_unneeded });
+        self.heard
+            .insert(from, Heard { at: now, strain: report.strain, is_unneeded: report.is_unneeded, disk: report.disk });
         for report in report.shards {
             let old = self.shards.get_mut(&report.shard);
             if old.as_ref().is_none_or(|old| old.report.reign <= report.reign) {

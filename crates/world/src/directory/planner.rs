@@ -1,6 +1,7 @@
 //! The director's next step towards an even cluster. Each step is small, and waits for the last to be reported done.
 
 use super::{Director, layout, report_interval, rows};
+use crate::DiskState;
 use lanternfall_model::{Incidents, MS, Map, Micros, NodeId, SECOND, Set, ShardId, ShardInfo, ShardMap, VOTERS};
 
 const PLAN_INTERVAL: Micros = 250 * MS;
@@ -34,7 +35,7 @@ impl Director {
             rehome(&mut map, &active);
             self.reliefs.lent.retain(|shard, home| map.plan.homes[*shard as usize] == *home);
             if !has_split {
-                self.move_members(&mut map);
+                self.move_members(&mut map, now);
                 self.relieve(old, &mut map, now, incidents);
                 self.spread_load(&mut map, &active, now);
             }
@@ -87,11 +88,20 @@ impl Director {
         })
     }
 
-    /// A node is down once its groups' owners have long missed it and it has stopped reporting, and up when it reports.
+    /// A node is down once its groups' owners have long missed it and it has stopped reporting, or once it says that its
+    /// disk is dead. It is up when it reports a working disk.
     fn find_down(&self, map: &mut ShardMap, now: Micros, incidents: &mut Incidents) {
         let recent = 2 * report_interval(map);
         let is_heard = |node: &NodeId| self.heard.get(node).is_some_and(|heard| now < heard.at + recent);
-        map.plan.down.retain(|node| !is_heard(node));
+        let has_disk = |node: &NodeId, disk| is_heard(node) && self.heard[node].disk == disk;
+        map.plan.down.retain(|node| !has_disk(node, DiskState::Working));
+        for node in map.nodes.iter().map(|node| node.id).filter(|node| has_disk(node, DiskState::Dead)) {
+            if !map.plan.down.contains(&node) {
+                incidents
+                    .note(now, "rebuild", || format!("node {node}'s disk takes no writes, so its copies go to others"));
+                map.plan.down.push(node);
+            }
+        }
         let fresh = self.shards.values().filter(|observed| now < observed.at + recent && is_heard(&observed.by));
         let mut lost: Vec<NodeId> = fresh.flat_map(|observed| observed.report.lost.iter().copied()).collect();
         lost.sort_unstable();
@@ -129,12 +139,15 @@ impl Director {
         !halves.is_empty()
     }
 
-    /// Takes each shard that is not where it belongs one replacement closer.
-    fn move_members(&self, map: &mut ShardMap) {
+    /// Takes each shard that is not where it belongs one replacement closer. One that has no owner sends no copy, so it
+    /// is neither moved nor counted.
+    fn move_members(&self, map: &mut ShardMap, now: Micros) {
+        let recent = 2 * report_interval(map);
+        let has_owner = |shard: &ShardInfo| self.shards.get(&shard.id).is_some_and(|it| now < it.at + recent);
         let voters = voters_by_home(map);
         let mut receiving = Map::<NodeId, usize>::default();
-        for shard in &map.shards {
-            let voters = self.shards.get(&shard.id).map_or(&shard.members, |observed| &observed.report.voters);
+        for shard in map.shards.iter().filter(|shard| has_owner(shard)) {
+            let voters = &self.shards[&shard.id].report.voters;
             shard
                 .members
                 .iter()
@@ -162,7 +175,7 @@ impl Director {
             let is_stuck = self.shards.get(&shard.id).is_some_and(|observed| {
                 members.iter().any(|node| is_down(node) && !observed.report.voters.contains(node))
             });
-            if !self.is_settled(map, at) && !is_stuck {
+            if !has_owner(shard) || (!self.is_settled(map, at) && !is_stuck) {
                 continue;
             }
             if let Some(&new) = wanted.iter().find(|node| !members.contains(node)) {
@@ -171,11 +184,15 @@ impl Director {
                     continue;
                 }
                 *busy += 1;
-                // The dead go first, then one on the newcomer's machine, and the present owner last.
+                // The dead go first, then one on the newcomer's machine, then one that shares another's, and the present
+                // owner last. So the step that brings a new machine is the one that parts two copies.
                 let machine = |node: NodeId| map.node(node).map(|node| &node.machine);
                 let leaving = (0..VOTERS).filter(|rank| !wanted.contains(&members[*rank]));
-                let leaving = leaving
-                    .max_by_key(|rank| (is_down(&members[*rank]), machine(members[*rank]) == machine(new), *rank));
+                let leaving = leaving.max_by_key(|&rank| {
+                    let own = machine(members[rank]);
+                    let sharers = members.iter().filter(|member| machine(**member) == own).count();
+                    (is_down(&members[rank]), own == machine(new), sharers, rank)
+                });
                 members.remove(leaving.expect("one is missing, so one is extra"));
                 members.push(new);
             }

@@ -91,6 +91,8 @@ impl Node {
 
     /// Only what was sent to the shards that have changed goes again.
     fn reroute(&mut self, old: &ShardMap, map: Arc<ShardMap>) {
+        self.forgo_changed_shards(&map);
+        self.placement.note_map(&map, self.cx.link.me);
         let has_split = map.shards.len() != old.shards.len();
         let changed = self.cx.link.routes.set_map(map);
         changed.iter().for_each(|shard| self.cx.link.resends.note_rerouted(*shard));

@@ -3,10 +3,10 @@
 use super::Node;
 use crate::directory::{self, MAP_ID};
 use crate::resends::Sent;
-use crate::{PeerMessage, Report, ShardReport, Strain};
-use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId};
+use crate::{DiskState, PeerMessage, Report, ShardReport, Strain};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, ShardId, ShardMap};
 
-/// A member that has been silent this long is reported lost, and its copies are rebuilt elsewhere. A restart is quicker.
+/// A member that has been silent, or has saved nothing, this long is reported lost, and its copies are rebuilt elsewhere. A restart is quicker.
 const LOST_AFTER: Micros = 30 * SECOND;
 /// How often shards are checked while one is changing, and otherwise.
 const BUSY_INTERVAL: Micros = 50 * MS;
@@ -25,9 +25,22 @@ pub struct Placement {
     counted: Map<ShardId, (Micros, u64)>,
     silent_since: Map<NodeId, Micros>,
     reported_strain: Strain,
+    reported_disk: DiskState,
+    /// The map counts this node as down, or has a shard that is doubled up elsewhere for want of a copy here.
+    is_awaited: bool,
 }
 
 impl Placement {
+    pub fn new(map: &ShardMap, me: NodeId) -> Placement {
+        let mut placement = Placement::default();
+        placement.note_map(map, me);
+        placement
+    }
+
+    pub fn note_map(&mut self, map: &ShardMap, me: NodeId) {
+        self.is_awaited = map.plan.down.contains(&me) || directory::is_doubled_without(map, me);
+    }
+
     /// With the next check.
     pub fn report_soon(&mut self) {
         self.next_report = 0;
@@ -35,6 +48,22 @@ impl Placement {
 }
 
 impl Node {
+    /// Whether another machine may be taken away, as far as this node's disk and its place in the map go.
+    pub(super) fn is_in_place(&self) -> bool {
+        !self.world().is_blank()
+            && self.log.is_disk_working()
+            && !self.placement.is_awaited
+            && !self.log.is_missed(self.cx.link.now)
+    }
+
+    fn disk_state(&self) -> DiskState {
+        match self.log.disk_stall() {
+            LOST_AFTER.. => DiskState::Dead,
+            _ if self.log.is_disk_working() => DiskState::Working,
+            _ => DiskState::Doubtful,
+        }
+    }
+
     pub(super) fn gauge_strain(&mut self, work: u64) {
         let has_work_left = self.shards.owners.iter().any(|owner| owner.has_work());
         if self.strain.end_step(self.cx.link.now, work, has_work_left) {
@@ -111,7 +140,8 @@ impl Node {
         self.placement.silent_since = silent;
         self.placement.next_check = (now + 1).next_multiple_of(if is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL });
         let lacks_map = self.bulletins.heard_version > map.version;
-        if now >= self.placement.next_report || lacks_map || reports != self.placement.reported {
+        let has_news = reports != self.placement.reported || self.disk_state() != self.placement.reported_disk;
+        if now >= self.placement.next_report || lacks_map || has_news {
             self.report(reports);
         }
     }
@@ -152,8 +182,9 @@ impl Node {
         }
         let (strain, revoked) = (self.strain.strain, self.bulletins.revoked.tally());
         let is_unneeded = shards.is_empty() && self.log.status().is_empty() && !self.log.is_missed(now);
-        self.placement.reported_strain = strain;
-        let report = Report { shards, strain, revoked, is_unneeded };
+        let disk = self.disk_state();
+        (self.placement.reported_strain, self.placement.reported_disk) = (strain, disk);
+        let report = Report { shards, strain, revoked, is_unneeded, disk };
         self.cx.link.send_to_shard(directory, PeerMessage::Report(report.into()));
     }
 }

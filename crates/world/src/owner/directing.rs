@@ -107,6 +107,10 @@ impl Owner {
         Ok(answer)
     }
 
+    pub fn has_heard_every_shard(&self, cx: &Context) -> bool {
+        self.director.has_heard_every_shard(cx.link.routes.map())
+    }
+
     pub fn handle_report(&mut self, from: NodeId, report: Report, cx: &mut Context) {
         self.director.handle_report(from, report, cx.link.now);
         if self.director.is_due(cx.link.now) {

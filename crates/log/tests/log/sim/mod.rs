@@ -5,7 +5,7 @@ mod disk;
 mod node;
 
 pub use disk::MemoryDisk;
-use lanternfall_log::{Config, Founding, GroupStatus, Lane, Log};
+use lanternfall_log::{Config, Founding, GroupStatus, Lane, Log, World};
 use lanternfall_model::{MS, Micros, NodeId, SECOND, ShardId, wire};
 pub use node::{Chain, SPLIT};
 use node::{History, Node, Process};
@@ -148,7 +148,8 @@ impl Sim {
         let node = &mut self.nodes[id as usize];
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
-        let log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
+        let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
+        log.enter_world(World::drawn(0));
         let (chains, unsaved, inbox, lanes) = Default::default();
         (node.process, node.paused_until) = (Some(Process { log, chains, unsaved, inbox, lanes }), 0);
         Ok(())

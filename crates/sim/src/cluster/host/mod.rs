@@ -58,6 +58,8 @@ pub struct Host {
     pub disk_stuck_until: Micros,
     /// It has left the cluster, and never starts again.
     pub is_scrapped: bool,
+    /// Its disk is from another world, whose maps say nothing of this one.
+    pub is_stranger: bool,
     /// The map that it joined with, and the newest that it has had. A server keeps that in a file.
     first_map: Arc<ShardMap>,
     newest_map: Arc<ShardMap>,
@@ -101,6 +103,17 @@ impl Host {
 
     pub fn forget_map(&mut self) {
         self.newest_map = self.first_map.clone();
+    }
+
+    /// Gives a node that is down the folder that it had in another world.
+    pub fn take_folder_of(&mut self, other: &Host) {
+        (self.disk, self.newest_map, self.is_stranger) = (other.disk.clone(), other.newest_map.clone(), true);
+    }
+
+    /// Gives a node that is down an empty folder.
+    pub fn empty_folder(&mut self) {
+        (self.disk, self.is_stranger) = (SimDisk::default(), false);
+        self.forget_map();
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -154,6 +167,7 @@ impl Cluster {
                 disk_slowness: 0,
                 disk_stuck_until: 0,
                 is_scrapped: false,
+                is_stranger: false,
                 first_map: self.map.clone(),
                 newest_map: self.map.clone(),
                 life: 0,

@@ -1,11 +1,12 @@
 //! A running node's steps, as the server takes them: input from its switch and its disk, then the core, then its output.
 
-use super::{Host, Input, Process};
+use super::{Crash, Host, Input, Process};
 use crate::cluster::meddling::Item;
 use crate::cluster::packet::Flow;
 use crate::cluster::{Address, ClientIndex, Cluster, Event, Packet, SimDisk, client, machine, stopwatch};
 use lanternfall_grid::{Class, Commands, Delivery};
 use lanternfall_log::Lane;
+use lanternfall_model::directory::{Bulletin, MapNews};
 use lanternfall_model::{Error, MS, Map, Micros, Name, NodeId, wire};
 use lanternfall_script::{Purpose, Script};
 use lanternfall_world::{Node, Output};
@@ -35,6 +36,7 @@ impl Process {
                 }
                 outcome
             }
+            (Address::Node(_), Item::Frame(packet)) if packet.frame.is_empty() => Ok(()),
             (Address::Node(from), Item::Frame(packet)) => {
                 self.take(Delivery::Frame { from, sent_after: packet.sent_after.0, frame: &packet.frame })
             }
@@ -111,8 +113,14 @@ impl Cluster {
         let switch_life = self.machine(machine).switch_life();
         let process = self.process(node).expect("it is about to step");
         (process.attached_to, process.commands, process.written_bytes) = (switch_life, Commands::default(), 0);
-        let map = process.node.map().clone();
-        self.give_switch(machine, machine::Input::Attach(node, life, map));
+        let (mut first, mut batch) = (Commands::default(), Vec::new());
+        first.name_world(process.node.world().id);
+        first.inform(&Bulletin::Map(MapNews::Whole(process.node.map().clone())));
+        let mut commands = Vec::new();
+        while first.take_batch(&mut batch) {
+            commands.append(&mut batch);
+        }
+        self.give_switch(machine, machine::Input::Attach(node, life, commands));
     }
 
     pub(in crate::cluster) fn step_node(&mut self, id: NodeId) {
@@ -216,11 +224,14 @@ impl Cluster {
     /// A node whose switch is down loses its frames.
     fn carry_out_all(&mut self, node: NodeId, outputs: Vec<Output>, stamp: Micros) {
         let mut commands = self.process(node).map(|process| std::mem::take(&mut process.commands)).unwrap_or_default();
+        let stops = outputs.iter().any(|output| matches!(output, Output::Stop(_)));
         commands.set_stamp(stamp);
         for output in outputs {
             output.pass_to(&mut commands).into_iter().for_each(|output| self.carry_out(node, output));
         }
-        if self.is_attached(node) {
+        if stops {
+            self.stop_node(node, Crash::Kill);
+        } else if self.is_attached(node) {
             self.process(node).expect("it is attached").commands = commands;
             self.write_commands(node);
         }
@@ -248,7 +259,8 @@ impl Cluster {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         match output {
             Output::Peer { .. } | Output::Peers { .. } | Output::Client { .. } | Output::CloseClient(_) => {}
-            Output::Hold | Output::Answer(_) => {}
+            Output::Hold | Output::Answer(_) | Output::World(_) => {}
+            Output::Stop(reason) => self.tell(format!("node {node} stops: {reason}")),
             Output::Disk(job) => {
                 let lane = job.lane();
                 let queue = &mut self.process(node).expect("it has just stepped").lanes[lane as usize];
@@ -268,7 +280,7 @@ impl Cluster {
             }
             Output::Map(map) => {
                 self.host_mut(node).newest_map = map.clone();
-                if map.version > self.map.version {
+                if map.version > self.map.version && !self.host(node).is_stranger {
                     self.trace(format_args!("node {node} has {map:?}"));
                     self.tell(format!(
                         "map {} has {} nodes and {} shards",

@@ -1,0 +1,222 @@
+//! Disks that are replaced, that die, or that come from another world, and when a node says that it is ready.
+
+use lanternfall_known_bug::known_bug;
+use lanternfall_log::World;
+use lanternfall_model::protocol::{Admin, Op};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, SECOND, Set, ShardId};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, Space, create_op, node_info};
+use serde_json::json;
+
+/// One object in each shard.
+fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
+    let mut cluster = Cluster::ready(setup);
+    let ids = Vec::from_iter(cluster.map().shards.iter().map(|shard| cluster.id_in(shard.id, "purse")));
+    ids.iter().for_each(|id| drop(cluster.create(id, None, json!({ "saved": true }), &[]).unwrap()));
+    (cluster, ids)
+}
+
+#[track_caller]
+fn assert_all_served(cluster: &mut Cluster, ids: &[Name]) {
+    for id in ids {
+        assert_eq!(cluster.get(id).unwrap().state.to_json(), json!({ "saved": true }));
+    }
+}
+
+fn is_ready(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.host(node).status().is_some_and(|status| status.ready)
+}
+
+#[track_caller]
+fn await_ready(cluster: &mut Cluster) {
+    assert!(cluster.poll_until(60 * SECOND, Cluster::is_ready), "{:#?}", cluster.story);
+}
+
+fn replace_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
+    for &node in nodes {
+        cluster.crash(node, Crash::Kill);
+        cluster.host_mut(node).empty_folder();
+    }
+    nodes.iter().for_each(|node| cluster.start(*node));
+}
+
+fn holders(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
+    let holds = |node: &NodeId| {
+        let groups = cluster.host(*node).status().map(|status| status.groups);
+        groups.into_iter().flatten().any(|group| group.shard == shard && group.term > 0)
+    };
+    cluster.nodes().into_iter().filter(holds).collect()
+}
+
+/// Shard 0 has left nodes 1 to 4, which founded it.
+fn with_a_moved_shard() -> (Cluster, Vec<Name>) {
+    let (mut cluster, ids) = filled(Setup::new(8, 4));
+    cluster.crash(1, Crash::Kill);
+    cluster.run_for(45 * SECOND);
+    cluster.start(1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(holders(&cluster, 0), [5, 6, 7, 8]);
+    (cluster, ids)
+}
+
+fn assert_founders_alone_serve_nothing_of_shard_0(cluster: &mut Cluster, ids: &[Name]) {
+    cluster.run_for(3 * SECOND);
+    assert_eq!(holders(cluster, 0), [0; 0], "the shard was founded again");
+    assert_ne!(cluster.get(&ids[0]).unwrap_err().code, Code::NotFound);
+    assert!(cluster.call(&cluster.id_in(0, "new"), create_op(None, json!({}), &[])).is_err());
+    (5..=8).for_each(|node| cluster.start(node));
+    await_ready(cluster);
+}
+
+#[test]
+fn founders_whose_disks_were_replaced_in_turn_do_not_found_a_moved_shard_again() {
+    let (mut cluster, ids) = with_a_moved_shard();
+    for node in 1..=4 {
+        replace_disks(&mut cluster, &[node]);
+        await_ready(&mut cluster);
+    }
+    (1..=8).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    for node in 1..=4 {
+        cluster.host_mut(node).forget_map();
+        cluster.start(node);
+    }
+    assert_founders_alone_serve_nothing_of_shard_0(&mut cluster, &ids);
+    assert_all_served(&mut cluster, &ids);
+}
+
+#[test]
+fn four_blank_founders_found_nothing_while_the_others_are_away_or_once_they_are_back() {
+    let (mut cluster, _) = filled(Setup::new(8, 1));
+    cluster.run_for(3 * SECOND);
+    (5..=8).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    replace_disks(&mut cluster, &[1, 2, 3, 4]);
+    cluster.run_for(12 * SECOND);
+    assert!(cluster.story.iter().any(|(_, line)| line.contains("nodes [5, 6, 7, 8] have not been heard")));
+    (5..=8).for_each(|node| cluster.start(node));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(holders(&cluster, 0), [0; 0], "the shard was founded again");
+}
+
+/// Its seats and its map are ahead of a new world's.
+fn earlier_world(setup: Setup) -> Cluster {
+    let mut earlier = Cluster::ready(Setup { seed: 99, ..setup });
+    for node in 2..=4 {
+        replace_disks(&mut earlier, &[node]);
+        await_ready(&mut earlier);
+    }
+    earlier.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(100))))).unwrap();
+    earlier.run_for(SECOND);
+    earlier
+}
+
+#[test]
+fn a_folder_from_an_earlier_world_is_refused_by_name_and_harms_nothing() {
+    for setup in [Setup::new(4, 4), Setup::on_machines(8, 4, 2)] {
+        let earlier = earlier_world(setup.clone());
+        let (mut cluster, ids) = filled(setup);
+        cluster.crash(1, Crash::Kill);
+        cluster.host_mut(1).take_folder_of(earlier.host(1));
+        cluster.start(1);
+        cluster.run_for(5 * SECOND);
+        assert_all_served(&mut cluster, &ids);
+        assert!(cluster.nodes()[1..].iter().all(|node| cluster.host(*node).map().version == 1), "its map has spread");
+        assert!(!cluster.host(1).is_up());
+        assert!(cluster.story.iter().any(|(_, line)| line.contains("node 1 stops: this folder is from another world")));
+        assert!(cluster.story.iter().any(|(_, line)| line.contains("node 1's folder is from world")));
+        replace_disks(&mut cluster, &[1]);
+        await_ready(&mut cluster);
+    }
+}
+
+#[test]
+fn founders_that_are_all_blank_found_no_second_world_beside_their_joiners() {
+    known_bug(3, "a second world", || {
+        let (mut cluster, ids) = filled(Setup::new(4, 1));
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
+        cluster.add_node(5);
+        cluster.run_for(5 * SECOND);
+        cluster.crash(5, Crash::PowerLoss);
+        replace_disks(&mut cluster, &[1, 2, 3, 4]);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(holders(&cluster, 0), [0; 0], "a second world would deny {ids:?}");
+    });
+}
+
+#[test]
+fn an_earlier_worlds_map_does_not_spread_in_a_world_that_a_release_founded() {
+    let unnamed = |seed| {
+        let mut cluster = Cluster::new(Setup { seed, ..Setup::new(4, 1) });
+        for node in 1..=4 {
+            cluster.host_mut(node).node_mut().unwrap().log().enter_world(World { id: World::UNNAMED, is_whole: false });
+        }
+        await_ready(&mut cluster);
+        cluster
+    };
+    known_bug(4, "its map has spread", || {
+        let (mut earlier, mut cluster) = (unnamed(1), unnamed(2));
+        earlier.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
+        earlier.run_for(SECOND);
+        cluster.crash(1, Crash::Kill);
+        cluster.host_mut(1).take_folder_of(earlier.host(1));
+        cluster.start(1);
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.host(2).map().node(5).is_none(), "its map has spread");
+    });
+}
+
+fn doubled_shards(cluster: &Cluster) -> usize {
+    let groups = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status()).flat_map(|it| it.groups);
+    let machines = |voters: &[NodeId]| Set::from_iter(voters.iter().map(|node| cluster.host(*node).machine)).len();
+    let owned = groups.filter(|group| group.caught_up && machines(&group.voters) < 4);
+    Set::from_iter(owned.map(|group| group.shard)).len()
+}
+
+#[test]
+fn a_mended_machine_is_ready_only_once_no_shard_has_two_copies_on_another() {
+    let (mut cluster, ids) = filled(Setup::on_machines(8, 4, 2));
+    for machine in 1..=4 {
+        let nodes = cluster.machine(machine).nodes.clone();
+        nodes.iter().for_each(|node| cluster.crash(*node, Crash::Kill));
+        cluster.run_for(45 * SECOND);
+        assert!(doubled_shards(&cluster) > 0);
+        assert!(cluster.nodes().iter().all(|node| nodes.contains(node) || is_ready(&cluster, *node)));
+        replace_disks(&mut cluster, &nodes);
+        assert!(cluster.poll_until(60 * SECOND, |cluster| nodes.iter().all(|node| is_ready(cluster, *node))));
+        assert_eq!(doubled_shards(&cluster), 0, "machine {machine} is ready too soon");
+    }
+    assert_all_served(&mut cluster, &ids);
+}
+
+#[test]
+fn a_node_whose_disk_takes_no_writes_is_not_ready_and_is_replaced_until_it_does() {
+    let (mut cluster, ids) = filled(Setup::new(6, 2));
+    cluster.host_mut(1).disk.space = Space::FullEvenInPlace;
+    let member_of = |cluster: &Cluster| cluster.map().shards.iter().filter(|it| it.members.contains(&1)).count();
+    let kept = cluster.map().shards.iter().find(|shard| shard.members[1..].contains(&1)).unwrap().id;
+    cluster.create(&cluster.id_in(kept, "more"), None, json!({}), &[]).unwrap();
+    cluster.run_for(2500 * MS);
+    assert!(!is_ready(&cluster, 1), "it is ready with no disk");
+    cluster.run_for(45 * SECOND);
+    assert_eq!((is_ready(&cluster, 1), member_of(&cluster)), (false, 0));
+    cluster.crash(2, Crash::Kill);
+    cluster.run_for(2 * SECOND);
+    for shard in 0..ids.len() as ShardId {
+        cluster.create(&cluster.id_in(shard, "later"), None, json!({}), &[]).unwrap();
+    }
+    cluster.host_mut(1).disk.space = Space::Plenty;
+    cluster.start(2);
+    assert!(cluster.poll_until(60 * SECOND, |cluster| member_of(cluster) == 8 && cluster.is_ready()));
+    assert_all_served(&mut cluster, &ids);
+}
+
+#[test]
+fn shards_that_have_no_quorum_hold_up_no_other_rebuild() {
+    let cluster = &mut Cluster::ready(Setup::new(12, 4));
+    let director = cluster.owner_of(MAP_OBJECT).unwrap();
+    let dead = [4, 5].map(|step| (director + step - 1) % 12 + 1);
+    cluster.run_for(5 * SECOND);
+    dead.into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.run_for(60 * SECOND);
+    let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
+    let owned = statuses.flat_map(|it| it.groups.into_iter().filter(move |group| group.leader == Some(it.node)));
+    assert_eq!(owned.filter(|group| group.voters.iter().any(|voter| dead.contains(voter))).count(), 0);
+}

@@ -1,0 +1,41 @@
+# Bug 04: one folder from before a restore deleted the healthy nodes' copies
+
+**Partly fixed.** Between two worlds that were both founded by a release, copies are safe but the map is not.
+
+## How it showed
+
+A world was restored on the same hosts under the same credentials. One node then started with its earlier folder, and the other
+three deleted up to all of their copies. The earlier map spread too, and switches that had not been restarted gave it to every client.
+
+## Cause
+
+Nothing named a world, and seats, terms and map versions all start again at 1. Any message to a higher seat ended a copy, and so did
+any membership that claimed to have removed it. A switch kept the highest version that it had ever seen.
+
+## Fix
+
+- Every frame between nodes names its world ([bug 3](bug-03-shard-founded-again.md)), and one from another is dropped unread. That
+  covers the log, maps, reigns, letters and trades at once, which an id for each shard would not. Both sides log it. A node exits with
+  an error if all the other members of one of its shards are of another world.
+- A switch keeps a map for each world that has a node attached, and follows the first (`grid`'s `worlds.rs`).
+- A founder whose log is lost forgets its saved map, since nothing then says which world that is of.
+- Released folders all count as one world, so the log is more careful too. Only the first copy for a later seat ends the earlier one,
+  and that is sent only to the disk that a committed change has seated. A removal is not believed from a disk that is known not to be its
+  node's, nor from anyone but the owner while there is one.
+
+## What remains
+
+Two worlds that were both founded by 62b93f0 or earlier share an id, so the earlier one's map can still spread. Giving such a world an id later
+does not help by itself: a folder that lacks it may as well be a member that was down during the upgrade. A backup and a restore give the world an id.
+
+A client that connects to the stranger's own switch, in the moment before that node exits, can take its map and keeps it until it is restarted.
+
+## Tests
+
+`a_folder_from_an_earlier_world_is_refused_by_name_and_harms_nothing` in `crates/sim/tests/stories/folders.rs`,
+`switches_that_outlive_a_world_serve_the_next_ones_map` in `crates/cli/tests/worlds.rs`, and
+`a_disk_from_another_world_with_the_same_id_ends_no_copy` in `crates/log/tests/log/worlds.rs`.
+
+## Cost
+
+That of bug 3. A switch whose nodes have all left no longer keeps a newer map than they bring back.
