@@ -5,11 +5,16 @@ use crate::queue::Queue;
 use crate::shorthand::{Reader, Writer};
 use crate::{Class, LinkId, Opening, StationId};
 use lanternfall_model::{MS, Micros, wire};
+use std::collections::VecDeque;
 
 /// A link that has carried bundles one way only answers this soon, to show that it lives and to keep the echo young.
 const ANSWER_DELAY: Micros = 50 * MS;
 /// The most of each class in one packet.
 const PACKET_BYTES: [usize; 4] = [4 << 20, 2 << 20, 2 << 20, 256 << 10];
+/// Only packets and bundles of this size can keep a line busy for long.
+pub const LARGE_BYTES: usize = 4 << 10;
+/// A large packet that takes this much longer than the link's quickest is waiting for the line.
+const LAG: Micros = 60 * MS;
 /// Two clocks that are each within 1% of true time differ by less than one part in this many.
 const DRIFT: u64 = 32;
 
@@ -35,6 +40,9 @@ pub struct Link {
     last_packet_bytes: usize,
     /// The sum and the number of the round trips that have not been taken.
     round_trips: (Micros, u64),
+    quickest_round_trip: Micros,
+    /// When each large packet left that the peer has yet to echo.
+    unechoed: VecDeque<Micros>,
 }
 
 /// Turns the stamps in one packet into times that are no later, on this station's clock.
@@ -72,6 +80,8 @@ impl Link {
             blocked_bytes: 0,
             last_packet_bytes: 0,
             round_trips: (0, 0),
+            quickest_round_trip: Micros::MAX,
+            unechoed: VecDeque::new(),
         }
     }
 
@@ -105,7 +115,22 @@ impl Link {
         let sent_before = if echo == 0 { now } else { echo.saturating_add(echo_age).saturating_add(echo_age / DRIFT) };
         let age = now.saturating_sub(sent_before);
         self.round_trips = (self.round_trips.0 + age, self.round_trips.1 + 1);
+        if echo != 0 {
+            self.quickest_round_trip = self.quickest_round_trip.min(age);
+        }
+        while self.unechoed.pop_front_if(|left| *left <= echo).is_some() {}
         Conversion { sent, sent_here: sent_here.min(now), age }
+    }
+
+    /// On a slow line a packet may take longer than the silence that ends a link. So its parts are answered too.
+    pub fn handle_part(&mut self, now: Micros) {
+        (self.unanswered_since, self.answer_at) = (None, self.answer_at.min(now + ANSWER_DELAY));
+    }
+
+    /// Whether large packets are still on their way, so that a copy of their bundles would only queue behind them.
+    pub fn is_lagging(&self, now: Micros) -> bool {
+        let quickest = if self.quickest_round_trip == Micros::MAX { 0 } else { self.quickest_round_trip };
+        self.unechoed.front().is_some_and(|left| now > left + quickest + LAG)
     }
 
     /// The mean since the last call. If nothing has come, it is how long an answer has been awaited.
@@ -122,6 +147,9 @@ impl Link {
         (self.answer_at, self.blocked_bytes, self.last_packet_bytes) = (Micros::MAX, 0, packet.len());
         if taken > 0 {
             self.unanswered_since.get_or_insert(now);
+        }
+        if taken >= LARGE_BYTES {
+            self.unechoed.push_back(now);
         }
         taken
     }

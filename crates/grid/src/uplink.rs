@@ -237,6 +237,11 @@ impl Uplink {
         self.station.handle_packet(now, link, packet, &mut self.talks)
     }
 
+    /// Some bytes of a packet have come, and the rest is awaited.
+    pub fn handle_part(&mut self, now: Micros, link: LinkId) {
+        self.station.router.handle_part(now, link);
+    }
+
     pub fn poll_arrival(&mut self) -> Option<Arrival> {
         self.talks.arrivals.pop_front()
     }

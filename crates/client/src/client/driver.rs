@@ -92,6 +92,7 @@ pub enum Command {
     EndInquiry(u64),
     Dialled(StationId, Result<Box<Opened>, Error>),
     Packet(LinkId, Vec<u8>),
+    Part(LinkId),
     Closed(LinkId),
     /// The last handle has been dropped.
     Finish,
@@ -241,6 +242,7 @@ impl Driver {
                 }
                 self.take_arrivals(now);
             }
+            Command::Part(link) => self.endpoint.uplink.handle_part(now, link),
             Command::Closed(link) => {
                 self.links.remove(link);
                 self.endpoint.link_closed(now, link);

@@ -111,17 +111,21 @@ async fn read_more(stream: &mut (impl AsyncRead + Unpin), into: &mut Vec<u8>) ->
     }
 }
 
+/// Tells of each packet, and with `None` of each read that ends within one.
 async fn read_packets(
     mut stream: impl AsyncRead + Unpin,
     mut bytes: Vec<u8>,
-    tell: impl Fn(Vec<u8>),
+    tell: impl Fn(Option<Vec<u8>>),
 ) -> io::Result<()> {
     loop {
         let mut rest = &bytes[..];
         while let Some(packet) = transport::take_frame(&mut rest, NODE_FRAME_BYTES).map_err(io::Error::other)? {
-            tell(packet.to_vec());
+            tell(Some(packet.to_vec()));
         }
         bytes.drain(..bytes.len() - rest.len());
+        if !bytes.is_empty() {
+            tell(None);
+        }
         read_more(&mut stream, &mut bytes).await?;
     }
 }
@@ -184,10 +188,11 @@ impl Links {
         let to_write = unwritten.clone();
         let task = tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
+            let tell = |packet: Option<_>| driver.post(packet.map_or(Command::Part(id), |it| Command::Packet(id, it)));
             tokio::select! {
                 biased;
                 _ = to_write.write(writer) => {}
-                _ = read_packets(reader, unread, |packet| driver.post(Command::Packet(id, packet))) => {}
+                _ = read_packets(reader, unread, tell) => {}
             }
             driver.post(Command::Closed(id));
         });

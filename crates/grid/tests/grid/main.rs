@@ -4,4 +4,5 @@ mod ends;
 mod local_failure;
 mod net;
 mod shortcuts;
+mod slow_lines;
 mod stories;

@@ -32,6 +32,12 @@ pub struct Host {
     stalled: Vec<(LinkId, Vec<u8>)>,
 }
 
+impl Host {
+    fn clock_at(&self, time: Micros) -> Micros {
+        self.clock_start + time * self.clock_rate / 1_000
+    }
+}
+
 #[derive(Default)]
 struct Output {
     dials: Vec<StationId>,
@@ -70,6 +76,14 @@ impl NodeWires for Output {
     }
 }
 
+/// A packet on the slow line.
+struct Transit {
+    to: usize,
+    link: LinkId,
+    bits_left: u64,
+    packet: Vec<u8>,
+}
+
 /// Hosts are numbered from 0, machines first.
 pub struct Net {
     pub now: Micros,
@@ -82,6 +96,10 @@ pub struct Net {
     pub paused_nodes: BTreeSet<NodeId>,
     pub open: BTreeSet<(NodeId, usize)>,
     pub map: Arc<ShardMap>,
+    /// A host whose links share a line that loses nothing, and that line's megabits a second each way.
+    pub slow_line: Option<(usize, u64)>,
+    /// What is on that line, outward and inward.
+    transits: [Vec<Transit>; 2],
     settings: Settings,
     links: BTreeMap<LinkId, (usize, usize)>,
     last_link: LinkId,
@@ -126,6 +144,8 @@ impl Net {
             paused_nodes: BTreeSet::new(),
             open: BTreeSet::new(),
             map: map_of(machines, row_length, 1),
+            slow_line: None,
+            transits: Default::default(),
             settings,
             links: BTreeMap::new(),
             last_link: 0,
@@ -170,7 +190,7 @@ impl Net {
     }
 
     fn clock_at(&self, host: usize, time: Micros) -> Micros {
-        self.hosts[host].clock_start + time * self.hosts[host].clock_rate / 1_000
+        self.hosts[host].clock_at(time)
     }
 
     pub fn switch(&mut self, machine: usize) -> (Micros, &mut Switch) {
@@ -264,6 +284,7 @@ impl Net {
             self.now += TICK;
             each_tick(self);
             self.finish_dials();
+            (0..2).for_each(|way| self.advance_line(way));
             (0..self.hosts.len()).for_each(|host| self.step(host));
         }
     }
@@ -290,6 +311,26 @@ impl Net {
                 let (now, switch) = self.switch(to);
                 switch.link_opened(now, link, from_id, Opening::Accepted);
             }
+        }
+    }
+
+    /// Each link's oldest packet gets an equal share of the line.
+    fn advance_line(&mut self, way: usize) {
+        let Some((_, mbit_per_s)) = self.slow_line else { return };
+        let mut links = BTreeSet::new();
+        let mut moving = Vec::from_iter(self.transits[way].iter_mut().filter(|it| links.insert(it.link)));
+        for Transit { to, link, bits_left, .. } in &mut moving {
+            *bits_left = bits_left.saturating_sub(TICK * mbit_per_s / links.len() as u64);
+            if *bits_left > 0 && self.now.is_multiple_of(20 * MS) {
+                let now = self.hosts[*to].clock_at(self.now);
+                match &mut self.hosts[*to].logic {
+                    Logic::Switch(switch) => switch.handle_part(now, *link),
+                    Logic::Uplink(uplink) => uplink.handle_part(now, *link),
+                }
+            }
+        }
+        for Transit { to, link, packet, .. } in self.transits[way].extract_if(.., |it| it.bits_left == 0) {
+            self.hosts[to].inbox.push_back((self.now + self.delay, link, packet));
         }
     }
 
@@ -332,9 +373,13 @@ impl Net {
         }
         for (link, packet) in output.packets {
             let Some(peer) = self.links.get(&link).map(|(a, b)| a + b - index) else { continue };
-            match self.is_cut(index, peer) {
-                true => self.hosts[index].stalled.push((link, packet)),
-                false => self.hosts[peer].inbox.push_back((true_now + self.delay, link, packet)),
+            let slow_way = self.slow_line.and_then(|(host, _)| [index, peer].iter().position(|end| *end == host));
+            match (self.is_cut(index, peer), slow_way) {
+                (true, _) => self.hosts[index].stalled.push((link, packet)),
+                (false, Some(way)) => {
+                    self.transits[way].push(Transit { to: peer, link, bits_left: 8 * packet.len() as u64, packet })
+                }
+                (false, None) => self.hosts[peer].inbox.push_back((true_now + self.delay, link, packet)),
             }
         }
         for (node, batch) in output.batches {

@@ -69,6 +69,9 @@ impl Clients {
         for link in self.pool.take_stirred() {
             let Some(member) = self.pool.get(link) else { continue };
             member.stream.take_frames(CLIENT_PACKET_BYTES, |packet| grid.handle_packet(now, link, packet));
+            if member.stream.has_untaken_input() {
+                grid.handle_part(now, link);
+            }
             if let Some(reason) = &member.stream.failure {
                 tracing::debug!(link, holder = %member.tag.holder.name, reason, "client closed");
                 self.pool.remove(link);

@@ -88,6 +88,9 @@ impl Machines {
             }
             if !self.dialling.contains_key(&link) {
                 stream.take_frames(TRUSTED_FRAME_BYTES, |packet| grid.handle_packet(now, link, packet));
+                if stream.has_untaken_input() {
+                    grid.handle_part(now, link);
+                }
             }
             let Some(reason) = stream.failure.take() else { continue };
             if self.dialling.remove(&link).is_some() {
