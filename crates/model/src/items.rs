@@ -111,6 +111,11 @@ impl Items {
         self.check_kinds(what, limits::ITEM_KINDS)
     }
 
+    /// Like `check`, for what a ledger has held.
+    pub fn check_saved(&self, what: &str) -> Result<(), Error> {
+        self.0.check_saved(what).and_then(|()| self.check_kinds(what, usize::MAX))
+    }
+
     fn check_kinds(&self, what: &str, most: usize) -> Result<(), Error> {
         // The limits on kinds, names and counts bound the size.
         self.0.check_map_within(what, usize::MAX)?;

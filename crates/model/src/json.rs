@@ -4,8 +4,10 @@
 
 use crate::limits::COUNT_END;
 use crate::packed::{Packed, Value, Writer};
-use serde::{Serialize, Serializer};
-use serde_json::Value as Json;
+use serde::de::{MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::{Value as Json, value::RawValue};
+use std::{collections::BTreeMap, fmt};
 
 pub const VECTOR_KEY: &str = "$vector";
 
@@ -23,17 +25,74 @@ pub fn vector_in(json: &Json) -> Option<[f32; 3]> {
     })
 }
 
-/// For JSON from before there were vectors, whose tables must all stay tables.
-pub fn escape_vector_keys(json: &mut Json) {
-    match json {
-        Json::Array(elements) => elements.iter_mut().for_each(escape_vector_keys),
-        Json::Object(fields) => {
-            fields.values_mut().for_each(escape_vector_keys);
-            if fields.len() == 1 && fields.keys().all(|key| is_like_vector_key(key)) {
-                *fields = std::mem::take(fields).into_iter().map(|(key, value)| (format!("${key}"), value)).collect();
-            }
+/// For JSON from before there were vectors, whose tables must all stay tables. Numbers keep their digits.
+pub fn escape_vector_keys(json: &str) -> serde_json::Result<String> {
+    let escaped = |inner: &RawValue| escape_vector_keys(inner.get()).and_then(RawValue::from_string);
+    match json.as_bytes().first() {
+        Some(b'[') => {
+            let elements: Vec<&RawValue> = serde_json::from_str(json)?;
+            serde_json::to_string(&elements.into_iter().map(escaped).collect::<Result<Vec<_>, _>>()?)
         }
-        _ => {}
+        Some(b'{') => {
+            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json)?;
+            let mark = if fields.len() == 1 && fields.keys().all(|key| is_like_vector_key(key)) { "$" } else { "" };
+            let fields = fields.into_iter().map(|(key, value)| Ok((format!("{mark}{key}"), escaped(value)?)));
+            serde_json::to_string(&fields.collect::<serde_json::Result<BTreeMap<_, _>>>()?)
+        }
+        _ => Ok(json.into()),
+    }
+}
+
+/// JSON as it was written. Reading a plain [`Json`] gives one key, which anyone may use, a meaning of the library's own.
+pub struct PlainJson(pub Json);
+
+impl<'de> Deserialize<'de> for PlainJson {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<PlainJson, D::Error> {
+        deserializer.deserialize_any(PlainVisitor).map(PlainJson)
+    }
+}
+
+struct PlainVisitor;
+
+impl<'de> Visitor<'de> for PlainVisitor {
+    type Value = Json;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("any JSON value")
+    }
+
+    fn visit_unit<E>(self) -> Result<Json, E> {
+        Ok(Json::Null)
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Json, E> {
+        Ok(value.into())
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Json, E> {
+        Ok(value.into())
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Json, E> {
+        Ok(value.into())
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Json, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Json, E> {
+        Ok(value.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut access: A) -> Result<Json, A::Error> {
+        let elements = std::iter::from_fn(|| access.next_element::<PlainJson>().transpose());
+        elements.map(|element| element.map(|element| element.0)).collect()
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut access: A) -> Result<Json, A::Error> {
+        let fields = std::iter::from_fn(|| access.next_entry::<String, PlainJson>().transpose());
+        fields.map(|field| field.map(|(key, value)| (key, value.0))).collect()
     }
 }
 

@@ -26,6 +26,9 @@ const VECTOR: u8 = 8;
 const TOO_LARGE: u8 = 0x7f;
 
 const INLINE_BYTES: usize = 22;
+/// The most that a restore takes.
+const SAVED_BYTES: usize = 16 * limits::VALUE_BYTES;
+const SAVED_DEPTH: usize = 2 * limits::VALUE_DEPTH;
 
 /// An encoded value that is cheap to clone. The default is nil.
 #[derive(Clone)]
@@ -424,12 +427,20 @@ impl Packed {
         self.check_within(what, limits::VALUE_BYTES)
     }
 
+    /// Like `check`, for a value that a ledger has held, which may be somewhat past the limits on new ones.
+    pub fn check_saved(&self, what: &str) -> Result<(), Error> {
+        if self.bytes().len() > SAVED_BYTES {
+            return Err(Code::Limit.because(format!("{what} is larger than {SAVED_BYTES} bytes")));
+        }
+        check_value(self.bytes(), 0, SAVED_DEPTH, what)
+    }
+
     #[inline]
     fn check_within(&self, what: &str, most_bytes: usize) -> Result<(), Error> {
         if self.bytes().len() > most_bytes {
             return Err(Code::Limit.because(format!("{what} is larger than {most_bytes} bytes")));
         }
-        if self.is_nil() { Ok(()) } else { check_value(self.bytes(), 0, what) }
+        if self.is_nil() { Ok(()) } else { check_value(self.bytes(), 0, limits::VALUE_DEPTH, what) }
     }
 
     /// Like `check`, for a value that must be a map or nil.
@@ -445,9 +456,9 @@ impl Packed {
     }
 }
 
-fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
-    if depth > limits::VALUE_DEPTH {
-        return Err(Code::Limit.because(format!("{what} is nested deeper than {} levels", limits::VALUE_DEPTH)));
+fn check_value(bytes: &[u8], depth: usize, deepest: usize, what: &str) -> Result<(), Error> {
+    if depth > deepest {
+        return Err(Code::Limit.because(format!("{what} is nested deeper than {deepest} levels")));
     }
     let sound = match Value::try_read(bytes) {
         None if let [TOO_LARGE, digits @ ..] = bytes => {
@@ -464,14 +475,14 @@ fn check_value(bytes: &[u8], depth: usize, what: &str) -> Result<(), Error> {
         }
         Some(Value::Text(text)) => str::from_utf8(text).is_ok(),
         Some(Value::List(mut elements)) => {
-            elements.try_for_each(|element| check_value(element, depth + 1, what))?;
+            elements.try_for_each(|element| check_value(element, depth + 1, deepest, what))?;
             elements.0.is_empty()
         }
         Some(Value::Map(mut fields)) => {
             let (mut previous, mut ordered) = (None, true);
             for (key, value) in &mut fields {
                 ordered &= previous.replace(key) < Some(key) && (key.is_ascii() || str::from_utf8(key).is_ok());
-                check_value(value, depth + 1, what)?;
+                check_value(value, depth + 1, deepest, what)?;
             }
             ordered && fields.0.is_empty()
         }
@@ -518,7 +529,7 @@ impl<'de> Deserialize<'de> for Packed {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed, D::Error> {
         if deserializer.is_human_readable() {
-            serde_json::Value::deserialize(deserializer).map(|json| Packed::from_json(&json))
+            crate::PlainJson::deserialize(deserializer).map(|json| Packed::from_json(&json.0))
         } else {
             crate::reader::from_bytes(deserializer, Packed::from_bytes)
         }

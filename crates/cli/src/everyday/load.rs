@@ -7,8 +7,9 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
 use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Error, Map, Name, Set, check_id, check_name};
+use lanternfall_model::{Code, Error, Map, Name, PlainJson, Set, check_id, check_name};
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Seek};
@@ -66,7 +67,7 @@ fn on_line(number: usize, error: Error) -> Error {
 }
 
 /// A pipe cannot be read twice, so it is copied to a temporary file.
-fn open(path: &Path) -> io::Result<File> {
+pub fn open(path: &Path) -> io::Result<File> {
     let mut pipe: Box<dyn Read> = match path == "-" {
         true => Box::new(io::stdin()),
         false if path.is_file() => return File::open(path),
@@ -143,8 +144,8 @@ fn parse_line(line: &str) -> Result<(Name, Create), Error> {
     if !line.trim_start().starts_with('{') {
         return Err(Code::Invalid.because("each line must be one JSON object, from { to }, with no list around them"));
     }
-    let mut fields: serde_json::Map<String, Json> =
-        lanternfall_model::whole::parse_json(line.as_bytes()).map_err(invalid)?;
+    let fields: BTreeMap<String, PlainJson> = lanternfall_model::whole::parse_json(line.as_bytes()).map_err(invalid)?;
+    let mut fields = serde_json::Map::from_iter(fields.into_iter().map(|(name, value)| (name, value.0)));
     let Some(Json::String(id)) = fields.remove("id") else {
         return Err(Code::Invalid.because(r#"an object needs an "id", which is a string"#));
     };

@@ -16,6 +16,7 @@ mod library;
 mod metrics;
 mod objects;
 mod openapi;
+mod restores;
 mod revoked;
 mod roles;
 mod scripts;

@@ -239,3 +239,12 @@ fn a_restore_replaces_the_root_token_only_under_the_old_credentials() {
         expect(&stranger, &[&stranger.file.token, &ready, &later], &[]);
     }
 }
+
+#[test]
+fn a_restore_with_a_recovered_token_ends_the_root_token_though_the_backup_lists_none() {
+    let old = Cluster::start(4);
+    let (backup, heir) = (back_up(&old), heir_of(&old));
+    run(&heir, &["token", "recover", heir.dir().join("credentials").to_str().unwrap()]);
+    let (_, operator) = restore(&heir, &backup, &[]);
+    expect(&heir, &[&operator], &[&old.file.token]);
+}

@@ -131,6 +131,10 @@ impl Session {
 
     fn handle_answers(&mut self, now: Micros, shard: ShardId, clock_ms: u64, answers: Vec<(u64, Outcome)>) {
         self.touch(shard).hear(now);
+        // With no answer it says only that the shard's clock has leapt, as it does when a restore begins.
+        if answers.is_empty() {
+            self.lanes[shard as usize].set_clock(clock_ms, 0);
+        }
         for (seq, outcome) in answers {
             if let Some(sent) = self.handle_answer(now, shard, seq, outcome) {
                 self.lanes[shard as usize].set_clock(clock_ms, sent);

@@ -13,11 +13,17 @@
 //! key. Its receiver gets that key beforehand, with the outcome or with the handler that is still working on it.
 //!
 //! A restore makes the objects first. One with anything to run is *dormant*, and takes no event until its handlers,
-//! letters, timers, watches and stores are all back. So nothing runs in a world that lacks a part.
+//! letters, timers, watches and stores are all back. So nothing runs in a world that lacks a part. The shards' clocks
+//! stand still until every object has started, so no one's wait runs out for an object that is still dormant.
 
+mod checks;
+pub mod file;
+mod plan;
 mod restoring;
 
-pub use restoring::{Mail, Round, history_rounds, pieces_of};
+pub use checks::require;
+pub use plan::{Request, Restore, Stage, is_for_its_record};
+pub use restoring::{is_restored_key, pieces_of};
 
 use crate::deliveries::Delivery;
 use crate::directory::Directory;
@@ -55,7 +61,7 @@ pub enum Backup {
     RestoreTimer(Timer),
     /// Posts these in order, from the request's object, which may be gone. This comes after every handler and key.
     RestoreLetters(Vec<Letter>),
-    /// Wakes a dormant object, and starts its watches. This comes last.
+    /// Wakes a dormant object, and starts its watches. This comes after all its parts.
     Start { awaits_init: bool, watches: Vec<Watch> },
     /// Part of a request whose encoding has this hash. If an earlier part is missing it is `refused`: send all again.
     Piece { hash: u128, at: usize, is_last: bool, bytes: Vec<u8> },
@@ -63,6 +69,10 @@ pub enum Backup {
     RestoreStore(StorePart),
     /// Gives a dormant object a send, timer or watch that waits for another try, or has failed.
     RestoreDelivery(Box<Delivery>),
+    /// Moves the shard's clock and count of versions up to these, stops the clock, and keeps backups from being taken.
+    BeginRestore { slots: (Slot, Slot), clock_ms: u64, revision: u64 },
+    /// Starts the clock again, and allows backups.
+    FinishRestore { slots: (Slot, Slot) },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +105,9 @@ pub struct Page {
     pub deliveries: Vec<(Name, Delivery)>,
     /// The time of the shard's latest change.
     pub unix_ms: u64,
+    /// The shard's clock, and its count of versions.
+    pub clock_ms: u64,
+    pub revision: u64,
     pub next: Option<u64>,
     pub bytes: usize,
 }

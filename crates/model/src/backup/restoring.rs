@@ -1,12 +1,19 @@
 //! How a restore shapes its requests.
 
 use super::{Answer, Backup, Letter, LetterId, Transfer, address_of, shard_addresses};
-use crate::{Map, Name, ShardMap, slot_of, wire};
+use crate::{Map, Name, ShardMap, format_name, limits, slot_of, wire};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 const PIECE_BYTES: usize = 256 << 10;
 const BATCH_BYTES: usize = 128 << 10;
+/// The keys that a backup made are padded to a length that no script can give one.
+const RESTORED_KEY_BYTES: usize = limits::KEY_BYTES + 1;
+
+/// Whether a letter has this key from a restore. No quota applies to it, since its script asked for no key.
+pub fn is_restored_key(key: &str) -> bool {
+    key.len() == RESTORED_KEY_BYTES
+}
 
 /// Requests that may go in any order. Each round must be answered before the next begins.
 pub type Round = Vec<(Name, Backup)>;
@@ -60,8 +67,9 @@ pub struct Mail {
 }
 
 impl Mail {
-    pub fn add(&mut self, letter: Letter) {
+    pub fn add(&mut self, mut letter: Letter) {
         if letter.is_key_new {
+            letter.key = letter.key.map(|key| format_name!("{:<RESTORED_KEY_BYTES$}", key.as_str()));
             self.newly_keyed.insert(letter.id, self.letters.len());
         }
         self.letters.push(letter);

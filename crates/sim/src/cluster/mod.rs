@@ -29,6 +29,7 @@ pub use network::{Network, Weather};
 pub use packet::{Address, ClientIndex, MachineNumber, Packet};
 pub use processor::Processor;
 pub use requests::{create_op, event_op};
+pub use restore::file_of;
 
 use agenda::Agenda;
 use client::Client;

@@ -1,71 +1,67 @@
-//! Fills a new cluster from a backup, in the stages of `lanternfall restore`.
+//! Fills a new cluster from a backup, through the file and the stages of `lanternfall restore`.
 
 use super::{Cluster, Crash};
 use fastrand::Rng;
-use lanternfall_model::backup::{Backup, Mail, Page, Plans, Round, Script};
-use lanternfall_model::backup::{address_of, history_rounds, pieces_of, shard_addresses};
+use lanternfall_model::backup::file::{Header, SetAside, Writer};
+use lanternfall_model::backup::{Page, Request, Restore, is_for_its_record, pieces_of};
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Error, SECOND, Set, script_object_id};
+use lanternfall_model::{Code, Error, SECOND};
+use std::io::{self, Cursor};
+
+/// What `lanternfall backup` writes for these pages, which have been settled.
+pub fn file_of(pages: &[Page]) -> Vec<u8> {
+    let write = || -> io::Result<Vec<u8>> {
+        let mut writer = Writer::begin(Vec::new(), Header::default())?;
+        pages.iter().try_for_each(|page| writer.write_page(page.clone()))?;
+        Ok(writer.finish()?.0)
+    };
+    write().expect("writing to memory cannot fail")
+}
 
 impl Cluster {
     /// Each stage goes in any order. Somewhere among them an owner loses power, and stays down.
     pub fn restore(&mut self, pages: &[Page], rng: &mut Rng) -> Result<(), Error> {
-        pages.iter().flat_map(|page| &page.scripts).try_for_each(|script| self.restore_script(script))?;
-        let mut requests = Vec::new();
-        for mut stage in self.stages(pages) {
-            rng.shuffle(&mut stage);
-            requests.append(&mut stage);
+        match self.restore_file(&file_of(pages), rng, |_| {})?.first() {
+            Some(SetAside { what, why, .. }) => Err(Code::Partial.because(format!("{what} was set aside: {why}"))),
+            None => Ok(()),
         }
-        let crash_at = rng.usize(..requests.len());
-        for (at, (id, request)) in requests.into_iter().enumerate() {
-            for piece in pieces_of(request) {
-                self.call(&id, Op::Backup(Box::new(piece)))?;
-            }
-            if let Some(owner) = self.owner_of(&id).filter(|_| at == crash_at) {
-                self.crash(owner, Crash::PowerLoss);
-                self.run_for(SECOND);
-            }
-        }
-        Ok(())
     }
 
-    fn restore_script(&mut self, Script { creator, name, source, .. }: &Script) -> Result<(), Error> {
-        self.call(&script_object_id(creator, name), Op::RestoreScript { source: source.clone() }).map(drop)
+    /// The same for a file, with `meanwhile` called after each request of a stage. Returns what was set aside.
+    pub fn restore_file(
+        &mut self,
+        file: &[u8],
+        rng: &mut Rng,
+        mut meanwhile: impl FnMut(&mut Cluster),
+    ) -> Result<Vec<SetAside>, Error> {
+        let unreadable = |cause: io::Error| Code::Invalid.because(cause.to_string());
+        let mut restore = Restore::read(Cursor::new(file)).map_err(unreadable)?;
+        restore.beginning(&self.map).into_iter().try_for_each(|request| self.send_whole(request))?;
+        let (crash_at, mut sent) = (rng.u64(..restore.plan(&self.map).max(1)), 0);
+        loop {
+            let Some(stage) = restore.next_stage(&self.map).map_err(unreadable)? else { break };
+            let mut requests = stage.collect::<io::Result<Vec<_>>>().map_err(unreadable)?;
+            rng.shuffle(&mut requests);
+            for request in requests {
+                let id = request.0.clone();
+                match self.send_whole(request.clone()) {
+                    Err(error) if is_for_its_record(&error) => restore.refuse(request, &error),
+                    outcome => outcome?,
+                }
+                if let Some(owner) = self.owner_of(&id).filter(|_| sent == crash_at) {
+                    self.crash(owner, Crash::PowerLoss);
+                    self.run_for(SECOND);
+                }
+                sent += 1;
+                meanwhile(self);
+            }
+        }
+        restore.ending(&self.map).into_iter().try_for_each(|request| self.send_whole(request))?;
+        Ok(restore.set_aside)
     }
 
-    fn stages(&self, pages: &[Page]) -> Vec<Round> {
-        let shards = shard_addresses(&self.map);
-        let (mut mail, mut dormant) = (Mail::default(), Set::default());
-        for letter in pages.iter().flat_map(|page| &page.letters) {
-            dormant.insert(letter.from.clone());
-            mail.add(letter.clone());
-        }
-        dormant.extend(pages.iter().flat_map(|page| &page.handlers).map(|handler| handler.object.clone()));
-        dormant.extend(pages.iter().flat_map(|page| &page.stores).map(|(object, _)| object.clone()));
-        dormant.extend(pages.iter().flat_map(|page| &page.deliveries).map(|(object, _)| object.clone()));
-        let (mut objects, mut handlers, mut starts) = (Vec::new(), Vec::new(), Vec::new());
-        for page in pages.iter().cloned() {
-            for row in page.rows {
-                let is_dormant = row.plans.is_some() || dormant.contains(&row.id);
-                let Plans { awaits_init, timers, watches } = row.plans.unwrap_or_default();
-                objects.push((row.id.clone(), Backup::RestoreObject { object: row.object, is_dormant }));
-                handlers.extend(timers.into_iter().map(|timer| (row.id.clone(), Backup::RestoreTimer(timer))));
-                starts.extend(is_dormant.then_some((row.id, Backup::Start { awaits_init, watches })));
-            }
-            handlers.extend(page.stores.into_iter().map(|(object, part)| (object, Backup::RestoreStore(part))));
-            handlers.extend(page.deliveries.into_iter().map(|(id, it)| (id, Backup::RestoreDelivery(Box::new(it)))));
-            for key in page.keys {
-                objects.push((address_of(key.slot, &shards, &self.map).clone(), Backup::RestoreKey(key)));
-            }
-            objects.extend(page.answers.into_iter().filter_map(|answer| mail.restore_answer(answer)));
-            for handler in page.handlers {
-                let code = page.sources.iter().find(|source| source.hash == handler.code);
-                let code = code.expect("a page holds its handlers' code").clone();
-                let caller = handler.caller.and_then(|letter| mail.newly_keyed(letter));
-                handlers.push((handler.object, Backup::RestoreHandler { frame: handler.frame, code, caller }));
-            }
-        }
-        let history = history_rounds(pages.iter().flat_map(|page| page.transfers.clone()).collect(), &self.map);
-        [objects, handlers].into_iter().chain(history).chain(mail.rounds()).chain([starts]).collect()
+    fn send_whole(&mut self, (id, op): Request) -> Result<(), Error> {
+        let Op::Backup(request) = op else { return self.call(&id, op).map(drop) };
+        pieces_of(*request).into_iter().try_for_each(|piece| self.call(&id, Op::Backup(Box::new(piece))).map(drop))
     }
 }

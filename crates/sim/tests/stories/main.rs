@@ -42,4 +42,5 @@ mod turns;
 mod upgrades;
 mod watches;
 mod ways;
+mod whole_restores;
 mod world;

@@ -23,11 +23,11 @@ impl Ledger {
         let Ledger {
             shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
             plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, state_versions, sizes,
-            stores, store_sizes, undelivered, undelivered_sizes, totals, told,
+            stores, store_sizes, undelivered, undelivered_sizes, totals, told, is_restoring,
         } = self;
         let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, totals);
         [
-            ("counters", vec![wire::encode(&counters)]),
+            ("counters", vec![wire::encode(&(counters, is_restoring))]),
             ("objects", sorted(objects.iter())),
             ("kinds", vec![wire::encode(kinds)]),
             ("scripts", sorted(scripts.iter())),

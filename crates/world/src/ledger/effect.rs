@@ -187,6 +187,8 @@ pub enum Effect {
         target: Name,
         told: Told,
     },
+    /// A restore begins, or has finished.
+    Restoring(bool),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -428,6 +430,7 @@ impl Ledger {
 
             Effect::MapVersion(version) => self.map_version = version,
             Effect::Split { .. } => {}
+            Effect::Restoring(is_restoring) => self.is_restoring = is_restoring,
             Effect::SkipTo { revision: least } => self.revision = revision.max(least),
             Effect::History(transfers) => transfers.iter().for_each(|transfer| self.history.restore(transfer)),
         }

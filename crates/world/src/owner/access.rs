@@ -125,7 +125,7 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         ),
         Op::Backup(request) => {
             allow(is_operator, "only an operator can back up or restore")?;
-            super::restore::check_request(request)
+            request.check()
         }
         Op::Supply(supply) => {
             allow(is_operator, "only an operator can mint or burn")?;

@@ -16,6 +16,8 @@ use lanternfall_model::{Code, MS, Map, Micros, Name, SECOND};
 /// A capture pins the memory of whatever changes after it.
 const CAPTURES: usize = 2;
 const CAPTURE_IDLE: Micros = 60 * SECOND;
+/// One that has not been read for this long gives way to a new backup, if there is no room for both.
+const GIVES_WAY: Micros = 3 * SECOND;
 
 type Deferred = Box<dyn FnOnce(&mut Owner, &mut Context)>;
 
@@ -33,6 +35,15 @@ pub struct Backups {
 }
 
 impl Backups {
+    /// Says whether another backup can begin. It takes the place of one whose taker seems to have gone.
+    fn make_room(&mut self, now: Micros) -> bool {
+        let idlest = self.captures.iter().map(|(take, (.., read_at))| (*read_at, *take)).min();
+        if let Some((_, take)) = idlest.filter(|(at, _)| self.captures.len() >= CAPTURES && now >= at + GIVES_WAY) {
+            self.captures.remove(&take);
+        }
+        self.freeze.is_none() && self.captures.len() < CAPTURES
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         self.freeze.map(|(_, until)| until).or((!self.deferred.is_empty()).then_some(0))
     }
@@ -71,7 +82,10 @@ impl Owner {
         let now = cx.link.now;
         let outcome = match **request {
             Backup::Count => Ok(Reply::Version(count(&self.store))),
-            Backup::Freeze { .. } if self.backups.freeze.is_some() || self.backups.captures.len() >= CAPTURES => {
+            Backup::Freeze { .. } | Backup::Capture { .. } if self.store.is_restoring => {
+                Err(Code::Invalid.because("a restore into this cluster has not finished"))
+            }
+            Backup::Freeze { .. } if !self.backups.make_room(now) => {
                 Err(Code::Conflict.because("another backup is being taken"))
             }
             Backup::Freeze { take, ms } => {

@@ -5,7 +5,7 @@ use super::restore::{DORMANT_UNTIL_MS, HandlerFrame};
 use super::versions::versions_in;
 use crate::Letter;
 use crate::directory::MAP_ID;
-use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey, SavedSession};
+use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey};
 use crate::ledger::{Timer, Verdict, Watch, is_start_timer, outcome_bytes};
 use crate::table::{Key, PARTS, Table};
 use lanternfall_model::backup::{self, Answer, Body, LetterId, Page, Row};
@@ -16,10 +16,14 @@ use std::sync::Arc;
 const PAGE_BYTES: usize = 256 << 10;
 const TABLES: u64 = 8;
 
+pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, .. }: &Ledger) -> Page {
+    Page { unix_ms, clock_ms, revision, ..Page::default() }
+}
+
 /// `at` is a part of one of the tables, and a position in it.
 pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
-    let Ledger { objects, keys, verdicts, outbox, sessions, handlers, unix_ms, .. } = ledger;
-    let mut export = Export { ledger, take, page: Page { unix_ms: *unix_ms, ..Page::default() } };
+    let Ledger { objects, keys, verdicts, outbox, handlers, .. } = ledger;
+    let mut export = Export { ledger, take, page: blank_page(ledger) };
     for part in at >> 32..TABLES * PARTS as u64 {
         let from = at.max(part << 32);
         match part / PARTS as u64 {
@@ -29,7 +33,7 @@ pub fn page(ledger: &Ledger, take: u64, at: u64) -> Result<Page, Error> {
             2 => export.part(keys, from, Export::key),
             3 => export.part(verdicts, from, |export, _, verdict| export.transfer(verdict)),
             4 => export.part(outbox, from, Export::letter),
-            5 => export.part(sessions, from, Export::answers),
+            5 => export.answers(from),
             6 => export.deliveries(from),
             _ => export.part(handlers, from, |export, _, handler| export.handler(handler)),
         }
@@ -180,12 +184,14 @@ impl Export<'_> {
         });
     }
 
-    fn answers(&mut self, id: &u64, session: &SavedSession) {
+    fn answers(&mut self, from: u64) {
+        let sessions = self.ledger.sessions.iter_part((from >> 32) as usize).filter(|(_, it)| it.sender.is_some());
+        let rows = sessions.flat_map(|(id, session)| session.outcomes.iter().map(move |outcome| (id, outcome)));
         // Version 0 is the receipt of a send, which no one waits for.
-        let awaited = session.outcomes.iter().filter(|(_, outcome)| *outcome != Ok(Reply::Version(0)));
-        for (number, outcome) in awaited.filter(|_| session.sender.is_some()) {
-            self.answer(LetterId { session: *id, number: *number }, outcome.clone());
-        }
+        let awaited = rows.filter(|(_, (_, outcome))| *outcome != Ok(Reply::Version(0)));
+        self.rows(awaited, from, |export, (&session, (number, outcome))| {
+            export.answer(LetterId { session, number: *number }, outcome.clone());
+        });
     }
 
     fn answer(&mut self, letter: LetterId, outcome: Outcome) {

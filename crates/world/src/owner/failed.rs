@@ -2,26 +2,13 @@
 
 use super::Owner;
 use super::redelivery::untried;
-use super::restore::require;
 use crate::context::Context;
 use crate::ledger::{Effect, Lane, Place, Undelivered, lane_of, outcome_bytes};
 use crate::{Letter, Sender};
+use lanternfall_model::backup::require;
 use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, check_id, check_name, limits};
-
-/// For a delivery from a backup.
-pub fn check_delivery(delivery: &Delivery) -> Result<(), Error> {
-    let Delivery { number, stage, kind, source, creator, handler, args, gives_up_ms, .. } = delivery;
-    require((1..limits::COUNT_END / 2).contains(number), "a delivery's number is out of range")?;
-    require(*gives_up_ms <= limits::RETRY_SPAN_MS, "a delivery is retried for too long")?;
-    require(*kind != Kind::RefusedSend || *stage == Stage::Failed, "a refused send cannot wait")?;
-    require(delivery.bytes() <= 2 * limits::VALUE_BYTES, "a delivery is too large")?;
-    if *kind != Kind::Timer {
-        check_id(source)?;
-    }
-    check_name("creator", creator).and(check_name("handler", handler)).and(args.check("a delivery's args"))
-}
+use lanternfall_model::{Code, Error, Name, limits};
 
 impl Owner {
     /// Makes room by dropping the oldest. Another creator's sends go first, and push out none but their like.
@@ -150,8 +137,7 @@ impl Owner {
     }
 
     pub(super) fn restore_delivery(&mut self, id: &Name, delivery: &Delivery, cx: &Context) -> Outcome {
-        let has_script = self.store.kinds[self.dormant_kind(id)? as usize].script.is_some();
-        require(has_script, "an object with no script has no deliveries")?;
+        self.dormant_kind(id)?;
         let is_there = self.store.undelivered_of(id).is_some_and(|kept| kept.has(&Place::of(delivery)));
         require(!is_there, "a delivery is there twice")?;
         self.record(Effect::SkipTo { revision: delivery.number }, cx);

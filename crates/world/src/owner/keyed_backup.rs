@@ -1,14 +1,13 @@
 //! Stores in a backup. They come after a capture's other pages, in parts that a restore may send in any order.
 
 use super::Owner;
-use super::restore::require;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::table::PARTS;
 use lanternfall_model::backup::{Page, StorePart};
 use lanternfall_model::protocol::{Outcome, Reply};
-use lanternfall_model::stores::{check_key, entry_bytes};
-use lanternfall_model::{Code, Error, Name, check_name, limits};
+use lanternfall_model::stores::entry_bytes;
+use lanternfall_model::{Code, Error, Name};
 
 /// The `at` of the first page of stores. The rest count up from it.
 pub const FIRST_STORE_PAGE: u64 = 1 << 62;
@@ -34,7 +33,7 @@ impl Bookmarks {
         let number = (at - FIRST_STORE_PAGE) as usize;
         let from = number.checked_sub(1).map_or(Some(Bookmark::default()), |at| self.0.get(at).cloned());
         let from = from.ok_or_else(|| Code::Invalid.because("the capture has no such page"))?;
-        let mut page = Page { unix_ms: ledger.unix_ms, ..Page::default() };
+        let mut page = super::export::blank_page(ledger);
         if let Some(next) = fill(&mut page, ledger, &from) {
             self.0.extend((number == self.0.len()).then_some(next));
             page.next = Some(at + 1);
@@ -68,16 +67,9 @@ fn fill(page: &mut Page, ledger: &Ledger, from: &Bookmark) -> Option<Bookmark> {
     None
 }
 
-pub fn check_part(StorePart { store, entries }: &StorePart) -> Result<(), Error> {
-    check_name("store", store)?;
-    entries.iter().try_for_each(|(key, value)| check_key(key).and(value.check("a store's value")))
-}
-
 impl Owner {
     pub(super) fn restore_store(&mut self, id: &Name, part: &StorePart, cx: &Context) -> Outcome {
         self.dormant_kind(id)?;
-        let others = self.store.stores.get(id).map_or(0, |all| all.keys().filter(|it| **it != part.store).count());
-        require(others < limits::STORES_PER_OBJECT, "there are too many stores")?;
         for (key, value) in part.entries.iter().cloned() {
             self.set_key(id, part.store.clone(), key, value, cx);
         }

@@ -4,6 +4,7 @@ use super::Owner;
 use super::queue::{Caller, Job};
 use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, Origin, SavedKey};
+use lanternfall_model::backup::is_restored_key;
 use lanternfall_model::protocol::{Key, Outcome, Relay, Reply};
 use lanternfall_model::{Code, Error, Map, limits, slot_of, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -118,8 +119,9 @@ impl Owner {
             None => {}
         }
         let is_made = matches!(key, Key::Made { .. });
+        let is_restored = !scope.is_empty() && matches!(&key, Key::Caller(text) if is_restored_key(text));
         let life_ms = match key {
-            Key::Caller(text) if text.len() > limits::KEY_BYTES => {
+            Key::Caller(text) if text.len() > limits::KEY_BYTES && !is_restored => {
                 return Err(Code::Limit.because(format!("an idempotency key may have {} bytes", limits::KEY_BYTES)));
             }
             Key::Caller(_) => limits::CALLER_KEY_LIFE_MS,
@@ -133,7 +135,7 @@ impl Owner {
         let holder = xxh3_64_with_seed(creator.as_bytes(), holder ^ u64::from(is_made));
         let most = if is_made { self.capacities.made_keys_per_holder } else { self.capacities.keys_per_holder };
         let used = self.store.key_use.get(&holder).copied().unwrap_or_default();
-        if used.keys >= most || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER {
+        if !is_restored && (used.keys >= most || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER) {
             return Err(Code::Overloaded.because(
                 "this token's quota of idempotency keys for this creator's objects is full; none was forgotten",
             ));

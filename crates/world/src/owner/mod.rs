@@ -99,8 +99,10 @@ pub struct Owner {
     pub reign: Reign,
     pub store: Store,
     capacities: Capacities,
-    /// When the reign began, and what the shard's clock read then.
+    /// When the reign began.
     since: Micros,
+    /// When the shard's clock last began to run, and what it read then. It stands still during a restore.
+    clock_since: Micros,
     clock_ms_since: u64,
     clock_ms: u64,
     /// When the takeover ended.
@@ -140,6 +142,7 @@ impl Owner {
     fn new(saved: Ledger, term: u64, idle: Micros, cx: &Context) -> Owner {
         // Any longer, and the shard had no owner. Members that restarted cannot count that time, so none may, or the
         // clock would leap past clients' stamps from one owner to the next.
+        let idle = if saved.is_restoring { 0 } else { idle };
         let clock_ms = saved.clock_ms + (shortest(idle) / MS).min(2 * IDLE_CLOCK_INTERVAL_MS);
         let mut owner = Owner {
             shard: saved.shard,
@@ -148,6 +151,7 @@ impl Owner {
             store: Store::new(saved),
             capacities: cx.link.capacities,
             since: cx.link.now,
+            clock_since: cx.link.now,
             clock_ms_since: clock_ms,
             clock_ms,
             serving_since: cx.link.now,
@@ -180,7 +184,10 @@ impl Owner {
     }
 
     pub fn set_time(&mut self, now: Micros) {
-        self.clock_ms = self.clock_ms_since + (now - self.since) / MS;
+        if self.store.is_restoring {
+            self.clock_since = now;
+        }
+        self.clock_ms = self.clock_ms_since + (now - self.clock_since) / MS;
         self.queues.rounds.now = now;
     }
 
@@ -194,7 +201,7 @@ impl Owner {
 
     /// When the shard's clock will read `clock_ms`.
     fn time_of(&self, clock_ms: u64) -> Micros {
-        self.since.saturating_add(clock_ms.saturating_sub(self.clock_ms_since).saturating_mul(MS))
+        self.clock_since.saturating_add(clock_ms.saturating_sub(self.clock_ms_since).saturating_mul(MS))
     }
 
     #[inline]

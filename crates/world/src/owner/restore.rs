@@ -6,17 +6,16 @@
 use super::Owner;
 use super::queue::{Job, Work};
 use super::requests::no_such_object;
-use super::restore_letters::{UNLINKED, check_letter};
+use super::restore_letters::UNLINKED;
+use super::sessions::Address;
 use super::waits::{NO_TICKET, RUN_AGAIN, START_AGAIN};
 use crate::context::Context;
 use crate::ledger::{Awaited, Effect, INIT_TIMER, KeyClaim, Origin, Progress, SavedHandler, Start, Timer};
 use crate::ledger::{FORMAT, SPENT, TurnRecord, Watch};
 use bytes::Bytes;
-use lanternfall_model::backup::{self, Backup};
-use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{
-    Code, Error, Items, Name, Packed, Set, Slot, check_id, check_name, handler_of, limits, slot_of, wire,
-};
+use lanternfall_model::backup::{self, Backup, require};
+use lanternfall_model::protocol::{Op, Outcome, Reply, ToClient};
+use lanternfall_model::{Code, Error, Items, Name, Packed, Set, Slot, check_id, limits, slot_of, wire};
 use lanternfall_script::{Invocation, Script};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -45,76 +44,40 @@ impl HandlerFrame {
             wait.due_ms = wait.due_ms.saturating_sub(clock_ms).max(least);
         }
         let Start { event, depth, is_init, origin, .. } = Start::clone(start);
+        let is_awaited = origin.is_some();
         let (key, notes) = (origin.and_then(|origin| origin.key), notes.concat().into());
-        wire::encode(&(FORMAT, HandlerFrame { event, depth, is_init, key, notes, progress }))
+        wire::encode(&(FORMAT, HandlerFrame { event, depth, is_init, key, notes, progress }, is_awaited))
     }
 
-    fn decode(bytes: &[u8]) -> Result<HandlerFrame, Error> {
+    /// Also says whether a caller waited for it.
+    fn decode(bytes: &[u8]) -> Result<(HandlerFrame, bool), Error> {
         require(bytes.first() == Some(&FORMAT), "a handler was saved by another version")?;
-        let mut frame: HandlerFrame = wire::decode(&bytes[1..])?;
+        let mut rest = &bytes[1..];
+        let mut frame: HandlerFrame = wire::take(&mut rest)?;
+        let is_awaited = match rest {
+            // Before format 5 a frame ended here.
+            [] => frame.key.is_some() || frame.event.avatar.is_some(),
+            _ => wire::decode(rest)?,
+        };
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
         let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);
         for wait in &mut frame.progress.waits {
             require(tickets.insert(wait.ticket), "a handler's waits are damaged")?;
             wait.letter = wait.letter.map(|number| if number == SPENT { SPENT } else { number | UNLINKED });
             if let Awaited::Trade { with, give, take, .. } = &wait.on {
-                check_id(with).and(give.check_inventory("give")).and(take.check_inventory("take"))?;
+                check_id(with).and(give.check_saved("give")).and(take.check_saved("take"))?;
             }
         }
-        Ok(frame)
+        Ok((frame, is_awaited))
     }
-}
-
-/// A backup is an operator's input like any other, and may have been edited.
-pub fn check_request(request: &Backup) -> Result<(), Error> {
-    match request {
-        Backup::RestoreObject { object, .. } => {
-            check_name("creator", &object.creator)?;
-            object.script.iter().try_for_each(|script| check_name("script", script))?;
-            object.state.check_map("state")?;
-            object.items.check_inventory("items")?;
-            require(object.version < limits::COUNT_END / 2, "the version is too large")
-        }
-        Backup::RestoreKey(key) => require(key.life_ms <= limits::COUNT_END, "a key lives too long"),
-        Backup::RestoreStore(part) => super::keyed_backup::check_part(part),
-        Backup::RestoreDelivery(delivery) => super::failed::check_delivery(delivery),
-        Backup::RestoreLetters(letters) => letters.iter().try_for_each(check_letter),
-        Backup::RestoreAnswer { letter, outcome } => {
-            let is_receipt =
-                matches!(outcome, Ok(Reply::Result { .. } | Reply::Version(_) | Reply::FailedAfterEffect(_)) | Err(_));
-            require(is_receipt, "a write or a call cannot have this outcome").and(check_letter(letter))
-        }
-        Backup::RestoreHandler { caller, .. } => caller.as_deref().map_or(Ok(()), check_letter),
-        Backup::RestoreHistory(transfers) => transfers.iter().try_for_each(|backup::Transfer { id, record }| {
-            check_id(id)
-                .and(check_id(&record.with))
-                .and(record.gave.check_inventory("gave"))
-                .and(record.got.check_inventory("got"))?;
-            require(record.version < limits::COUNT_END / 2, "the version is too large")
-        }),
-        Backup::RestoreTimer(timer) => {
-            let is_period = |ms| (limits::TIMER_PERIOD_MS_MIN..=limits::COUNT_END).contains(&ms);
-            let is_sound = timer.every_ms.is_none_or(is_period) && timer.in_ms <= limits::COUNT_END;
-            require(is_sound, "a timer's time is out of range")?;
-            require(timer.name.len() <= limits::NAME_BYTES + 1 + limits::ID_BYTES, "a timer's id is too long")?;
-            check_name("handler", handler_of(&timer.name)).and(timer.args.check("a timer's args"))
-        }
-        Backup::Start { watches, .. } => {
-            require(watches.len() <= limits::WATCHES_PER_OBJECT, "there are too many watches")?;
-            watches.iter().try_for_each(|watch| check_id(&watch.target).and(check_name("handler", &watch.handler)))
-        }
-        _ => Ok(()),
-    }
-}
-
-pub fn require(holds: bool, fault: &str) -> Result<(), Error> {
-    if holds { Ok(()) } else { Err(Code::Invalid.because(fault)) }
 }
 
 impl Owner {
     pub(super) fn perform_restore(&mut self, mut job: Job, cx: &mut Context) {
         let (Op::Backup(request), id) = (&job.op, &job.object) else { unreachable!("the caller matched it") };
         let outcome = match &**request {
+            &Backup::BeginRestore { slots, clock_ms, revision } => self.begin_restore(slots, clock_ms, revision, cx),
+            &Backup::FinishRestore { slots } => self.mark_restoring(slots, false, cx),
             Backup::RestoreObject { object, is_dormant } => self.restore_object(id, object, *is_dormant, cx),
             Backup::RestoreKey(key) => self.restore_key(key.clone(), cx),
             Backup::RestoreAnswer { letter, outcome } => self.restore_answer(letter, outcome, cx),
@@ -149,6 +112,32 @@ impl Owner {
         self.answer_logged(job.origin, outcome, cx);
     }
 
+    fn mark_restoring(&mut self, (first, last): (Slot, Slot), is_restoring: bool, cx: &Context) -> Outcome {
+        self.check_not_split(first).and(self.check_not_split(last))?;
+        self.record(Effect::Restoring(is_restoring), cx);
+        Ok(Reply::Version(0))
+    }
+
+    fn begin_restore(&mut self, slots: (Slot, Slot), clock_ms: u64, revision: u64, cx: &mut Context) -> Outcome {
+        self.mark_restoring(slots, true, cx)?;
+        self.record(Effect::SkipTo { revision }, cx);
+        let leap_ms = clock_ms.saturating_sub(self.clock_ms);
+        self.clock_ms += leap_ms;
+        (self.clock_ms_since, self.clock_since) = (self.clock_ms, cx.link.now);
+        // An entry's header holds the clock.
+        self.store.close_entry(1);
+        self.store.open_entry(self.header(cx));
+        // Clients stamp their requests with the clock as they last heard it, and those would now seem too old.
+        let news = ToClient::Answers { shard: self.shard, reign: self.reign, clock_ms: self.clock_ms, answers: vec![] };
+        for session in self.sessions.by_id.values_mut() {
+            session.expires_ms = session.expires_ms.saturating_add(leap_ms);
+            if let Address::Client(client) = session.address {
+                cx.link.send_to_client(client, &news);
+            }
+        }
+        Ok(Reply::Version(0))
+    }
+
     /// Returns the request once it is whole. Pieces are not logged, so a new owner refuses the rest of them.
     fn add_piece(
         &mut self,
@@ -168,9 +157,9 @@ impl Owner {
             return Ok(None);
         }
         require(xxh3_128(&whole) == hash, "the pieces do not make up their request")?;
-        let request = wire::decode(&whole)?;
+        let request: Backup = wire::decode(&whole)?;
         require(!matches!(request, Backup::Piece { .. }), "a piece cannot come in pieces")?;
-        check_request(&request).map(|()| Some(request))
+        request.check().map(|()| Some(request))
     }
 
     fn restore_history(&mut self, transfers: &[backup::Transfer], cx: &Context) -> Outcome {
@@ -216,8 +205,6 @@ impl Owner {
 
     fn restore_timer(&mut self, id: &Name, timer: backup::Timer, cx: &Context) -> Outcome {
         self.dormant_kind(id)?;
-        let count = self.store.plans.get(id).map_or(0, |plans| plans.timers.len());
-        require(count <= limits::TIMERS_PER_OBJECT, "there are too many timers")?;
         let backup::Timer { name, in_ms, every_ms, args } = timer;
         self.set_timer(id, Timer { name, due_ms: self.clock_ms + in_ms, every_ms, args, alarm_lead_ms: 0 }, cx);
         Ok(Reply::Version(0))
@@ -226,8 +213,9 @@ impl Owner {
     fn restore_key(&mut self, key: backup::Key, cx: &Context) -> Outcome {
         let backup::Key { hash, holder, slot, fingerprint, life_ms, outcome } = key;
         self.check_not_split(slot)?;
-        require(self.store.keys.get(&hash).is_none(), "a key is there twice")?;
-        self.save_key(KeyClaim { hash, holder, slot, fingerprint, life_ms }, &outcome, cx);
+        if self.store.keys.get(&hash).is_none() {
+            self.save_key(KeyClaim { hash, holder, slot, fingerprint, life_ms }, &outcome, cx);
+        }
         Ok(Reply::Version(0))
     }
 
@@ -239,15 +227,16 @@ impl Owner {
         cx: &mut Context,
     ) -> Outcome {
         let Backup::RestoreHandler { frame, caller, .. } = request else { unreachable!("the caller matched it") };
-        let HandlerFrame { event, depth, is_init, mut key, notes, progress } = HandlerFrame::decode(frame)?;
+        let (HandlerFrame { event, depth, is_init, mut key, notes, progress }, is_awaited) =
+            HandlerFrame::decode(frame)?;
         let (kind, life) = (self.dormant_kind(id)?, self.life_of(id).expect("it is dormant"));
         let has_script = self.store.kinds[kind as usize].script.is_some();
         require(has_script && event.object == *id, "this object cannot take the handler")?;
         if let Some(letter) = caller {
-            key = Some(Box::new(self.claim_for(letter)?));
+            key = self.claim_for(letter)?.map(Box::new);
         }
         // Its caller's session is gone, so only a resend with its key can hear the outcome.
-        let origin = key.map(|key| Origin { session: 0, seq: 0, key: Some(key), place: 0 });
+        let origin = (is_awaited || caller.is_some()).then_some(Origin { session: 0, seq: 0, key, place: 0 });
         let start = Arc::new(Start { event, life, kind, script: code.hash, origin, depth, is_init });
         self.keep_script(&code, cx);
         let handler = self.handlers.next_id();

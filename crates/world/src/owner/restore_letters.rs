@@ -3,34 +3,18 @@
 use super::Owner;
 use super::keys::Claim;
 use super::queue::{Caller, Job};
-use super::restore::require;
 use crate::context::Context;
 use crate::ledger::{KeyClaim, Origin};
 use crate::{Letter, Sender};
-use lanternfall_model::backup::{self, Body};
+use lanternfall_model::backup::{self, Body, require};
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
-use lanternfall_model::{Code, Error, Map, Name, Set, check_id, check_name, limits};
+use lanternfall_model::{Error, Map, Name, Set};
 use lanternfall_script::Ticket;
 
 /// Marks the number of a dormant handler's letter as the one in the backup, until the letter is posted again.
 pub const UNLINKED: u64 = 1 << 63;
 /// The waiter of a letter whose handler has ended. No handler has this id.
 const NO_ONE: (u64, Ticket) = (0, 0);
-
-pub fn check_letter(letter: &backup::Letter) -> Result<(), Error> {
-    check_name("creator", &letter.from_creator).and(check_id(&letter.from)).and(check_id(&letter.to))?;
-    require(letter.depth <= limits::CALL_DEPTH + 1, "a call is nested too deeply")?;
-    if let Body::Call { offer: Some(offer), .. } = &letter.body {
-        offer.give.check("offer.give").and(offer.want.check("offer.want"))?;
-    }
-    match &letter.body {
-        Body::Send { name, args } | Body::Call { name, args, .. } => {
-            check_name("handler", name).and(args.check("args"))
-        }
-        // Its receiver checks it.
-        Body::Write(_) => Ok(()),
-    }
-}
 
 fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
     let op = match letter.body.clone() {
@@ -43,29 +27,27 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
 }
 
 impl Owner {
-    /// The claim that the letter will make when it arrives here.
-    pub(super) fn claim_for(&mut self, letter: &backup::Letter) -> Result<KeyClaim, Error> {
+    /// The claim that the letter will make when it arrives here, unless it already has its answer.
+    pub(super) fn claim_for(&mut self, letter: &backup::Letter) -> Result<Option<KeyClaim>, Error> {
         let (sender, op) = sender_and_op(letter);
         let caller = Caller::Script { sender: Box::new(sender), is_send: false };
         let origin = Origin { session: 0, seq: 0, key: None, place: 0 };
         let job = Job { origin, object: letter.to.clone(), op, caller, is_ordered: false, due_ms: None };
         match self.claim_key(&job, Key::Caller(letter.key.clone().unwrap_or_default().into()), Relay::None)? {
-            Claim::New(claim) => Ok(claim),
-            Claim::Joined | Claim::Known(_) => Err(Code::Exists.because("this letter already has its answer")),
+            Claim::New(claim) => Ok(Some(claim)),
+            Claim::Joined | Claim::Known(_) => Ok(None),
         }
     }
 
+    /// Both halves of a split keep an answer, so it may come twice.
     pub(super) fn restore_answer(&mut self, letter: &backup::Letter, outcome: &Outcome, cx: &Context) -> Outcome {
-        match self.claim_for(letter) {
-            Ok(claim) => drop(self.save_key(claim, outcome, cx)),
-            // Both halves of a split keep the answer.
-            Err(error) if error.code == Code::Exists => {}
-            Err(error) => return Err(error),
+        if let Some(claim) = self.claim_for(letter)? {
+            self.save_key(claim, outcome, cx);
         }
         Ok(Reply::Version(0))
     }
 
-    pub(super) fn restore_letters(&mut self, id: &Name, letters: &[backup::Letter], cx: &Context) -> Outcome {
+    pub(super) fn restore_letters(&mut self, id: &Name, letters: &[backup::Letter], cx: &mut Context) -> Outcome {
         require(letters.iter().all(|letter| letter.from == *id), "a letter is another object's")?;
         let dormant = self.backups.dormant.get(id).into_iter().flatten().map(|id| &self.handlers.by_id[id]);
         let waiters: Map<u64, (u64, Ticket)> = dormant
@@ -73,6 +55,8 @@ impl Owner {
             .collect();
         let mut linked = Set::default();
         for letter in letters {
+            // A shard knows its sessions of letters by its kinds, and the sender may be gone.
+            self.kind(&letter.from_creator, &None, cx);
             let ((sender, op), is_send) = (sender_and_op(letter), matches!(letter.body, Body::Send { .. }));
             let waiter = (!is_send).then(|| waiters.get(&(letter.id.number | UNLINKED)).copied().unwrap_or(NO_ONE));
             let (session, to, key) = (self.letter_session(&sender.creator), letter.to.clone(), letter.key.clone());

@@ -1,8 +1,10 @@
 //! `lanternfall backup` and `lanternfall restore`. `lanternfall_model::backup` has the protocol.
 
-mod file;
+mod aside;
+mod partial;
 mod register;
 pub mod restore;
+mod sending;
 pub mod take;
 mod tokens;
 

@@ -1,16 +1,20 @@
 //! Taking a backup: freeze every shard, capture each, and then read the captures at leisure.
 
-use super::file::{FORMAT, Line, Summary, Writer};
+use super::partial::Partial;
 use super::{ask_all, call, count, progress, register, unexpected};
 use crate::everyday::Common;
+use anyhow::Context;
 use lanternfall_client::Client;
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Handler, Page, Row, Settlement};
+use lanternfall_model::backup::file::{Header, Summary, Writer};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement};
 use lanternfall_model::backup::{cover_the_world, shard_addresses};
 use lanternfall_model::protocol::Reply;
-use lanternfall_model::{Code, Error, Name, Set};
+use lanternfall_model::{Code, Error, Name};
 use std::collections::VecDeque;
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tokio::signal::unix::{SignalKind, signal};
 
 const TRIES: u32 = 8;
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
@@ -33,21 +37,26 @@ struct Attempt<'a> {
     shards: Vec<Name>,
     take: u64,
     timeout_ms: u32,
-    taken_with: u64,
+    /// What the file says of the credentials.
+    header: &'a Header,
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
-    let taken_with = super::tokens::fingerprint(&common.cluster_file()?.token);
-    let (mut tries, mut interrupted) = (0, std::pin::pin!(tokio::signal::ctrl_c()));
+    let taken_with = Some(super::tokens::fingerprint(&common.cluster_file()?.token));
+    let signer = Some(super::tokens::signer(&common.http()?)?);
+    let header = &Header { taken_with, signer, ..Header::default() };
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut tries = 0;
     let summary = loop {
         tries += 1;
         count(&client, timeout_ms).await?;
         let take = getrandom::u64().expect("the system has randomness");
-        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, taken_with };
+        let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, header };
         let saved = tokio::select! {
             saved = attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)) => saved,
-            _ = &mut interrupted => Err(anyhow::anyhow!("interrupted")),
+            _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
+            _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
         };
         let failure = match saved {
             Ok(summary) => break summary,
@@ -67,35 +76,6 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn lines_of(page: Page) -> impl Iterator<Item = Line> {
-    let Page {
-        scripts,
-        rows,
-        keys,
-        letters,
-        answers,
-        transfers,
-        handlers,
-        sources,
-        stores,
-        deliveries,
-        unix_ms: _,
-        next: _,
-        bytes: _,
-    } = page;
-    let handler = |Handler { object, code, frame, caller }| Line::Handler { object, code, frame, caller };
-    (scripts.into_iter().map(Line::Script))
-        .chain(rows.into_iter().map(|Row { id, object, plans, .. }| Line::Object { id, contents: object, plans }))
-        .chain(stores.into_iter().map(|(object, part)| Line::Store { object, part }))
-        .chain(deliveries.into_iter().map(|(object, delivery)| Line::Delivery { object, delivery }))
-        .chain(keys.into_iter().map(Line::Key))
-        .chain(letters.into_iter().map(Line::Letter))
-        .chain(answers.into_iter().map(Line::Answer))
-        .chain(transfers.into_iter().map(Line::Transfer))
-        .chain(sources.into_iter().map(Line::Source))
-        .chain(handlers.into_iter().map(handler))
-}
-
 impl Attempt<'_> {
     async fn capture(&self, ms: u32) -> Result<Vec<Captured>, Error> {
         ask_all(self.client, &self.shards, Backup::Freeze { take: self.take, ms }, ms).await?;
@@ -106,22 +86,18 @@ impl Attempt<'_> {
     }
 
     async fn save(&self, path: &Path, freeze_ms: u32) -> anyhow::Result<Summary> {
-        let mut writer = Writer::create(path)?;
-        let started = Instant::now();
+        let (partial, started) = (Partial::beside(path)?, Instant::now());
         let captures = self.capture(freeze_ms).await?;
-        writer.summary.trades_paused_ms = started.elapsed().as_millis() as u64;
+        let paused_ms = started.elapsed().as_millis() as u64;
         let revoked = captures.iter().find_map(|it| it.directory.clone()).unwrap_or_default().revoked;
         let tokens = register::read(self.client).await?;
         let (unix_ms, revoked_tokens) = (jiff::Timestamp::now().as_millisecond(), revoked.into());
-        writer.write(&Line::LanternfallBackup {
-            format: FORMAT,
-            unix_ms,
-            revoked_tokens,
-            tokens,
-            taken_with: Some(self.taken_with),
-        })?;
+        let header = Header { unix_ms, revoked_tokens, tokens, ..self.header.clone() };
+        let unwritable = || format!("cannot write {}", path.display());
+        let mut writer = Writer::begin(BufWriter::new(partial.file()), header).with_context(unwritable)?;
+        writer.summary.trades_paused_ms = paused_ms;
         let total = captures.iter().map(|it| it.objects).sum();
-        let (settlement, mut sources) = (Settlement::of(captures), Set::default());
+        let settlement = Settlement::of(captures);
 
         // The shards take turns, so that no capture lies unread for long enough to be freed.
         let mut waiting: VecDeque<_> = self.shards.iter().map(|shard| (shard, 0)).collect();
@@ -135,13 +111,13 @@ impl Attempt<'_> {
             let Reply::Page(mut page) = answer.await? else { return Err(unexpected().into()) };
             waiting.extend(page.next.map(|at| (shard, at)));
             settlement.settle(&mut page);
-            page.sources.retain(|source| sources.insert(source.hash));
-            lines_of(*page).try_for_each(|line| writer.write(&line))?;
+            writer.write_page(*page).with_context(unwritable)?;
             progress.set_position(writer.summary.objects + writer.summary.scripts);
         }
         progress.finish_and_clear();
         let written = writer.summary.objects + writer.summary.scripts;
         anyhow::ensure!(written == total, "the owners captured {total} objects and scripts, and sent {written}");
-        writer.finish()
+        let (_, summary) = writer.finish().with_context(unwritable)?;
+        partial.replace(path).map(|()| summary)
     }
 }

@@ -12,22 +12,21 @@ use anyhow::Context;
 use lanternfall_client::{Call, Client};
 use lanternfall_gateway::claims_of;
 use lanternfall_model::Set;
+use lanternfall_model::backup::file::Header;
 use lanternfall_model::tokens::{ERAS, RETIRED, TokenId, TokenRecord, sparing};
 use serde_json::{Value as Json, json};
 
 const ROOT: &str = "0000000000000000";
 
-/// What a backup says of tokens.
-#[derive(Default)]
-pub struct Saved {
-    pub records: Vec<TokenRecord>,
-    pub revoked: Vec<u64>,
-    pub taken_with: Option<u64>,
-}
-
 /// Lets a restore recognise the token that took the backup, and gives nothing away.
 pub fn fingerprint(token: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(token.as_bytes())
+}
+
+/// Names the cluster's credentials.
+pub fn signer(http: &Http) -> anyhow::Result<u64> {
+    let page: Json = http.get("/v1/tokens", &[])?;
+    Ok(u64::from_str_radix(page["signer"].as_str().context("the cluster runs an older version")?, 16)?)
 }
 
 /// How the restore goes on.
@@ -39,17 +38,20 @@ pub struct Settlement {
     pub advice: Option<String>,
 }
 
-pub async fn settle(saved: Saved, keeps: bool, mut client: Client, common: &Common) -> anyhow::Result<Settlement> {
+pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Common) -> anyhow::Result<Settlement> {
     let (mut cluster, mut http) = (common.cluster_file()?, common.http()?);
-    let page: Json = http.get("/v1/tokens", &[])?;
-    let signer = u64::from_str_radix(page["signer"].as_str().context("the cluster runs an older version")?, 16)?;
+    let signer = signer(&http)?;
     let (_, shown) = claims_of(&cluster.token).context("the token is not an operator's")?;
     let is_among = |records: &[TokenRecord]| shown == 0 || records.iter().any(|record| record.number == shown);
-    let own = TokenId { number: if shown == 0 { signer } else { shown }, is_unlisted: !is_among(&saved.records) };
+    let own = TokenId { number: if shown == 0 { signer } else { shown }, is_unlisted: !is_among(&saved.tokens) };
 
-    let revoked = Set::from_iter(saved.revoked.iter().copied());
-    let has_old_credentials = saved.taken_with == Some(fingerprint(&cluster.token))
-        || saved.records.iter().any(|record| record.signer == signer)
+    let revoked = Set::from_iter(saved.revoked_tokens.iter().copied());
+    // A backup from before format 5 that lists no token can be told only by its root token. Without that, assume the worst.
+    let is_in_doubt = saved.signer.is_none() && saved.tokens.is_empty() && shown != 0;
+    let has_old_credentials = saved.signer == Some(signer)
+        || (is_in_doubt && !keeps)
+        || saved.taken_with == Some(fingerprint(&cluster.token))
+        || saved.tokens.iter().any(|record| record.signer == signer)
         || revoked.contains(&signer)
         || !is_among(&register::read(&client).await?);
     let retires_all = has_old_credentials && !keeps;
@@ -80,8 +82,9 @@ pub async fn settle(saved: Saved, keeps: bool, mut client: Client, common: &Comm
             client.request(register::revoke(sparing(record.number))).await?;
         }
     }
-    let calls = if keeps { register::restore(&saved.records, &saved.revoked) } else { vec![register::revoke(RETIRED)] };
-    Ok(Settlement { client, calls, advice: advice(&saved, keeps, has_old_credentials) })
+    let calls =
+        if keeps { register::restore(&saved.tokens, &saved.revoked_tokens) } else { vec![register::revoke(RETIRED)] };
+    Ok(Settlement { client, calls, advice: advice(saved, keeps, has_old_credentials) })
 }
 
 fn hand_over(made: &Made, common: &Common) {
@@ -92,7 +95,7 @@ fn hand_over(made: &Made, common: &Common) {
     }
 }
 
-fn advice(saved: &Saved, keeps: bool, has_old_credentials: bool) -> Option<String> {
+fn advice(saved: &Header, keeps: bool, has_old_credentials: bool) -> Option<String> {
     const SHOWN: usize = 20;
     if keeps {
         let warning = "warning: a token that was revoked after the backup works again; revoke it again by its id";
@@ -101,7 +104,7 @@ fn advice(saved: &Saved, keeps: bool, has_old_credentials: bool) -> Option<Strin
     let mut text = String::from(
         "Tokens from before this cluster no longer work. Make new ones with `lanternfall token ROLE NAME`, and hand them out.",
     );
-    let holders = saved.records.iter().map(|it| format!("{} {}", it.holder.role.as_str(), it.holder.name));
+    let holders = saved.tokens.iter().map(|it| format!("{} {}", it.holder.role.as_str(), it.holder.name));
     let holders = std::collections::BTreeSet::from_iter(holders);
     if !holders.is_empty() {
         text += &format!(" The backup lists {} holders:", holders.len());
@@ -110,7 +113,7 @@ fn advice(saved: &Saved, keeps: bool, has_old_credentials: bool) -> Option<Strin
             text += "\n  and others, in `tokens` on the file's first line";
         }
     }
-    if !has_old_credentials && saved.taken_with.is_none() && saved.records.is_empty() {
+    if !has_old_credentials && saved.taken_with.is_none() && saved.tokens.is_empty() {
         text += "\nThis backup does not say which credentials it is from, so the root token still works. If it had been \
                  revoked, run `lanternfall token rotate 0000000000000000`.";
     }

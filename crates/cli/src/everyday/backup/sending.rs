@@ -1,0 +1,105 @@
+//! Sends one stage of a restore, as fast as the cluster takes it.
+
+use super::call;
+use anyhow::Context;
+use indicatif::ProgressBar;
+use lanternfall_client::{Call, Client, Pipeline};
+use lanternfall_model::backup::{Request, is_for_its_record, pieces_of};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, Map, limits};
+use std::io;
+use std::time::{Duration, Instant};
+
+/// In requests, of which a piece or a script counts as many.
+const IN_FLIGHT: usize = 4_000;
+const PIECE_WEIGHT: usize = 50;
+/// For the pieces before a request's last. If one fails, so does the last.
+const UNHEEDED: u64 = u64::MAX;
+/// A restore cannot be resumed, so it waits out a failover whatever the deadline that was asked for.
+pub const TIMEOUT_MS: u32 = limits::TIMEOUT_MS;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+
+pub fn call_of((id, op): Request) -> Call {
+    Call::new(id, op).timeout_ms(TIMEOUT_MS)
+}
+
+/// A call, and its pieces if it is too large for one request.
+struct Pieces {
+    whole: Call,
+    pieces: Vec<Call>,
+}
+
+impl Pieces {
+    fn of(whole: Call) -> Pieces {
+        let pieces = if let Op::Backup(request) = &whole.op { pieces_of(*request.clone()) } else { Vec::new() };
+        let pieces = if pieces.len() > 1 { pieces } else { Vec::new() };
+        Pieces { pieces: pieces.into_iter().map(|piece| call(&whole.object, piece, TIMEOUT_MS)).collect(), whole }
+    }
+
+    fn is_script(&self) -> bool {
+        matches!(self.whole.op, Op::RestoreScript { .. })
+    }
+
+    fn weight(&self) -> usize {
+        1 + (self.pieces.len() + usize::from(self.is_script())) * PIECE_WEIGHT
+    }
+
+    fn submit(&self, tag: u64, pipeline: &mut Pipeline) {
+        let (last, earlier) = self.pieces.split_last().unwrap_or((&self.whole, &[]));
+        earlier.iter().for_each(|piece| pipeline.submit(UNHEEDED, piece.clone()));
+        pipeline.submit(tag, last.clone());
+    }
+}
+
+/// Makes all the calls, in any order, and repeats for a while those that were not done for load. Returns those that
+/// were refused for what they hold.
+pub async fn send_all(
+    client: &Client,
+    calls: impl Iterator<Item = io::Result<Call>>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Vec<(Call, Error)>> {
+    let (mut calls, mut pipeline) = ((0..).zip(calls), client.pipeline());
+    let (mut sent, mut weight, mut outcomes, mut refused) = (Map::default(), 0, Vec::new(), Vec::new());
+    let mut last_progress = Instant::now();
+    loop {
+        while let Some((tag, call)) = (weight < IN_FLIGHT).then(|| calls.next()).flatten() {
+            let pieces = Pieces::of(call?);
+            pieces.submit(tag, &mut pipeline);
+            weight += pieces.weight();
+            sent.insert(tag, pieces);
+        }
+        if sent.is_empty() {
+            return Ok(refused);
+        }
+        pipeline.drain(&mut outcomes).await;
+        outcomes.retain(|(tag, _)| *tag != UNHEEDED);
+        let is_patient = last_progress.elapsed().as_millis() < TIMEOUT_MS.into();
+        let (before, answered) = (sent.len(), outcomes.len());
+        for (tag, outcome) in outcomes.drain(..) {
+            // A script may have waited behind slow ones, and is safe to deploy twice.
+            let may_repeat = |error: &Error| match error.code {
+                Code::Overloaded | Code::Refused => true,
+                code => code == Code::Timeout && sent[&tag].is_script(),
+            };
+            match outcome {
+                Err(error) if is_patient && may_repeat(&error) => sent[&tag].submit(tag, &mut pipeline),
+                Err(error) if !is_for_its_record(&error) => {
+                    return Err(error).with_context(|| sent[&tag].whole.object.clone());
+                }
+                outcome => {
+                    let done = sent.remove(&tag).expect("it was sent");
+                    weight -= done.weight();
+                    refused.extend(outcome.err().map(|error| (done.whole, error)));
+                }
+            }
+        }
+        let done = before - sent.len();
+        progress.inc(done as u64);
+        if done > 0 {
+            last_progress = Instant::now();
+        }
+        if done < answered {
+            tokio::time::sleep(OVERLOAD_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! `restore` with files that are odd, flawed, piped or replaced, and restores that are cut short.
+
+use crate::backup::{command, succeed};
+use crate::cluster::{Cluster, refusal, wait_for};
+use lanternfall_model::backup::file::{Header, Writer};
+use lanternfall_model::backup::{Object, Page, Row, StorePart};
+use lanternfall_model::{Items, Packed};
+use serde_json::json;
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+
+const PURSES: usize = 30_000;
+
+fn row(id: &str, creator: &str, deposit: u64) -> Row {
+    let (creator, state) = (creator.into(), Packed::from_json(&json!({ "deposit": deposit })));
+    let object = Object { creator, script: None, state, items: Items::NONE, version: 1, state_version: None };
+    Row { id: id.into(), object, plans: None, holds: Vec::new() }
+}
+
+fn file_of(page: Page) -> Vec<u8> {
+    let mut writer = Writer::begin(Vec::new(), Header::default()).unwrap();
+    writer.write_page(page).unwrap();
+    writer.finish().unwrap().0
+}
+
+/// A bank with 100 in all, and enough purses that a restore takes a while.
+fn bank(in_vault: u64) -> Vec<u8> {
+    let purses = (0..PURSES).map(|number| row(&format!("purse{number}"), "cleo", 0));
+    let vault = StorePart { store: "vault".into(), entries: vec![("deposit".into(), Packed::number(in_vault as f64))] };
+    let rows = purses.chain([row("bank", "cleo", 100 - in_vault)]).collect();
+    file_of(Page { rows, stores: vec![("bank".into(), vault)], ..Page::default() })
+}
+
+fn await_first_purse(cluster: &Cluster) {
+    wait_for("the first purse", || cluster.request(1, "GET", "/v1/objects/purse0", &[], "").0.eq(&200).then_some(()));
+}
+
+#[test]
+fn a_backup_of_odd_values_by_62b93f0_restores_from_a_pipe() {
+    let new = Cluster::start(4);
+    let mut restore = command("restore", &new, Path::new("/dev/stdin")).stdin(Stdio::piped()).spawn().unwrap();
+    restore.stdin.take().unwrap().write_all(include_bytes!("backup-odd-62b93f0.jsonl")).unwrap();
+    assert!(restore.wait().unwrap().success());
+    let file = new.dir().join("world.jsonl");
+    assert_eq!(succeed(command("backup", &new, &file))["failed_and_retried"], 2);
+    let text = std::fs::read_to_string(file).unwrap();
+    let deep = format!(r#"{}{{"last":null}}"#, r#"{"in":"#.repeat(31));
+    for kept in [r#"{"$serde_json::private::RawValue":1}"#, r#"{"$serde_json::private::RawValue":"[1, 2]"}"#, &deep] {
+        assert!(text.contains(kept), "{kept} is gone");
+    }
+}
+
+#[test]
+fn a_restore_that_sets_a_record_aside_restores_the_rest_and_fails() {
+    let new = Cluster::start(4);
+    let (file, rows) = (new.dir().join("world.jsonl"), vec![row("ada", "cleo", 1), row("bo", "no name!", 2)]);
+    std::fs::write(&file, file_of(Page { rows, ..Page::default() })).unwrap();
+    let told = refusal(&mut command("restore", &new, &file));
+    assert!(told.contains("cannot restore line 3, of bo"), "{told}");
+    let kept = told.split_whitespace().find(|word| word.contains("set-aside-")).unwrap();
+    assert!(std::fs::read_to_string(kept).unwrap().contains("no name!"));
+    assert_eq!(new.ok(1, "GET", "/v1/objects/ada", "")["state"]["deposit"], 1);
+}
+
+#[test]
+fn a_restore_keeps_to_the_file_that_it_began_with() {
+    let new = Cluster::start(4);
+    let (file, later) = (new.dir().join("world.jsonl"), new.dir().join("later.jsonl"));
+    std::fs::write(&file, bank(0)).and(std::fs::write(&later, bank(100))).unwrap();
+    let mut restore = command("restore", &new, &file).spawn().unwrap();
+    await_first_purse(&new);
+    std::fs::rename(later, file).unwrap();
+    assert!(restore.wait().unwrap().success());
+    assert_eq!(new.ok(1, "GET", "/v1/objects/bank", "")["state"]["deposit"], 100);
+    assert_eq!(new.ok(1, "GET", "/v1/objects/bank/stores/vault/deposit", "")["value"], 0);
+}
+
+#[test]
+fn a_restore_that_was_killed_is_never_backed_up_over_its_file() {
+    let new = Cluster::start(4);
+    let (file, whole) = (new.dir().join("world.jsonl"), bank(0));
+    std::fs::write(&file, &whole).unwrap();
+    let mut restore = command("restore", &new, &file).spawn().unwrap();
+    await_first_purse(&new);
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    // On a crowded machine the restore may have finished first.
+    let output = command("backup", &new, &file).output().unwrap();
+    let kept = std::fs::read_to_string(&file).unwrap().lines().filter(|line| line.starts_with(r#"{"object""#)).count();
+    assert_eq!(kept, PURSES + 1, "{output:?}");
+}
