@@ -35,6 +35,8 @@ pub const NOTES_BYTES: usize = 1 << 20;
 pub const ANSWER_BYTES: usize = 2 << 20;
 /// Functions in one `world.all`.
 pub const BRANCHES: usize = 1_000;
+/// Those of all a handler's calls of it that have not returned.
+pub const OPEN_BRANCHES: usize = 2_000;
 pub const SLEEP_MS: u64 = 30 * 24 * 60 * 60 * 1_000;
 pub const TIMER_MS: u64 = 10 * 365 * 24 * 60 * 60 * 1_000;
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use lanternfall_model::limits::{DEFAULT_MAX_AGE_MS, SOURCE_BYTES};
 use lanternfall_model::{Code, Error, Name, check_name, source};
 use serde::{Deserialize, Serialize};
+use std::sync::Once;
 
 /// Why a source is compiled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,6 +92,9 @@ fn to_bytecode(source: &str) -> Result<Vec<u8>, (u32, String)> {
     if let Some(at) = text.find('\0') {
         return Err((text[..=at].lines().count() as u32, "the source has a NUL byte".into()));
     }
+    // Luau ships this fix switched off.
+    static FIXED: Once = Once::new();
+    FIXED.call_once(|| mlua::Lua::set_fflag("LuauCompileTableFoldFix", true).expect("this Luau has the flag"));
     let compiler = mlua::chunk::Compiler::new().set_optimization_level(1).set_debug_level(2);
     compiler.set_disabled_builtins(GUARDED_FAST_CALLS).compile(text).map_err(|error| match error {
         mlua::Error::SyntaxError { message, .. } => locate(&format!(":{message}")),

@@ -10,12 +10,25 @@ use lanternfall_model::{Code, Error};
 const CAUGHT_COST: usize = 2_500;
 const READONLY: &[u8] = b"attempt to modify a readonly table";
 
+/// Words of a `conflict`, and what they were up to release 76422ca. A handler may keep a message, so its replay must get
+/// the same one. Any other that a script can catch needs such an entry, for its own formats, before it is reworded.
+const REWORDED: [(&str, &str); 2] = [
+    (
+        "use only what you read after the wait, or take world.lock first",
+        "read it again after the wait, or use world.lock",
+    ),
+    ("again after the wait, or from its store.", "again after the wait."),
+];
+
 /// Pushes `{ code, message }`.
 pub fn push_error(stack: Stack, error: &Error) {
     stack.meter().charge(200);
     stack.reserve(4);
     stack.push_table(0, 2);
-    for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, &error.message)] {
+    let reworded = REWORDED.iter().find(|(new, _)| stack.has_older_refusals() && error.message.contains(new));
+    let older = reworded.map(|(new, old)| error.message.replace(new, old));
+    let message = older.as_deref().unwrap_or(&error.message);
+    for (key, text) in [(Known::Code, error.code.as_str()), (Known::Message, message)] {
         stack.push_known(key);
         stack.push_text(text);
         stack.set(-3);

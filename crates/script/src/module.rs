@@ -105,6 +105,7 @@ fn load_on(vm: &Vm, stack: Stack, script: &Script, mode: Mode) -> Result<Loaded,
     meter.begin_slice(Usage { longest_string: script.longest_string as usize, ..Usage::default() }, 0, mode);
     stack.set_lenient(true);
     stack.set_older_rules(true);
+    stack.set_older_refusals(false);
     stack.reserve(8);
     stack.push_table(0, 0);
     stack.push_table(0, 0);

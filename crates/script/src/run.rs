@@ -70,6 +70,8 @@ pub struct Run {
     /// The calls that its replay has waited for, if the host may want to make one again.
     pub replayed_calls: Option<Vec<(Ticket, Call)>>,
     branches: Vec<Branch>,
+    /// Those that have not ended, apart from the first.
+    pub open_branches: usize,
     current: usize,
     /// The next branch to run is the last.
     ready: Vec<(usize, Wake)>,
@@ -203,6 +205,7 @@ impl Run {
         self.stores.take().into_iter().for_each(|stores| stores.release(heap.vm.main()));
         (self.replayed_calls, self.carries, self.has_drawn) = (None, None, false);
         self.sleeps.clear();
+        self.open_branches = 0;
         self.trace.take().into_iter().for_each(|trace| trace.release(heap.vm.main()));
         self.notes.drop_held();
         self.ready.clear();
@@ -215,6 +218,7 @@ impl Run {
 
     #[inline(never)]
     fn start_branches(&mut self, heap: &mut Heap, list: Ref, count: usize) {
+        self.open_branches += count;
         for position in (1..=count).rev() {
             let thread = heap.take_thread();
             let stack = heap.vm.stack(&thread);
@@ -254,6 +258,7 @@ impl Run {
         let thread = self.branches[self.current].thread.take().expect("a branch ends once");
         heap.return_thread(thread, false);
         join.running -= 1;
+        self.open_branches -= 1;
         if join.running > 0 {
             self.branches[parent].join = Some(join);
             return;

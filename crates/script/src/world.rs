@@ -145,6 +145,10 @@ fn all(stack: Stack, context: &mut Context) -> Called {
         return Err(context::outside_handler());
     }
     let count = arguments.list(1, "functions", budget::BRANCHES)?;
+    if context.run.open_branches + count > budget::OPEN_BRANCHES && !context.run.notes.has_third_rules() {
+        let problem = format_args!("a handler may have {} functions running at once", budget::OPEN_BRANCHES);
+        return Err(arguments.refuse(Code::Limit, problem));
+    }
     value::push_list(stack, count);
     for index in 1..=count {
         if stack.get_element(1, index) != Kind::Function {

@@ -78,4 +78,5 @@ struct Shared {
     keys: keys::Keys,
     is_lenient: Cell<bool>,
     has_older_rules: Cell<bool>,
+    has_older_refusals: Cell<bool>,
 }

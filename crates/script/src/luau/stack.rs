@@ -96,6 +96,16 @@ impl<'a> Stack<'a> {
         self.shared.has_older_rules.set(has_older_rules);
     }
 
+    /// The running handler's `Notes::has_older_refusals`.
+    pub fn has_older_refusals(self) -> bool {
+        self.shared.has_older_refusals.get()
+    }
+
+    #[inline]
+    pub fn set_older_refusals(self, has_older_refusals: bool) {
+        self.shared.has_older_refusals.set(has_older_refusals);
+    }
+
     pub fn records(self) -> &'a Records {
         &self.shared.records
     }

@@ -225,6 +225,7 @@ impl Vm {
             keys: Default::default(),
             is_lenient: false.into(),
             has_older_rules: false.into(),
+            has_older_refusals: false.into(),
         }));
         unsafe {
             let main = ffi::lua_newstate(allocate, shared.cast());

@@ -126,3 +126,15 @@ fn lint_finds_every_mistake_with_its_line() {
     assert_eq!(lint("s", "return {\n+ }")[0].line, 2);
     assert_eq!(lint("s", &handler("for _, v in self.state do world.emit('e', string.upper(v)) end")), []);
 }
+
+#[test]
+fn a_field_that_a_metamethod_has_changed_is_not_folded() {
+    let setter = "setmetatable({}, { __add = set, __index = set, __concat = set })";
+    for passing in ["local _ = setter + bag", "local _ = setter[bag]", "setter ..= bag"] {
+        let body = format!(
+            "local function set(_, other) other.n = 5; return 0 end
+            local bag, setter = {{ n = 1 }}, {setter}; {passing}; return bag.n"
+        );
+        assert_eq!(result_of(&body), 5, "{passing}");
+    }
+}

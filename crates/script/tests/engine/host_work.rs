@@ -135,3 +135,25 @@ fn a_waiting_handlers_call_stack_counts_as_memory() {
     let body = "local function dive(depth) if depth == 0 then world.sleep(1) else dive(depth - 1) end end; dive(12000)";
     assert!(Rig::new(body, json!({})).start().waits().heap_bytes() > 12_000 * 64);
 }
+
+/// The owner's work for each of a handler's turns grows with its waits.
+#[test]
+fn a_handlers_open_branches_are_bounded() {
+    let nested = |groups: usize| {
+        format!(
+            "local function group() world.all(table.create(999, function() world.sleep(1) end)) end
+            world.all(table.create({groups}, group))"
+        )
+    };
+    let mut rig = Rig::new(&nested(2), json!({}));
+    let handler = rig.start().waits();
+    assert_eq!(rig.host.waiting.len(), 1_998);
+    rig.engine.discard(handler);
+
+    let mut rig = Rig::new(&nested(15), json!({}));
+    let handler = rig.start().waits();
+    assert!(rig.host.waiting.len() <= 2_000, "{}", rig.host.waiting.len());
+    rig.engine.discard(handler);
+    assert_fails("local function fork() world.all({ fork }) end; fork()", Code::Limit, "at once");
+    assert_eq!(result_of("for _ = 1, 3 do world.all(table.create(1000, function() end)) end; return 1"), 1);
+}

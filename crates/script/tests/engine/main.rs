@@ -17,6 +17,7 @@ mod odds;
 mod paths;
 mod preemption;
 mod preludes;
+mod releases;
 mod rig;
 mod second_looks;
 mod sharing;

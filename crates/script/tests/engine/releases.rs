@@ -1,0 +1,66 @@
+//! Handlers that a release suspended after it had refused a write.
+
+use crate::rig::*;
+use serde_json::{Value as Json, json};
+
+/// Another changes `list[1]` during the first sleep. The handler runs under the rules of `lived`, and is replayed in its
+/// second sleep from notes that name `format`.
+fn kept(body: &str, lived: u8, format: u8) -> Json {
+    let body = format!(
+        "local old = self.state.list; local first = old[1]; world.sleep(1)
+        local function try(write) return select(2, pcall(write)).message end
+        {body}; world.sleep(1); return self.state.why"
+    );
+    let mut rig = Rig::new(&body, json!({"list": [1]}));
+    rig.host.had_effect = true;
+    let handler = rig.start().waits();
+    let handler = rig.as_format(handler, Some(lived));
+    rig.set(json!({"list": [9]}));
+    let handler = rig.resume(handler, 0).waits();
+    let handler = rig.as_format(handler, Some(format));
+    rig.resume(handler, 0).outcome().unwrap()
+}
+
+const LOST: &str = "self.state.why = try(function() self.state.list[1] = 0 end)";
+const FROZEN: &str = "self.state.why = try(function() old[1] = 0 end)";
+
+#[test]
+fn a_handler_of_76422ca_gets_the_words_that_it_had() {
+    let why = |body| kept(body, SECOND_FORMAT, SECOND_FORMAT);
+    assert_eq!(
+        why(LOST),
+        "self.state.list[1] changed while this handler waited; read it again after the wait, or use world.lock"
+    );
+    assert!(why(FROZEN).as_str().unwrap().contains("again after the wait. Read first"));
+}
+
+#[test]
+fn its_trace_does_not_follow_what_that_release_did_not() {
+    for unseen in ["table.move({ 5 }, 1, 1, 1, self.state.list)", "pcall(rawset, self.state.list, 1, 5)"] {
+        let why = kept(&format!("{unseen}; {LOST}"), SECOND_FORMAT, SECOND_FORMAT);
+        assert!(why.as_str().unwrap().contains("changed while"), "{unseen}");
+    }
+}
+
+#[test]
+fn one_that_went_on_under_62b93f0_gets_that_releases_words() {
+    assert!(kept(LOST, THIRD_FORMAT, SECOND_FORMAT).as_str().unwrap().ends_with("or take world.lock first"));
+}
+
+/// As if a later release had a stricter trace: the first write was let through, and the second was refused.
+#[test]
+fn a_refusal_is_replayed_only_at_its_own_place() {
+    let body = "local a, b = self.state.t.a, self.state.t.b; world.sleep(1)
+        local t = self.state.t; t.a = 0 * (t[string.reverse('...a'):sub(1, 1)] or 0)
+        local is_refused = not pcall(function() t.b = 0 end)
+        world.sleep(1); return is_refused";
+    let mut rig = Rig::new(body, json!({"t": {"a": 1, "b": 1}}));
+    rig.host.had_effect = true;
+    let handler = rig.start().waits();
+    rig.set(json!({"t": {"a": 2, "b": 2}}));
+    let mut handler = rig.resume(handler, 0).waits();
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    rig.change_constant("...a", "...z");
+    let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
+    assert_eq!(rig.resume(handler, 0).outcome().unwrap(), true);
+}

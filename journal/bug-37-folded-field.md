@@ -1,0 +1,21 @@
+# Bug 37: the compiler folded a field that a metamethod had changed
+
+**How it showed.** `local bag = { n = 1 }; local _ = filler + bag; return bag.n` gave 1, although `__add` had set `bag.n` to 5.
+
+**Cause.** Luau 0.747 has the fix, behind the flag `LuauCompileTableFoldFix`, which is off.
+
+**Fix.** The flag is set before the first compile. The other flags whose names or code suggest a fix were read, and are left off:
+
+| Flags | Why |
+|---|---|
+| `LuauCompileLoopUnrollNegativeZero`, `LuauCompileRemoveStatLocalLoop` | They concern unrolling and inlining, which the level of optimisation here does not do |
+| `LuauCompileMoveElisionFix` | Nothing reads it |
+| `LuauPcallErrorContinuationReentry` | It concerns continuations that scripts cannot make |
+| `LuauGcHeapShrinkFix` | It concerns Luau's own pacing of the collector, which is not used |
+| `FixMathNoisePrecision` | It would change `math.noise` under suspended handlers |
+
+**Test.** `a_field_that_a_metamethod_has_changed_is_not_folded` in `crates/script/tests/engine/compiling.rs`.
+
+**Cost.** Stored bytecode is not compiled again, so its suspended handlers replay as they ran, and a script that has the fault
+keeps it until a changed version is deployed. A restore does compile again: a handler that had already acted on a wrongly folded value
+fails its replay there.
