@@ -38,7 +38,7 @@ fn main() {
             command
         })
     };
-    let error = shell("echo lanternfall compiler 1; head -c 1 >/dev/null").compile("s", GOOD).unwrap_err();
+    let error = shell("echo lanternfall compiler 2; head -c 1 >/dev/null").compile("s", GOOD).unwrap_err();
     assert_eq!(error.code, Code::Invalid);
     assert_eq!(shell("exit 1").compile("s", GOOD).unwrap_err().code, Code::Refused);
 }
