@@ -8,7 +8,7 @@ use axum::extract::{Path, Query};
 use futures_util::future::join_all;
 use lanternfall_model::backup::shard_addresses;
 use lanternfall_model::protocol::{Op, Reply, Revision, ScriptQuery, Wanted};
-use lanternfall_model::source::{Bundler, own_text, tidy};
+use lanternfall_model::source::{Bundler, modules, own_text, tidy};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
 use serde::Deserialize;
@@ -59,13 +59,32 @@ pub async fn deploy(
     let source = str::from_utf8(&body)
         .map(tidy)
         .map_err(|cause| Code::Invalid.because(format!("the script must be saved as UTF-8: {cause}")))?;
-    let mut bundler = Bundler::new(&name, &source)?;
+    let modules = match gather(&caller, &id, Bundler::new(&name, &source)?).await {
+        Ok(bundle) => Ok(bundle[source.len()..].to_owned()),
+        // Its owner answers that too, since this may be the resend of a deploy that applied.
+        Err(error) if matches!(error.code, Code::Invalid | Code::Limit) => Err(error),
+        Err(error) => Err(error)?,
+    };
+    let revision = Revision { to: Wanted::Gathered { text: source, modules }, replaces };
+    caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
+}
+
+/// A module is the creator's script of its name. Failing that, it is the one that the script was last deployed with.
+async fn gather(caller: &Caller, script: &Name, mut bundler: Bundler) -> Result<String, Error> {
     while let Some(module) = bundler.wanted() {
         let id = script_object_id(caller.holder.creator().unwrap_or_default(), &module);
-        bundler.add(describe(&caller, &id).await.as_ref().map(|it| it.source.as_str()).map_err(Error::clone))?;
+        let text = match describe(caller, &id).await {
+            Err(absent) if absent.code == Code::NotFound => match describe(caller, script).await {
+                Ok(own) => {
+                    modules(&own.source).find(|(name, _)| *name == module).map(|(_, text)| text.into()).ok_or(absent)
+                }
+                Err(error) => Err(if error.code == Code::NotFound { absent } else { error }),
+            },
+            found => found.map(|found| own_text(&found.source).to_owned()),
+        };
+        bundler.add(text.as_deref().map_err(Error::clone))?;
     }
-    let revision = Revision { to: Wanted::Source(bundler.finish()), replaces };
-    caller.change(&id, revision.into_op(), |reply| show(&name, reply)).await
+    Ok(bundler.finish())
 }
 
 pub async fn rollback(
@@ -82,12 +101,12 @@ pub async fn rollback(
 pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
     let id = script_id(&mut caller, &name, whose)?;
     let Description { source, hash, versions } = describe(&caller, &id).await?;
-    Ok(Json(json!({ "name": name, "source": source, "hash": hash, "versions": versions })))
+    Ok(Json(json!({ "name": name, "source": own_text(&source), "hash": hash, "versions": versions })))
 }
 
 #[derive(Deserialize)]
 struct Description {
-    /// Without the modules that were deployed with it.
+    /// With the modules that were deployed with it.
     source: String,
     hash: String,
     versions: Vec<String>,
@@ -95,8 +114,7 @@ struct Description {
 
 async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
     let Reply::Result { result, .. } = caller.read(id, Op::Source).await? else { return Err(unexpected()) };
-    let bundled = Description::deserialize(result.to_json()).map_err(|_| unexpected())?;
-    Ok(Description { source: own_text(&bundled.source).into(), ..bundled })
+    Description::deserialize(result.to_json()).map_err(|_| unexpected())
 }
 
 pub async fn delete(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {

@@ -17,6 +17,7 @@ use crate::directory::MapNews;
 use crate::stores::{Found, StoreQuery};
 use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, Slot, backup};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
@@ -299,13 +300,19 @@ pub enum Wanted {
     Source(String),
     Version(Name),
     Previous,
+    /// A script's own text, and the rest of its bundle as a gateway found it, or why there is none. The caller sent only
+    /// the text, so only that counts under its key.
+    Gathered {
+        text: String,
+        modules: Result<String, Error>,
+    },
 }
 
 impl Revision {
     pub const ROLLBACK: Revision = Revision { to: Wanted::Previous, replaces: None };
 
     pub fn source(&self) -> Option<&str> {
-        if let Wanted::Source(source) = &self.to { Some(source) } else { None }
+        if let Wanted::Source(source) | Wanted::Gathered { text: source, .. } = &self.to { Some(source) } else { None }
     }
 
     /// A plain `Deploy` or `Rollback` if that says the same, so that it matches what an older release keeps under its key.
@@ -319,6 +326,16 @@ impl Revision {
 }
 
 impl Op {
+    /// What its caller asked for, which a resend under the same key must repeat.
+    pub fn as_asked(&self) -> Cow<'_, Op> {
+        match self {
+            Op::Revise(revision) if let Wanted::Gathered { text, .. } = &revision.to => {
+                Cow::Owned(Revision { to: Wanted::Source(text.clone()), replaces: revision.replaces.clone() }.into_op())
+            }
+            op => Cow::Borrowed(op),
+        }
+    }
+
     /// About how many bytes its variable parts take.
     #[inline]
     pub fn payload_bytes(&self) -> usize {
@@ -336,7 +353,12 @@ impl Op {
             }
             Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
             Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
-            Op::Revise(revision) => revision.source().map_or(0, str::len),
+            Op::Revise(revision) => match &revision.to {
+                Wanted::Gathered { text, modules } => {
+                    text.len() + modules.as_ref().map_or_else(|error| error.message.len(), String::len)
+                }
+                _ => revision.source().map_or(0, str::len),
+            },
             Op::List { after, .. } => after.len(),
             Op::Admin(_) | Op::Backup(_) => crate::wire::encode(self).len(),
             _ => 0,

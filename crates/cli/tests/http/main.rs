@@ -8,6 +8,7 @@ mod backup;
 mod bulk;
 mod commands;
 mod crashes;
+mod deploys;
 mod failed;
 mod input;
 mod inventories;

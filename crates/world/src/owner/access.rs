@@ -157,6 +157,9 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
             revision.replaces.as_deref().filter(|hash| *hash != NO_SCRIPT).map_or(Ok(()), check_hash)?;
             match &revision.to {
                 Wanted::Source(source) => check_source(source),
+                Wanted::Gathered { text, modules } => {
+                    check_source(text).and(check_source(modules.as_deref().unwrap_or_else(|error| &error.message)))
+                }
                 Wanted::Version(hash) => check_hash(hash),
                 Wanted::Previous => Ok(()),
             }

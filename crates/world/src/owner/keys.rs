@@ -93,7 +93,7 @@ impl Owner {
             Caller::Script { sender, .. } => (wire::encode(&(u8::MAX, &sender.creator)), sender.object.as_str()),
         };
         let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, &key)));
-        let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op)));
+        let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op.as_asked())));
         // A key can be crafted to have any hash, so a part that only the holder decides keeps it from others' keys.
         let hash = hash << 32 | u128::from(holder as u32);
         if let Some(known) = self.store.keys.get(&hash) {

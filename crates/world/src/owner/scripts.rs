@@ -338,7 +338,15 @@ impl Owner {
     }
 
     /// The job is a deploy, or restores a handler whose code this shard lacks.
-    pub(super) fn begin_compile(&mut self, job: Job, cx: &mut Context) {
+    pub(super) fn begin_compile(&mut self, mut job: Job, cx: &mut Context) {
+        if let Op::Revise(revision) = &mut job.op
+            && let Wanted::Gathered { text, modules } = &revision.to
+        {
+            match modules {
+                Ok(modules) => revision.to = Wanted::Source(format!("{text}{modules}")),
+                Err(error) => return self.answer_logged(job.origin, Err(error.clone()), cx),
+            }
+        }
         let Caller::Client(holder, _) = &job.caller else { unreachable!("only clients deploy") };
         let creator = Name::from(access::deployer(holder, &job.object, &job.op).expect("checked"));
         let deploys = self.scripts.deploys.entry(creator.clone()).or_default();

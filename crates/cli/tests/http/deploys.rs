@@ -1,0 +1,53 @@
+//! What a deploy over HTTP checks, where it finds modules, and what its resend gets.
+
+use crate::cluster::lanternfall;
+use crate::world::{self, Visitor};
+use serde_json::json;
+
+const QUEST: &str = "local levels = require('./levels')\nreturn { ask = function() return levels.top end }";
+
+#[test]
+fn a_deploy_refuses_what_check_does() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    for (source, words) in [
+        ("return { touch = function() world.after(10, '_clsoe') end, _close = function() end }", "no handler `_clsoe`"),
+        ("return { touch = function() wrold.sleep(1) end }", "unknown global `wrold`"),
+    ] {
+        let answer = operator.send("PUT /v1/scripts/gate", source);
+        assert_eq!(answer.failure(), (400, "invalid"));
+        assert!(answer.message().contains(words), "{}", answer.message());
+    }
+}
+
+#[test]
+fn a_script_whose_module_was_a_file_can_be_fetched_and_deployed_again() {
+    let (cluster, folder) = (world::start(), tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("levels.luau"), "return { top = 3 }").unwrap();
+    std::fs::write(folder.path().join("quest.luau"), QUEST).unwrap();
+    let deployed =
+        lanternfall().arg("deploy").arg(folder.path().join("quest.luau")).arg("--cluster").arg(cluster.path()).output();
+    assert!(deployed.unwrap().status.success());
+    let operator = Visitor::operator(&cluster, 1);
+    let fetched = operator.get("/v1/scripts/quest");
+    let again = operator.send("PUT /v1/scripts/quest", fetched["source"].as_str().unwrap()).ok();
+    assert_eq!(again["hash"], fetched["hash"]);
+    assert_eq!(operator.send("PUT /v1/scripts/other", QUEST).failure(), (400, "invalid"));
+}
+
+#[test]
+fn a_resent_deploy_gets_its_first_answer_whatever_has_become_of_its_module() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let deploy = |source: &str| operator.keyed("first").send("PUT /v1/scripts/quest", source);
+    operator.send("PUT /v1/scripts/levels", "return { top = 1 }").ok();
+    let first = deploy(QUEST).ok();
+    let large = format!("return {{ top = 3 }} --{}", "x".repeat(65_500));
+    for module in ["return { top = 2 }", &large] {
+        operator.send("PUT /v1/scripts/levels", module).ok();
+        assert_eq!(deploy(QUEST).ok(), first);
+    }
+    assert_eq!(deploy(&format!("{QUEST}\n")).failure(), (400, "invalid"), "it is another request");
+    assert_eq!(operator.keyed("second").send("PUT /v1/scripts/quest", QUEST).failure().1, "limit");
+    assert_eq!(operator.get("/v1/scripts/quest")["versions"], json!([first["hash"]]));
+}
