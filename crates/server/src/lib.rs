@@ -19,6 +19,7 @@ mod membership;
 mod net;
 mod node;
 mod port;
+pub mod sentry;
 mod status;
 pub mod switch;
 

@@ -5,6 +5,7 @@ use crate::disk::{Folder, Lanes};
 use crate::door::Door;
 use crate::mailbox::{Mail, Mailer};
 use crate::membership::{Membership, Origin, Seeds, start_map_keeper, write_map};
+use crate::sentry::{self, Sentry};
 use crate::switch::{self, Housing, Turns};
 use crate::{clock, compiler::Compiler, event_loop::EventLoop, net::listen, port::Port, spawn_essential};
 use anyhow::{Context, Result};
@@ -96,6 +97,10 @@ pub fn run(config: Config) -> Result<()> {
     tokens.revoke(directory.revoked.numbers().iter().copied());
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, switch.credentials.cluster_id());
     tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, "started");
+
+    let sentry = Sentry::start(&config.dir)?;
+    core.show_scripts_in(&sentry::RUNNING);
+    core.condemn(sentry.condemned.clone());
 
     let logs = Arc::new(LogRing::default());
     let gateway = lanternfall_gateway::Config {

@@ -5,6 +5,7 @@ mod beat;
 mod bulletins;
 mod capacities;
 mod claims;
+mod condemned;
 mod early;
 mod entries;
 mod failover;

@@ -1,0 +1,65 @@
+//! Scripts that have crashed or hung a node, which no node may run.
+//!
+//! Such a script is often in a shard's log, so each new owner would run it again. The node that it struck is its *witness*,
+//! and keeps telling all the others. They forget it when they are no longer told, so an operator who lifts it need only
+//! go to the witnesses. A node that has forgotten too early becomes a witness itself.
+
+use super::Node;
+use crate::PeerMessage;
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
+use lanternfall_script::Running;
+
+const TELLING_INTERVAL: Micros = 200 * MS;
+const HEARSAY_LIFE: Micros = 60 * SECOND;
+
+#[derive(Default)]
+pub struct Condemned {
+    witnessed: Vec<u128>,
+    /// Each with the time when it is forgotten.
+    heard: Map<u128, Micros>,
+    next_check: Micros,
+}
+
+impl Condemned {
+    pub fn deadline(&self) -> Micros {
+        if self.witnessed.is_empty() && self.heard.is_empty() { Micros::MAX } else { self.next_check }
+    }
+}
+
+impl Node {
+    /// Has the engine say there which script it is working for.
+    pub fn show_scripts_in(&mut self, running: &'static Running) {
+        self.engine.show_work_in(running);
+    }
+
+    /// The hashes of the scripts that have struck this node.
+    pub fn condemn(&mut self, hashes: Vec<u128>) {
+        self.condemned.witnessed = hashes;
+        self.refuse_condemned();
+    }
+
+    pub(super) fn hear_of_condemned(&mut self, hashes: Vec<u128>) {
+        let until = self.cx.link.now + HEARSAY_LIFE;
+        self.condemned.heard.extend(hashes.into_iter().map(|hash| (hash, until)));
+        self.refuse_condemned();
+    }
+
+    pub(super) fn check_condemned(&mut self) {
+        let now = self.cx.link.now;
+        if now < self.condemned.deadline() {
+            return;
+        }
+        self.condemned.next_check = now + TELLING_INTERVAL;
+        self.condemned.heard.retain(|_, until| now < *until);
+        self.refuse_condemned();
+        if !self.condemned.witnessed.is_empty() {
+            let everyone: Vec<NodeId> = self.map().nodes.iter().map(|node| node.id).collect();
+            self.cx.link.multicast(&everyone, PeerMessage::Condemned(self.condemned.witnessed.clone()));
+        }
+    }
+
+    fn refuse_condemned(&mut self) {
+        let Condemned { witnessed, heard, .. } = &self.condemned;
+        self.engine.refuse(witnessed.iter().chain(heard.keys()).copied().collect());
+    }
+}

@@ -1,0 +1,28 @@
+# Bug 132: a script that crashed or hung one node took its heirs too
+
+**How it showed.** In bugs 49 and 50, the handler was in the log. Each new owner ran it again, so a shard lost its quorum, and a restart did
+not help. Mending those holes would not stop the next one.
+
+**Cause.** No node knew which script had struck it.
+
+**Fix.** The engine says which script each piece of its work is for (`running.rs`). A thread beside the core (`sentry.rs`) acts when the core
+aborts, faults or panics in such a piece, or spends 2 s of CPU time in it. It writes the script's hash to the node's folder and starts the program
+again in the same process. The node then refuses that hash, and keeps telling all others (`node/condemned.rs`).
+
+| Choice | Reason |
+|---|---|
+| The record is written at the crash | A mark that is always on disk would blame whatever ran when the node was killed, or lost power |
+| The node starts itself | `up` and `host` restart no node, and two dead members of four stop a shard |
+| CPU time, counted a little at each look | A paused or starved node uses none, and a hypervisor's pause counts once |
+| A signal from another process blames no one | An operator may ask for a core dump at any moment |
+| By hash | Any changed version runs at once, and handlers that wait in the old one stay refused |
+| Others only remember it for a minute | There is no list to merge, and lifting it needs only the nodes that were struck |
+
+An heir that takes over from a stuck owner is stuck too, until its own sentry acts. So a shard can be without an owner for about three seconds.
+The collector's work belongs to no script, and is not watched.
+
+**Tests.** `crates/server/tests/sentry.rs` plants an abort, a panic, a stack overflow and an endless loop in a real process, and checks that a
+pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes.
+
+**Cost.** A message between nodes, a file, a thread, and an uncontended lock for each load and slice. A crash that is not the script's fault, such
+as a failed allocation, condemns the script that was running. A condemned handler that has had an effect ends half-way.
