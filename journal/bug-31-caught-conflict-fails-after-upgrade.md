@@ -12,6 +12,8 @@ literals of both releases were compared with today's, for other words that a scr
 The old words alone would have broken another handler: one that 76422ca began, and that caught its `conflict` under 62b93f0. Its
 notes have the old format and nothing else to tell it by. So a replay that fails with the old words is tried once with the new.
 
+The stricter guard of bug 26 brought the same fault back for 62b93f0's handlers, whose notes it could take for `table.remove`. They keep their own guard too.
+
 From format 5 a refusal's note names its path and line, so a stricter trace cannot take it for another write.
 
 **Tests.** `crates/script/tests/engine/releases.rs`.

@@ -198,7 +198,9 @@ impl Meter {
     }
 
     fn check_trace_work(&self) -> Result<(), Stop> {
-        let is_spent = |used: TraceUsage| used.cost > TRACE_COST * self.factor() || used.bytes > TRACE_BYTES;
+        // A replay must get as far as its first run did, and its stacks may grow at other moments.
+        let most_bytes = TRACE_BYTES + if self.mode.get() == Mode::Live { 0 } else { 4 * BLOCK_BYTES };
+        let is_spent = |used: TraceUsage| used.cost > TRACE_COST * self.factor() || used.bytes > most_bytes;
         if self.is_trace_given_up() || self.is_stretched() || self.trace_so_far().is_some_and(is_spent) {
             self.give_up_trace();
             self.checkpoint.set(0);

@@ -64,3 +64,13 @@ fn a_refusal_is_replayed_only_at_its_own_place() {
     let handler = rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap();
     assert_eq!(rig.resume(handler, 0).outcome().unwrap(), true);
 }
+
+/// Today's guard refuses each of these. 62b93f0's did not, and its notes do not say which write a refusal was for.
+#[test]
+fn a_handler_of_62b93f0_keeps_that_releases_guard() {
+    for passed in ["table.remove(self.state.list, 1)", "print(self.state.list[1]); self.state.list[1] = 4"] {
+        let body = format!("self.state.why = pcall(function() {passed} end)");
+        assert_eq!(kept(&body, FORMAT, FORMAT), false, "{passed}");
+        assert_eq!(kept(&body, THIRD_FORMAT, THIRD_FORMAT), true, "{passed}");
+    }
+}
