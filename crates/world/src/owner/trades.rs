@@ -4,6 +4,9 @@
 //! 2. The participant logs a hold and votes (see `holds`).
 //! 3. This shard logs the verdict, in the same entry as the handler's next turn, and sends `Commit` until confirmed.
 //!
+//! A vote that its handler is slow to take *lapses*, and is asked for again. So one creator's busy queue cannot keep
+//! another's items on hold.
+//!
 //! Nothing is logged for a trade that fails. A trade that is neither live nor in the ledger is aborted for good, since
 //! only the reign that made it could have committed it.
 
@@ -22,6 +25,7 @@ use lanternfall_script::Ticket;
 use std::collections::{BTreeSet, VecDeque};
 
 const PAUSE_MAX: Micros = 40 * MS;
+const VOTE_LIFE: Micros = 250 * MS;
 
 /// Counts of zero cost nothing to name, and would be read again with every hold on the other side.
 #[inline]
@@ -53,6 +57,9 @@ struct Trade {
     stage: Stage,
     asker: Asker,
     pause: Micros,
+    has_lapsed: bool,
+    /// Its time ran out while it had a vote.
+    is_late: bool,
 }
 
 impl Trade {
@@ -93,6 +100,8 @@ pub struct Trades {
     last_number: u64,
     pub reserved: Map<Name, Reserved>,
     paused: BTreeSet<(Micros, u64)>,
+    /// When each handler's vote lapses, with its trade and its hold. Those that have been taken are here too.
+    votes: VecDeque<(Micros, u64, u64)>,
     /// Those that have been answered since the last check are here too.
     unanswered: Vec<(Sent, ShardId, Resend)>,
 }
@@ -126,7 +135,8 @@ impl Trades {
 
     /// Names the call that is to hear of a trade, and says whether the trade is still live.
     pub fn hand_to(&mut self, number: u64, handler: u64, ticket: Ticket) -> bool {
-        self.live.get_mut(&number).map(|trade| trade.asker = Asker::Handler(handler, ticket)).is_some()
+        let trade = self.live.get_mut(&number);
+        trade.map(|trade| (trade.asker, trade.is_late) = (Asker::Handler(handler, ticket), false)).is_some()
     }
 
     /// What a handler waits for in a live trade.
@@ -142,7 +152,7 @@ impl Trades {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.paused.first().map(|(due, _)| *due)
+        self.paused.first().map(|(due, _)| *due).into_iter().chain(self.votes.front().map(|(due, ..)| *due)).min()
     }
 
     pub fn await_answer(&mut self, to: ShardId, resend: Resend, link: &mut Link) {
@@ -181,6 +191,15 @@ impl Trades {
             self.renumbered.remove(&trade.prepare.trade.number);
         }
         Some(trade)
+    }
+
+    /// For one that has been removed. A copy of its old `Prepare` may yet make a hold, which must never be taken for the
+    /// new one's.
+    fn begin_anew(&mut self, number: u64, mut trade: Trade, cx: &mut Context) {
+        self.last_number += 1;
+        (trade.stage, trade.prepare.trade.number) = (Stage::Paused, self.last_number);
+        self.renumbered.insert(self.last_number, number);
+        self.pause(number, trade, cx);
     }
 
     fn pause(&mut self, number: u64, mut trade: Trade, cx: &mut Context) {
@@ -265,7 +284,7 @@ impl Owner {
             offered_by,
             priority: cx.link.unix_ms << 16 | u64::from(cx.link.random.u16(..)),
         };
-        let trade = Trade { prepare, life, stage: Stage::Paused, asker, pause: MS };
+        let trade = Trade { prepare, life, stage: Stage::Paused, asker, pause: MS, has_lapsed: false, is_late: false };
         // Its handler is still in its turn and cannot be told of a failure yet, so that waits for the next step.
         if let Some(trade) = self.try_prepare(number, trade, cx).err().map(|failed| failed.0) {
             self.trades.paused.insert((cx.link.now, number));
@@ -329,9 +348,11 @@ impl Owner {
         self.withdraw(number, cx);
     }
 
-    /// Its time is up. One that has its vote commits all the same.
+    /// Its time is up. One that has its vote commits all the same, unless that lapses.
     pub(super) fn give_up_trade(&mut self, number: u64, cx: &mut Context) {
-        if self.trades.live.get(&number).is_some_and(|trade| !matches!(trade.stage, Stage::Voted { .. })) {
+        let Some(trade) = self.trades.live.get_mut(&number) else { return };
+        trade.is_late = true;
+        if !matches!(trade.stage, Stage::Voted { .. }) {
             let trade = self.withdraw(number, cx).expect("just seen");
             let code = if matches!(trade.asker, Asker::Handler(..)) { Code::Timeout } else { Code::Refused };
             let message =
@@ -374,7 +395,14 @@ impl Owner {
             Vote::Yes { hold } => {
                 trade.stage = Stage::Voted { hold };
                 match trade.asker {
-                    Asker::Handler(handler, ticket) => self.wake(handler, ticket),
+                    Asker::Handler(id, ticket) => {
+                        let has_lapsed = trade.has_lapsed;
+                        self.trades.votes.push_back((cx.link.now + VOTE_LIFE, number, hold));
+                        match self.handlers.by_id.get(&id).filter(|_| has_lapsed) {
+                            Some(handler) => self.queues.push_resume_first(self.queue_of_handler(handler), id, ticket),
+                            None => self.wake(id, ticket),
+                        }
+                    }
                     Asker::Transfer { .. } => _ = self.commit_trade(number, cx),
                 }
             }
@@ -387,13 +415,30 @@ impl Owner {
                 let trade = self.trades.live.remove(&number).expect("just seen");
                 self.trades.pause(number, trade, cx);
             }
-            // A copy of the old `Prepare` may yet make a hold, which must never be taken for the new one's.
             Vote::Busy { release: true } => {
-                let mut trade = self.trades.remove(number).expect("just seen");
-                self.trades.last_number += 1;
-                (trade.stage, trade.prepare.trade.number) = (Stage::Paused, self.trades.last_number);
-                self.trades.renumbered.insert(self.trades.last_number, number);
-                self.trades.pause(number, trade, cx);
+                let trade = self.trades.remove(number).expect("just seen");
+                self.trades.begin_anew(number, trade, cx);
+            }
+        }
+    }
+
+    fn lapse_votes(&mut self, cx: &mut Context) {
+        for _ in 0..self.capacities.due_per_step {
+            let Some(&(due, number, hold)) = self.trades.votes.front() else { return };
+            let trade = self.trades.live.get(&number).filter(|trade| trade.stage == Stage::Voted { hold });
+            if trade.is_some() && due > cx.link.now {
+                return;
+            }
+            self.trades.votes.pop_front();
+            // A preempted turn that has been told of its trade is at the head of its queue.
+            let is_taken = |id| self.handlers.by_id.get(&id).is_some_and(|it| it.recall.trade == Some(number));
+            if trade.is_some_and(|trade| matches!(trade.asker, Asker::Handler(id, _) if !is_taken(id))) {
+                let trade = self.withdraw(number, cx).expect("just seen");
+                let is_late = trade.is_late;
+                self.trades.begin_anew(number, Trade { has_lapsed: true, ..trade }, cx);
+                if is_late {
+                    self.give_up_trade(number, cx);
+                }
             }
         }
     }
@@ -444,6 +489,7 @@ impl Owner {
     }
 
     pub(super) fn retry_trades(&mut self, cx: &mut Context) {
+        self.lapse_votes(cx);
         let now = cx.link.now;
         let mut burst = 0..self.capacities.due_per_step;
         while self.trades.paused.first().is_some_and(|(due, _)| *due <= now) && burst.next().is_some() {
