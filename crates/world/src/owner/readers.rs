@@ -36,8 +36,9 @@ pub struct Readers {
     followed: Map<Name, Followed>,
     follows: Map<ClientId, usize>,
     marked: Vec<Name>,
-    /// Those who are owed a first view, in order and as a set.
-    joined: VecDeque<(ClientId, Principal, Name)>,
+    /// Those who are owed a first view, in order and as a set. They get no view until the object's revision at their
+    /// joining is saved, since the turns before it may have dropped their emits.
+    joined: VecDeque<(ClientId, Principal, Name, u64)>,
     joining: Set<(ClientId, Name)>,
     /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
     settling: Map<Name, VecDeque<(u64, Micros, Settling)>>,
@@ -140,7 +141,8 @@ impl Owner {
             *follows += 1;
         }
         if self.readers.joining.insert((client, id.clone())) {
-            self.readers.joined.push_back((client, holder.clone(), id));
+            let revision = self.store.revision_of(&id);
+            self.readers.joined.push_back((client, holder.clone(), id, revision));
         }
         Ok(())
     }
@@ -178,19 +180,24 @@ impl Owner {
             }
         }
         let mut bytes = 0;
-        while let Some((client, holder, id)) = joined.pop_front_if(|_| bytes < link.capacities.step_bytes) {
+        let is_saved = |(.., revision): &(ClientId, Principal, Name, u64)| *revision <= store.saved_revision();
+        while let Some((client, holder, id, _)) =
+            joined.pop_front_if(|next| is_saved(next) && bytes < link.capacities.step_bytes)
+        {
             let view = store.saved_view(&id);
             bytes += view.bytes();
             view.send_to(client, &holder, link);
             joining.remove(&(client, id));
         }
-        self.has_more_to_send |= !joined.is_empty();
+        self.has_more_to_send |= joined.front().is_some_and(is_saved);
         for id in marked.drain(..) {
             let Some(followed) = followed.get_mut(&id) else { continue };
             let view = store.saved_view(&id);
             followed.is_marked = false;
             if std::mem::replace(&mut followed.version, view.version()) != view.version() {
-                followed.clients.iter().for_each(|(client, holder)| view.send_to(*client, holder, link));
+                let has_had_first = |client| joining.is_empty() || !joining.contains(&(client, id.clone()));
+                let clients = followed.clients.iter().filter(|(client, _)| has_had_first(*client));
+                clients.for_each(|(client, holder)| view.send_to(*client, holder, link));
             }
         }
     }

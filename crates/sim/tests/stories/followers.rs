@@ -1,0 +1,39 @@
+//! A client that begins to follow an object while one of its turns is being saved.
+
+use crate::world::{World, world_of};
+use lanternfall_client::session::Event;
+use lanternfall_model::{MS, Principal, SECOND};
+use lanternfall_sim::Setup;
+use serde_json::json;
+
+#[test]
+fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
+    for after_ms in (0..30).step_by(2) {
+        let mut cluster = world_of(Setup { disk_delay: 10 * MS, ..Setup::new(5, 1) });
+        let source = "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end }";
+        cluster.deploy("bell", source).unwrap();
+        cluster.create("bell", Some("bell"), json!({ "n": 0 }), &[]).unwrap();
+        let follower = cluster.add_client(Principal::operator(), false);
+        cluster.run_for(200 * MS);
+        for ms in 0..40 {
+            if ms % 4 == 0 {
+                cluster.begin_event("bell", "ring", json!(null));
+            }
+            if ms == after_ms {
+                cluster.follow(follower, "bell");
+            }
+            cluster.run_for(MS);
+        }
+        cluster.run_for(SECOND);
+        let (mut shown, mut heard) = (Vec::new(), Vec::new());
+        for (_, event) in cluster.followed(follower) {
+            match event {
+                Event::View { object: Some(view), .. } => shown.push(view.state.to_json()["n"].as_u64().unwrap()),
+                Event::Emit { data, .. } => heard.push(data.to_json().as_u64().unwrap()),
+                other => panic!("{other:?}"),
+            }
+        }
+        assert_eq!(shown.last(), Some(&10));
+        assert!((shown[0] + 1..=10).all(|n| heard.contains(&n)), "it was shown {shown:?}, and heard {heard:?}");
+    }
+}
