@@ -7,7 +7,7 @@
 //! `_init` is planned when the object is made. `upgrades` says when `_upgrade` is, and what it waits for.
 
 use super::Owner;
-use super::queue::{Caller, Work};
+use super::queue::Work;
 use crate::context::Context;
 use crate::ledger::{Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
 use lanternfall_model::protocol::Op;
@@ -177,9 +177,7 @@ impl Owner {
         let mut sends = Vec::new();
         for work in std::mem::take(self.queues.park(id)) {
             match work {
-                Work::Request(job) if may_pass && matches!(job.caller, Caller::Script { is_send: true, .. }) => {
-                    sends.push(job)
-                }
+                Work::Request(job) if may_pass && job.is_send() => sends.push(job),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
                     let error = code.because(message(job.caller.creator()));
                     self.refuse(job, error, self.store.revision, cx);
@@ -189,6 +187,7 @@ impl Owner {
         }
         // Requests that waited only behind those events go on. Timers and watches park themselves again.
         self.unpark(id, &self.creator_of(id), cx.link.now);
-        *self.queues.park(id) = self.queue_sends_to_closed(id, sends, cx);
+        self.queues.park(id);
+        sends.into_iter().for_each(|send| self.log_waiting_send(send, cx));
     }
 }

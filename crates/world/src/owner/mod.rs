@@ -39,6 +39,7 @@ mod offers;
 mod order;
 mod outbox;
 mod pace;
+mod parking;
 mod plans;
 mod precedents;
 mod pressure;
@@ -123,6 +124,7 @@ pub struct Owner {
     queues: queue::Queues,
     throttle: throttle::Throttle,
     order: order::Order,
+    parking: parking::Parking,
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
     timers: timers::Timers,
@@ -166,6 +168,7 @@ impl Owner {
             queues: Default::default(),
             throttle: Default::default(),
             order: Default::default(),
+            parking: Default::default(),
             scripts: Default::default(),
             handlers: Default::default(),
             timers: Default::default(),
@@ -269,6 +272,7 @@ impl Owner {
             self.forget_old_scripts(cx);
             self.expire_settling(cx);
             self.drop_overdue_parked(cx);
+            self.log_stuck_sends(cx);
             self.forget_old_lines();
             if self.clock_ms >= self.store.clock_ms + IDLE_CLOCK_INTERVAL_MS {
                 self.store.open_entry(self.header(cx));

@@ -158,7 +158,7 @@ impl Owner {
     /// Refuses a request that would not reach the head of the line in time.
     pub(super) fn join_line(&mut self, line: &Name, job: Job, cx: &mut Context) {
         if self.follows_parked_event(&job) {
-            return self.park_request(&job.object.clone(), job, cx);
+            return self.park_at_object(job, cx);
         }
         let wait = self.order.lines[line].pace.turn_time() * self.queues.park(line).len() as u64;
         if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + wait / MS) {

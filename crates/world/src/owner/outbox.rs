@@ -323,17 +323,23 @@ impl Owner {
             shortcuts: Vec::new(),
             fills_window: false,
         };
-        // A letter from before a split keeps its old session, which the other half shares. So it goes alone, with
-        // nothing behind it, and reports nothing as heard.
-        if letter_at(first).session != session {
-            (batch.session, batch.heard, batch.from_slots) = (letter_at(first).session, 0, (0, Slot::MAX));
-            batch.letters.push((first, letter_at(first).clone()));
-            return channel.unsent.remove(&first).then(|| {
-                channel.note_sent(first, letter_at(first));
-                batch
-            });
+        // A letter from before a split keeps its old session, which the other half shares. So it goes alone, and reports
+        // nothing as heard. Only its receipt can keep later letters behind it, which a send needs and a call does not.
+        let last = channel.sent.last().copied();
+        let is_old = |number: &u64| letter_at(*number).session != session;
+        if last.is_some_and(|last| is_old(&last) && letter_at(last).waiter.is_none()) {
+            return None;
         }
-        batch.after = channel.sent.last().copied().unwrap_or(0);
+        if let Some(old) = channel.unsent.first().copied().filter(is_old) {
+            (batch.session, batch.heard, batch.from_slots) = (letter_at(old).session, 0, (0, Slot::MAX));
+            batch.letters.push((old, letter_at(old).clone()));
+            channel.unsent.remove(&old);
+            // It fills no window, since no word of its being taken would come.
+            channel.taken_up_to = channel.taken_up_to.max(old);
+            channel.note_sent(old, letter_at(old));
+            return Some(batch);
+        }
+        batch.after = last.filter(|last| !is_old(last)).unwrap_or(0);
         let mut bytes = 0;
         while let Some(number) = (channel.on_the_way < self.capacities.letter_window
             && bytes < self.capacities.frame_bytes)

@@ -394,24 +394,16 @@ impl Owner {
         }
     }
 
-    /// Says whether the queue at `position` can take a request for the object. `asker` is its creator, if any.
+    /// Says whether the queue at `position` can take a request. `asker` is its creator, if any.
     #[inline]
     pub(super) fn check_room(
         &mut self,
-        id: &Name,
         position: Option<usize>,
         asker: Option<&Name>,
         now: Micros,
     ) -> Result<(), Error> {
         if self.is_log_full() || self.store.gate().len() > self.capacities.queue_length {
             return Err(Code::Overloaded.because("the shard's log is behind"));
-        }
-        // Only a request can start a dormant object.
-        if self.queues.is_parked(id)
-            && self.queues.parked[id].len() >= self.capacities.parked_per_object
-            && !self.is_dormant(id)
-        {
-            return Err(Code::Overloaded.because(format!("too many requests are waiting for {id} to start")));
         }
         let Some(position) = position else { return Ok(()) };
         let queue = &self.queues.all[position];
@@ -431,7 +423,7 @@ impl Owner {
         if !self.is_catching_up(now) {
             self.queues.check_round(true, now)?;
         }
-        self.check_room(id, self.queue_of(id), asker, now)
+        self.check_room(self.queue_of(id), asker, now)
     }
 
     /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.

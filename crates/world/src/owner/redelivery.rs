@@ -153,32 +153,25 @@ impl Owner {
         Ok(true)
     }
 
-    /// Logs and answers the sends that wait for a closed object, which may stay so for days. Left unanswered, they would
-    /// hold up their creators' letters to the whole shard. Gives back those that there is no room for.
-    pub(super) fn queue_sends_to_closed(&mut self, id: &Name, jobs: Vec<Job>, cx: &mut Context) -> Vec<Work> {
-        let mut left = Vec::new();
-        for job in jobs {
-            let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
-                unreachable!("they are sends")
-            };
-            if let Err(error) = access::check_object(&job.caller, id, &job.op, &self.creator_of(id)) {
-                self.refuse(job, error, self.store.revision, cx);
-                continue;
-            }
-            let lane = (Kind::Send, sender.object.clone());
-            let delivery = untried(lane.clone(), sender.creator.clone(), name, args.clone(), cx.link.unix_ms);
-            if !left.is_empty() || !self.has_room_to_wait(id, &delivery) {
-                left.push(Work::Request(job));
-                continue;
-            }
-            let is_first = self.first_undelivered(id, &lane).is_none();
-            self.keep_undelivered(id, delivery, cx);
-            self.answer_logged(job.origin, Ok(Reply::Version(0)), cx);
-            if is_first {
-                self.run_lane_soon(id, lane, cx);
-            }
+    /// Logs and answers a send that may have to wait for days, or refuses it if there is no room.
+    pub(super) fn log_waiting_send(&mut self, job: Job, cx: &mut Context) {
+        let (Caller::Script { sender, .. }, Op::Event { name, args, .. }) = (&job.caller, &job.op) else {
+            unreachable!("it is a send")
+        };
+        let (id, lane) = (job.object.clone(), (Kind::Send, sender.object.clone()));
+        if let Err(error) = access::check_object(&job.caller, &id, &job.op, &self.creator_of(&id)) {
+            return self.refuse(job, error, self.store.revision, cx);
         }
-        left
+        let delivery = untried(lane.clone(), sender.creator.clone(), name, args.clone(), cx.link.unix_ms);
+        if !self.has_room_to_wait(&id, &delivery) {
+            return self.refuse_for_load(job, &format!("too many sends are waiting for {id}"), cx);
+        }
+        let is_first = self.first_undelivered(&id, &lane).is_none();
+        self.keep_undelivered(&id, delivery, cx);
+        self.answer_logged(job.origin, Ok(Reply::Version(0)), cx);
+        if is_first {
+            self.run_lane_soon(&id, lane, cx);
+        }
     }
 
     pub(super) fn run_lane_soon(&mut self, id: &Name, lane: Lane, cx: &Context) {

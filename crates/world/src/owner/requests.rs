@@ -79,7 +79,7 @@ impl Owner {
         // A script's request is work already taken.
         let load = if matches!(job.caller, Caller::Client(..)) { job.op.load() } else { 0 };
         let room = if load > 0 { self.throttle.check_room(cx.link.now) } else { Ok(()) };
-        if let Err(error) = room.and_then(|()| self.check_room(&job.object, queue, job.caller.creator(), cx.link.now)) {
+        if let Err(error) = room.and_then(|()| self.check_room(queue, job.caller.creator(), cx.link.now)) {
             self.count_refusal(&error, cx);
             return self.refuse(job, error, 0, cx);
         }
@@ -153,7 +153,7 @@ impl Owner {
             if matches!(job.op, Op::Event { .. }) {
                 self.hurry_start(&job.object, cx);
             }
-            self.park_request(&job.object.clone(), job, cx);
+            self.park_at_object(job, cx);
             return (None, 0);
         }
         let needs = object.map_or(self.store.revision, |object| object.revision);

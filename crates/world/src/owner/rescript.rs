@@ -61,12 +61,13 @@ impl Owner {
     }
 
     fn check_script_change(&self, id: &Name, creator: &Name, script: &Name, init: bool) -> Result<(), Error> {
-        if self.queues.is_parked(id) && self.start_timer(id).is_none() {
-            return Err(Code::Conflict.because(format!("{id} is still starting; try again when its _init has ended")));
+        if self.queues.is_parked(id) && self.start_timer(id).is_none() && self.unfinished_start(id).is_none() {
+            return Err(Code::Conflict.because(format!("{id} is waiting for its script; try again in a moment")));
         }
         if !init && self.unfinished_start(id).is_some() {
-            let message =
-                format!("the _init or _upgrade of {id} is half done; mend its script, or start over with init");
+            let message = format!(
+                "the _init or _upgrade of {id} is half done; wait for it, mend its script, or start over with init"
+            );
             return Err(Code::Conflict.because(message));
         }
         self.check_creation(creator, &Some(script.clone()), &Packed::NIL, (0, 0))
@@ -77,7 +78,7 @@ impl Owner {
         if !init {
             return check_upgradable(version, script).and_then(|()| check_fit(id, version, script));
         }
-        if version != script.state_version() && self.handlers_of(id).any(|handler| !handler.start.is_init) {
+        if version != script.state_version() && self.holding_up_upgrade(id).next().is_some() {
             return Err(has_other_handlers(id));
         }
         Ok(())

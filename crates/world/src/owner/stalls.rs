@@ -195,7 +195,7 @@ impl Owner {
         self.log_turns(handler, handler.progress.clone(), cx);
     }
 
-    /// Ends the object's stalled start, if it has one, and leaves its saved turns standing.
+    /// Ends the object's unfinished start, if it has one, and leaves its saved turns standing.
     pub(super) fn abandon_start(&mut self, id: &Name, cx: &mut Context) {
         let Some(handler) = self.unfinished_start(id) else { return };
         self.work_on(handler, |owner, handler| {

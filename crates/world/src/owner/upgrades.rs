@@ -111,7 +111,7 @@ impl Owner {
     }
 
     /// The handlers that must finish on the state as it is.
-    fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
+    pub(super) fn holding_up_upgrade(&self, id: &Name) -> impl Iterator<Item = &Handler> {
         let version = self.store.state_version_of(id);
         let must_finish = |handler: &&Handler| handler.progress.had_effect && !handler.start.is_init;
         self.handlers_of(id).filter(must_finish).filter(move |handler| handler.script.state_version() == version)

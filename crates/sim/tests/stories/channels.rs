@@ -1,0 +1,127 @@
+//! One object, or one slow call, never stops a creator's other letters between two shards.
+
+use crate::restore::restored;
+use crate::world::{World, world_of};
+use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, MS, SECOND};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::{Value as Json, json};
+
+const THING: &str = "return {
+    _init = function(self) self.state.trail = ''; if self.state.naps then world.sleep(self.state.naps) end end,
+    tell = function(_, event) for n = event.args.first, event.args.last do world.send(event.args.to, 'note', n) end end,
+    note = function(self, event) self.state.trail ..= `{event.args} ` end,
+    ask = function(_, event) return world.call(event.args, 'ping') end,
+    ping = function() return true end,
+    wait = function(_, event) return world.call(event.args, 'nap', nil, { timeout_ms = 60000 }) end,
+    nap = function(self) self.state.is_napping = true; world.sleep(50000) end,
+}";
+const MONTH_MS: u64 = 29 * 86_400_000;
+
+/// Two objects in one shard, and in another a sound one and a trap, whose `_init` sleeps.
+struct Shards {
+    cluster: Cluster,
+    teller: String,
+    asker: String,
+    lamp: String,
+    trap: String,
+}
+
+impl Shards {
+    fn new(capacities: Capacities, naps_ms: u64) -> Shards {
+        let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+        cluster.deploy("thing", THING).unwrap();
+        let [here, there] = [1, 3].map(|node| cluster.id_on(node, "region"));
+        let [teller, asker] = ["teller", "asker"].map(|name| format!("{here}:{name}"));
+        let [lamp, trap] = ["lamp", "trap"].map(|name| format!("{there}:{name}"));
+        for id in [&teller, &asker, &lamp] {
+            cluster.create(id, Some("thing"), json!({}), &[]).unwrap();
+        }
+        cluster.create(&trap, Some("thing"), json!({ "naps": naps_ms }), &[]).unwrap();
+        Shards { cluster, teller, asker, lamp, trap }
+    }
+
+    fn tell_trap(&mut self, first: u64, last: u64) {
+        self.cluster.event(&self.teller, "tell", json!({ "to": self.trap, "first": first, "last": last })).unwrap();
+    }
+
+    fn ask_lamp(&mut self) -> Result<Json, Code> {
+        self.cluster.event(&self.asker, "ask", json!(self.lamp)).map_err(|error| error.code)
+    }
+}
+
+fn trail(last: u64) -> String {
+    (1..=last).map(|n| format!("{n} ")).collect()
+}
+
+#[test]
+fn more_sends_than_may_wait_for_an_init_hold_up_no_call_and_all_arrive_in_order() {
+    let mut it = Shards::new(Capacities { parked_per_object: 5, ..Capacities::default() }, 20_000);
+    it.tell_trap(1, 12);
+    assert_eq!(it.ask_lamp(), Ok(json!(true)));
+    it.cluster.fail_over(&it.trap);
+    it.tell_trap(13, 16);
+    assert_eq!(it.ask_lamp(), Ok(json!(true)));
+    for cluster in [&mut restored(&mut it.cluster), &mut it.cluster] {
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.field(&it.trap, "trail"), trail(16));
+    }
+}
+
+#[test]
+fn sends_that_wait_for_an_init_leave_their_senders_outbox() {
+    let mut it = Shards::new(Capacities { queued_messages: 4, ..Capacities::default() }, 30_000);
+    for round in 0..3 {
+        it.tell_trap(4 * round + 1, 4 * round + 4);
+        it.cluster.run_for(5 * SECOND);
+        assert_eq!(it.ask_lamp(), Ok(json!(true)));
+    }
+    it.cluster.run_for(20 * SECOND);
+    assert_eq!(it.cluster.field(&it.trap, "trail"), trail(12));
+}
+
+#[test]
+fn a_send_that_its_receiver_has_no_room_for_goes_on_its_senders_list() {
+    let capacities = Capacities { parked_per_object: 5, undelivered_bytes: 4_000, ..Capacities::default() };
+    let mut it = Shards::new(capacities, 10_000);
+    it.tell_trap(1, 20);
+    assert_eq!(it.ask_lamp(), Ok(json!(true)));
+    it.cluster.run_for(12 * SECOND);
+    let Ok(Reply::Failed(list)) = it.cluster.call(&it.teller, Op::Failed(FailedOp::List)) else { panic!() };
+    assert!(!list.failed.is_empty());
+    assert_eq!(it.cluster.field(&it.trap, "trail"), trail(20 - list.failed.len() as u64));
+}
+
+#[test]
+fn an_object_whose_init_sleeps_can_be_read_deleted_or_given_another_script_however_much_waits_for_it() {
+    for way_out in [Op::Delete, Op::SetScript { script: "kit".into(), init: true }] {
+        let mut it = Shards::new(Capacities { parked_per_object: 5, ..Capacities::default() }, MONTH_MS);
+        let waiting = [(); 6].map(|()| it.cluster.begin_event(&it.trap, "add", json!(null)));
+        it.cluster.run_for(100 * MS);
+        assert_eq!(it.cluster.wait(waiting[5]).unwrap_err().code, Code::Overloaded);
+        assert_eq!(it.cluster.state_for_another(&it.trap)["trail"], "");
+        it.cluster.call_as_another(&it.trap, way_out.clone()).unwrap();
+        let expected = if matches!(way_out, Op::Delete) { Code::NotFound } else { Code::ScriptError };
+        assert_eq!(it.cluster.wait(waiting[0]).unwrap_err().code, expected, "`add` finds no number, if it runs");
+    }
+}
+
+#[test]
+fn a_slow_call_from_before_a_split_holds_up_no_other() {
+    let mut it = Shards::new(Capacities::default(), 1);
+    let slow = it.cluster.submit(0, {
+        let op = lanternfall_sim::cluster::event_op("wait", json!(it.trap), None, None);
+        lanternfall_client::Call::new(it.teller.clone(), op).timeout_ms(60_000)
+    });
+    it.ask_lamp().unwrap();
+    it.cluster.join_five();
+    for n in 1..=40 {
+        it.tell_trap(n, n);
+        assert_eq!(it.ask_lamp(), Ok(json!(true)), "after {n} s");
+        it.cluster.run_for(SECOND);
+    }
+    assert_eq!((it.cluster.map().shards.len(), it.cluster.field(&it.trap, "trail")), (10, json!(trail(40))));
+    it.cluster.wait(slow).unwrap();
+}

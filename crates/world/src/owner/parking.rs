@@ -1,0 +1,68 @@
+//! Keeps one object that takes no events from holding up anything else.
+//!
+//! A parked send has no deadline, and until it is answered it takes room in its sender's outbox, which all of that
+//! creator's letters to this shard share. So sends that stay parked are logged at their object and answered. If there is no
+//! room for that either, they are refused, and go on their senders' lists. Most wait only for a moment, and are left
+//! alone, so that calls do not pass them.
+
+use super::Owner;
+use super::queue::{Caller, Job, Work};
+use crate::context::Context;
+use lanternfall_model::{Name, Set};
+
+/// The names under which sends were parked at the last housekeeping.
+#[derive(Default)]
+pub struct Parking(Set<Name>);
+
+impl Job {
+    pub fn is_send(&self) -> bool {
+        matches!(self.caller, Caller::Script { is_send: true, .. })
+    }
+}
+
+fn as_send(work: &Work) -> Option<&Job> {
+    if let Work::Request(job) = work { job.is_send().then_some(job) } else { None }
+}
+
+impl Owner {
+    /// Keeps a request until its object starts, if there is room.
+    pub(super) fn park_at_object(&mut self, job: Job, cx: &mut Context) {
+        let id = job.object.clone();
+        // Only a request can start a dormant object.
+        if self.queues.parked[&id].len() < self.capacities.parked_per_object || self.is_dormant(&id) {
+            return self.park_request(&id, job, cx);
+        }
+        if !job.is_send() || self.store.objects.get(&id).is_none() {
+            return self.refuse_for_load(job, &format!("too many requests are waiting for {id} to start"), cx);
+        }
+        self.queues.charge(8 * self.queues.parked[&id].len());
+        self.queues.park(&id).push(Work::Request(job));
+        self.log_sends_under(&id, cx);
+    }
+
+    pub(super) fn log_stuck_sends(&mut self, cx: &mut Context) {
+        let with_sends = self.queues.parked.iter().filter(|(_, works)| works.iter().any(|it| as_send(it).is_some()));
+        let names: Set<Name> = with_sends.map(|(name, _)| name.clone()).collect();
+        let mut stuck = Vec::from_iter(names.intersection(&self.parking.0).cloned());
+        stuck.sort_unstable();
+        self.parking.0 = names;
+        for name in stuck {
+            if !self.is_log_full() {
+                self.log_sends_under(&name, cx);
+            }
+        }
+    }
+
+    /// `name` is an object's or a line's.
+    fn log_sends_under(&mut self, name: &Name, cx: &mut Context) {
+        let Some(id) = self.queues.parked[name].iter().find_map(as_send).map(|job| job.object.clone()) else { return };
+        if self.store.objects.get(&id).is_none() || self.is_dormant(&id) {
+            return;
+        }
+        for work in Vec::from_iter(self.queues.park(name).extract_if(.., |work| as_send(work).is_some())) {
+            let Work::Request(job) = work else { unreachable!("it is a send") };
+            self.log_waiting_send(job, cx);
+            self.end_piece();
+        }
+    }
+}
