@@ -49,8 +49,6 @@ pub const STORE_PAGE: usize = 100;
 pub const STORE_PAGE_BYTES: usize = 1 << 20;
 pub const SCRIPT_NAMES_PER_CREATOR: usize = 1_000;
 pub const WATCHED_PER_CREATOR: usize = 10_000;
-/// The outcomes that one token holder's keys of one kind keep, for one creator's objects in one shard.
-pub const KEY_OUTCOME_BYTES_PER_HOLDER: usize = 128 << 20;
 pub const FOLLOWS_PER_CONNECTION: usize = 100_000;
 pub const FOLLOWS_PER_CREATOR_CONNECTION: usize = 1_000;
 /// Live tokens in a cluster.
@@ -75,6 +73,10 @@ pub const CALLER_KEY_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;
 /// Servers use the default. The simulator draws small ones, so that a few hundred requests fill them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Capacities {
+    /// A shard's memory, past which creators' objects do not grow. A server works it out from its own.
+    pub shard_bytes: usize,
+    /// The arguments, notes, locks and code that one creator's sleeping handlers keep in a shard.
+    pub resting_bytes: usize,
     /// Past this much that is not yet saved, an owner takes no more work.
     pub unsaved_bytes: usize,
     /// A log entry is closed once it is this large.
@@ -94,7 +96,8 @@ pub struct Capacities {
     /// Requests that wait for one object to start, and the size of all that wait for one creator's.
     pub parked_per_object: usize,
     pub parked_bytes: usize,
-    /// Undelivered sends, writes and calls of one creator from one shard to another, and their size to all shards.
+    /// Undelivered sends, writes and calls of one creator from one shard to another, and their size. To all shards
+    /// together they may have twice that size.
     pub queued_messages: usize,
     pub queued_message_bytes: usize,
     /// How many of them may be on their way at once.
@@ -104,15 +107,17 @@ pub struct Capacities {
     /// Checking a trade reads all of its object's holds, so more than this wait their turn. Gifts wait from half as
     /// many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
-    /// Suspended handlers of one creator in one shard.
+    /// Suspended handlers of one creator in one shard that wait for the same. There may be twice as many in all.
     pub suspended_handlers: usize,
-    /// Requests that wait for undecided trades in a shard.
+    /// Requests in a shard that wait for undecided trades with one other, and half of those with all.
     pub settling_requests: usize,
     /// Messages that a backup's freeze puts off. Further ones are dropped, and their senders repeat them.
     pub deferred_messages: usize,
     /// Remembered idempotency keys of one token holder, for one creator's objects in one shard.
     pub keys_per_holder: usize,
     pub made_keys_per_holder: usize,
+    /// The outcomes that either kind of those keys keep, before large results are refused.
+    pub key_outcome_bytes: usize,
     /// Requests of one session to one shard whose answers it has not reported as heard, and the memory that they pin.
     pub unheard_requests: usize,
     pub unheard_bytes: usize,
@@ -121,6 +126,8 @@ pub struct Capacities {
 impl Default for Capacities {
     fn default() -> Capacities {
         Capacities {
+            shard_bytes: 2 << 30,
+            resting_bytes: 128 << 20,
             unsaved_bytes: 16 << 20,
             entry_bytes: 512 << 10,
             frame_bytes: 128 << 10,
@@ -141,6 +148,7 @@ impl Default for Capacities {
             deferred_messages: 200_000,
             keys_per_holder: 1_000_000,
             made_keys_per_holder: 2_000_000,
+            key_outcome_bytes: 128 << 20,
             unheard_requests: 200_000,
             unheard_bytes: 64 << 20,
         }

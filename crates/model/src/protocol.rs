@@ -365,15 +365,21 @@ impl Op {
         }
     }
 
-    /// How many small requests it counts as towards a busy shard's rate. An operator's is free, as it may be the cure.
+    /// How many small requests it counts as towards a busy shard's rate. One that may be the cure is free.
     #[inline]
     pub fn load(&self) -> u32 {
         const BYTES_PER_REQUEST: usize = 1 << 10;
-        if matches!(self, Op::Admin(_) | Op::Backup(_)) {
+        if matches!(self, Op::Admin(_) | Op::Backup(_)) || self.is_cure() {
             0
         } else {
             1 + (self.payload_bytes() / BYTES_PER_REQUEST) as u32
         }
+    }
+
+    /// Whether it removes or replaces a script's work, and so may end an overload.
+    #[inline]
+    pub fn is_cure(&self) -> bool {
+        matches!(self, Op::Delete | Op::Deploy { .. } | Op::Rollback | Op::Revise(_) | Op::SetScript { .. })
     }
 
     /// Whether it can never change anything.

@@ -16,6 +16,7 @@ pub mod hosts;
 mod loads;
 mod mailbox;
 mod membership;
+mod memory;
 mod net;
 mod node;
 mod port;

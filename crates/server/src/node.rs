@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use lanternfall_client::{ClusterFile, ClusterNode, Options};
 use lanternfall_gateway::{Inquiry, LocalNode, LogRing, SwitchStatus};
 use lanternfall_model::NodeId;
+use lanternfall_model::limits::Capacities;
 use lanternfall_world::{Node, Status};
 use mio::{Poll, Token, Waker};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -72,13 +73,13 @@ pub fn run(config: Config) -> Result<()> {
     let mailer = Mailer::new(Waker::new(poll.registry(), MAIL)?);
     watch_signals(mailer.clone())?;
 
-    let started = clock::now();
+    let (started, shard_bytes) = (clock::now(), crate::memory::shard_bytes(node, &directory.map)?);
     let core_config = lanternfall_world::Config {
         node,
         boot: getrandom::u64()?,
         founding: first_map.clone(),
         snapshot_after_bytes: config.snapshot_after_bytes,
-        capacities: Default::default(),
+        capacities: Capacities { shard_bytes, ..Capacities::default() },
         watchdog: Some(clock::stopwatch),
     };
     let core = Node::open(core_config, &mut folder, started);
@@ -96,7 +97,7 @@ pub fn run(config: Config) -> Result<()> {
     tokens.set_current(false);
     tokens.revoke(directory.revoked.numbers().iter().copied());
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, switch.credentials.cluster_id());
-    tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, "started");
+    tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, shard_bytes, "started");
 
     let sentry = Sentry::start(&config.dir)?;
     core.show_scripts_in(&sentry::RUNNING);

@@ -175,7 +175,7 @@ pub struct Counters {
     pub ages: [u64; 32],
 }
 
-/// What the node holds now. All but the last six return to zero in a world at rest.
+/// What the node holds now. All but the last seven return to zero in a world at rest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Gauges {
     pub queued_tasks: u64,
@@ -195,6 +195,8 @@ pub struct Gauges {
     pub replicas: u64,
     pub subscriptions_served: u64,
     pub script_heap_bytes: u64,
+    /// What its shards count towards their memory budgets.
+    pub shard_bytes: u64,
     /// The longest that the core has been held since the start. The driver fills it in.
     pub longest_turn_us: u64,
 }

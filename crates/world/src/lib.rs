@@ -15,6 +15,7 @@ mod ledger;
 mod message;
 mod node;
 mod owner;
+mod pool;
 mod replica;
 mod resends;
 mod table;

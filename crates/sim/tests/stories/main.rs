@@ -2,6 +2,7 @@
 
 mod backup;
 mod beat;
+mod budget;
 mod bulletins;
 mod capacities;
 mod channels;
@@ -46,5 +47,6 @@ mod upgrades;
 mod votes;
 mod watches;
 mod ways;
+mod ways_out;
 mod whole_restores;
 mod world;

@@ -287,7 +287,7 @@ fn handlers_that_pile_up_behind_a_stalled_owner_cause_only_refusals_that_are_tri
     cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
     let touch = |number| event_op("touch", json!(avatar), Some(&format!("player{number}")), None);
     let touches: Vec<_> = (0..12).map(|number| cluster.begin(&gate, touch(number))).collect();
-    assert_eq!(cluster.event(&gate, "nap", json!(null)).unwrap_err().code, Code::Limit);
+    assert_eq!(cluster.event(&gate, "nap", json!(null)), Ok(json!(null)));
     cluster.event(&gate, "later", json!(avatar)).unwrap();
     cluster.run_for(50 * MS);
     cluster.let_go();

@@ -299,7 +299,8 @@ fn mint(cluster: &mut Cluster, client: usize, key: Key) -> (Outcome, Option<Key>
 fn a_made_key_that_has_expired_does_not_apply_again_after_a_restore() {
     let (mut old, random) = (world(1, &["ada"]), &mut Rng::with_seed(1));
     let key = mint(&mut old, 0, unstamped_key(1)).1.unwrap();
-    old.run_for(200 * SECOND);
+    // Its life of 3 minutes, and a whole round of the sweep that forgets it.
+    old.run_for(230 * SECOND);
     assert_eq!(mint(&mut old, 0, key.clone()).0.unwrap_err().code, Code::Expired);
 
     let (mut new, pages) = (Cluster::ready(Setup::new(5, 1)), back_up(&mut old, random));

@@ -127,7 +127,12 @@ impl TurnHost<'_> {
         limit(self.actions.bytes < most_bytes, || {
             format!("a turn may send, emit, store and spawn {most_bytes} bytes")
         })?;
-        self.actions.bytes += self.check(&call)?;
+        let bytes = self.check(&call)?;
+        if matches!(call, Call::Write { .. } | Call::Call { .. } | Call::Send { .. }) {
+            let creator = &self.owner.store.kinds[self.start.kind as usize].creator;
+            self.owner.check_reserve(creator, self.actions.bytes + bytes + super::budget::ROW_BYTES)?;
+        }
+        self.actions.bytes += bytes;
         self.actions.cost += 500;
         // A trade after `world.destroy` must find its object gone.
         let is_destroyed = || self.actions.calls.iter().any(|(_, call)| matches!(call, Call::Destroy));

@@ -58,7 +58,8 @@ impl Owner {
         let mut needs = unlogged;
         if let Some(claim) = key.filter(|claim| unlogged.is_none() || !self.keys.waive(claim, &mut outcome)) {
             needs = None;
-            for repeat in self.save_key(*claim, &outcome, cx) {
+            let kept = self.outcome_to_keep(&claim, &outcome);
+            for repeat in self.save_key(*claim, &kept, cx) {
                 if outcome_bytes(&outcome) <= SMALL_OUTCOME_BYTES {
                     self.answer_logged(repeat, outcome.clone(), cx);
                 } else {

@@ -65,6 +65,7 @@ impl Owner {
             let most = CREATOR_STORE_BYTES >> 20;
             return Err(Code::Limit.because(format!("a creator's stores may take {most} MiB in a shard")));
         }
+        self.check_budget(creator, if more > 0 { growth.bytes + more } else { 0 })?;
         growth.bytes += more;
         growth.new_stores.extend(is_new.then(|| name.clone()));
         Ok(())

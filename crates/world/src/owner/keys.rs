@@ -1,12 +1,15 @@
 //! Idempotency keys: requests from any session with the same holder, object and key share one logged outcome.
 
 use super::Owner;
+use super::answers::SMALL_OUTCOME_BYTES;
+use super::budget::ROW_BYTES;
+use super::handlers::Handler;
 use super::queue::{Caller, Job};
 use crate::context::Context;
-use crate::ledger::{Effect, KeyClaim, Origin, SavedKey};
+use crate::ledger::{Effect, KeyClaim, Origin, SavedKey, outcome_bytes};
 use lanternfall_model::backup::is_restored_key;
 use lanternfall_model::protocol::{Key, Outcome, Relay, Reply};
-use lanternfall_model::{Code, Error, Map, limits, slot_of, wire};
+use lanternfall_model::{Code, Error, Map, Packed, Role, limits, slot_of, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// How many resends may wait on one running request.
@@ -135,12 +138,47 @@ impl Owner {
         let holder = xxh3_64_with_seed(creator.as_bytes(), holder ^ u64::from(is_made));
         let most = if is_made { self.capacities.made_keys_per_holder } else { self.capacities.keys_per_holder };
         let used = self.store.key_use.get(&holder).copied().unwrap_or_default();
-        if !is_restored && (used.keys >= most || used.bytes >= limits::KEY_OUTCOME_BYTES_PER_HOLDER) {
+        let has_memory = self.has_memory_for_key(creator, holder, ROW_BYTES)
+            || job.op.is_cure()
+            || matches!(&job.caller, Caller::Client(holder, _) if holder.role == Role::Operator);
+        if !is_restored && (used.keys >= most || !has_memory) {
             return Err(Code::Overloaded.because(
                 "this token's quota of idempotency keys for this creator's objects is full; none was forgotten",
             ));
         }
         Ok(Claim::New(KeyClaim { hash, holder, slot: slot_of(&job.object), fingerprint, life_ms }))
+    }
+
+    fn key_outcome_bytes(&self, claim: &KeyClaim) -> usize {
+        self.store.key_use.get(&claim.holder).map_or(0, |used| used.bytes)
+    }
+
+    /// A large result that its key has no room for undoes its handler, if that can still be undone. So a full quota
+    /// refuses only such results.
+    #[inline]
+    pub(super) fn check_result(&self, handler: &Handler, result: &Packed) -> Result<(), Error> {
+        let (bytes, claim) = (result.bytes().len(), handler.start.origin.as_ref().and_then(|it| it.key.as_ref()));
+        let Some(claim) = claim.filter(|_| bytes > SMALL_OUTCOME_BYTES && !handler.progress.had_effect) else {
+            return Ok(());
+        };
+        let creator = &self.store.kinds[handler.start.kind as usize].creator;
+        if self.key_outcome_bytes(claim) >= self.capacities.key_outcome_bytes
+            || !self.has_memory_for_key(creator, claim.holder, bytes)
+        {
+            return Err(Code::Overloaded.because(format!(
+                "this token's keys for this creator's objects have no room for a result of over {SMALL_OUTCOME_BYTES} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// What a key keeps of its outcome. Past twice the quota, that is only that the request must not run again.
+    pub(super) fn outcome_to_keep(&self, claim: &KeyClaim, outcome: &Outcome) -> Outcome {
+        if outcome_bytes(outcome) > ROW_BYTES && self.key_outcome_bytes(claim) >= 2 * self.capacities.key_outcome_bytes
+        {
+            return Err(Code::Expired.because("this key's outcome was too large to keep; it was not applied again"));
+        }
+        outcome.clone()
     }
 
     /// Logs the key's one outcome, and returns the resends that waited for it.

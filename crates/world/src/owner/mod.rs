@@ -14,6 +14,7 @@ mod actions;
 mod admission;
 mod answers;
 mod backup;
+mod budget;
 mod claims;
 mod contest;
 mod counts;
@@ -21,6 +22,7 @@ mod deadlines;
 mod directing;
 mod drafts;
 mod durable;
+mod ended;
 mod endings;
 mod export;
 mod failed;
@@ -60,6 +62,7 @@ mod sessions;
 mod shortcuts;
 mod stalls;
 mod store;
+mod suspensions;
 mod takeover;
 mod throttle;
 mod timers;
@@ -75,6 +78,7 @@ mod watches;
 pub use access::is_bare;
 pub use reads::ReadAttempt;
 pub use requests::no_such_object;
+pub use suspensions::Heaps;
 pub use takeover::{Remains, Takeover, clear_remains};
 pub use warming::Slotted;
 
@@ -118,6 +122,8 @@ pub struct Owner {
     pub last_turn: u64,
     director: crate::directory::Director,
 
+    budget: budget::Budget,
+    waiting: suspensions::Waiting,
     sessions: sessions::Sessions,
     keys: keys::Keys,
     listing: listing::Listing,
@@ -127,6 +133,7 @@ pub struct Owner {
     parking: parking::Parking,
     scripts: scripts::Scripts,
     handlers: handlers::Handlers,
+    ended: ended::Ended,
     timers: timers::Timers,
     upgrades: upgrades::Upgrades,
     watches: watches::Watches,
@@ -163,6 +170,8 @@ impl Owner {
             requests: 0,
             last_turn: 0,
             director: Default::default(),
+            budget: Default::default(),
+            waiting: Default::default(),
             keys: Default::default(),
             listing: Default::default(),
             queues: Default::default(),
@@ -171,6 +180,7 @@ impl Owner {
             parking: Default::default(),
             scripts: Default::default(),
             handlers: Default::default(),
+            ended: Default::default(),
             timers: Default::default(),
             upgrades: Default::default(),
             watches: Default::default(),
@@ -253,9 +263,11 @@ impl Owner {
     /// Queues or does whatever has come due.
     pub fn tick(&mut self, cx: &mut Context) {
         self.adjust_throttle(cx);
+        self.measure_records(cx);
         self.fire_timers(cx);
         self.fire_retries(cx);
         self.expire_waits(cx);
+        self.wake_ended(cx);
         self.check_watches(cx);
         self.check_scripts(cx);
         self.check_backups(cx);
@@ -270,6 +282,7 @@ impl Owner {
             self.forget_old_ranges();
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
+            self.waiting.forget_old_code();
             self.expire_settling(cx);
             self.drop_overdue_parked(cx);
             self.log_stuck_sends(cx);
@@ -296,6 +309,7 @@ impl Owner {
 
     pub fn deadline(&self) -> Micros {
         if self.has_work()
+            || !self.ended.is_empty()
             || self.owes_repeats()
             || self.readers.may_wake()
             || self.has_more_to_send
@@ -339,6 +353,7 @@ impl Owner {
         gauges.timers += count(totals.timers);
         gauges.waiting_deliveries += count(totals.waiting_deliveries);
         gauges.failed_deliveries += count(totals.failed_deliveries);
+        gauges.shard_bytes += count(self.shard_bytes());
         gauges.watches += count(self.watches.len());
         OwnedShard { shard: self.shard, objects: count(objects.len()), requests: self.requests }
     }

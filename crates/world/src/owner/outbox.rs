@@ -31,6 +31,8 @@ struct Channel {
     /// The weight of the sent letters after `taken_up_to`. Only they fill the window, so slow calls hold up no others.
     on_the_way: usize,
     taken_up_to: u64,
+    /// The size of all its letters.
+    bytes: usize,
     /// The first sending since `sent` was empty. Its time moves on whenever the oldest letter is answered.
     oldest: Sent,
     is_refused: bool,
@@ -71,10 +73,25 @@ fn weight_of(letter: &Letter) -> usize {
 }
 
 impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.creators.values().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub fn bytes_of(&self, creator: &Name) -> usize {
+        self.creators.get(creator).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    fn enqueue(&mut self, session: u64, number: u64, letter: &Letter, link: &Link) {
+        let channel = self.list((session, link.routes.shard_of(&letter.to)));
+        channel.unsent.insert(number);
+        channel.bytes += size_of(letter);
+    }
+
+    /// A channel may hold no more than its creator has free, so a failed shard's never takes the room of the others.
     pub fn check_room(&self, creator: &Name, to: &str, link: &Link) -> Result<(), Error> {
         let Some(&(session, bytes)) = self.creators.get(creator) else { return Ok(()) };
         let channel = self.channels.get(&(session, link.routes.shard_of(to)));
-        if bytes >= link.capacities.queued_message_bytes
+        if bytes + channel.map_or(0, |channel| channel.bytes) >= 2 * link.capacities.queued_message_bytes
             || channel
                 .is_some_and(|channel| channel.sent.len() + channel.unsent.len() >= link.capacities.queued_messages)
         {
@@ -139,7 +156,7 @@ impl Owner {
     fn add_letter(&mut self, number: u64, letter: &Letter, cx: &Context) {
         let session = self.letter_session(&letter.sender.creator);
         self.outbox.creators.get_mut(&letter.sender.creator).expect("just made").1 += size_of(letter);
-        self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
+        self.outbox.enqueue(session, number, letter, &cx.link);
     }
 
     /// The handler is about to get its letter's answer, so from now on its object must see what the letter did.
@@ -176,6 +193,7 @@ impl Owner {
         }
         channel.on_the_way -=
             usize::from(channel.sent.remove(&number) && number > channel.taken_up_to) * weight_of(letter);
+        channel.bytes -= size_of(letter);
         (channel.owes_report, channel.is_active) = (true, true);
         if !channel.unsent.remove(&number) && !channel.unsent.is_empty() {
             self.outbox.list(key);
@@ -190,7 +208,7 @@ impl Owner {
         for ((session, _), channel) in stale {
             for number in channel.sent.into_iter().chain(channel.unsent) {
                 let letter = self.store.outbox.get(&number).expect("a letter leaves its channel when it ends");
-                self.outbox.list((session, cx.link.routes.shard_of(&letter.to))).unsent.insert(number);
+                self.outbox.enqueue(session, number, letter, &cx.link);
             }
         }
     }

@@ -17,6 +17,7 @@ use super::throttle::Backlog;
 use crate::Sender;
 use crate::context::Context;
 use crate::ledger::{Lane, Origin};
+use crate::pool::Pool;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Principal, wire};
@@ -39,6 +40,8 @@ const SORT_INTERVAL: Micros = 10 * MS;
 const QUEUED_WATCHES: usize = 150_000;
 /// Each spawn queues an `_init`, which may spawn in turn.
 const WORKS_BEFORE_SPAWN: usize = 10_000;
+/// How many cures a full queue takes at a time.
+const CURES: usize = 256;
 
 pub enum Caller {
     /// With the time that a transfer may take.
@@ -77,6 +80,8 @@ pub enum Work {
 pub struct Queue {
     creator: Name,
     pub preempted: Option<Box<Preempted>>,
+    /// Deletes and deploys that found the queue full. They come first, since they may be what empties it.
+    cures: VecDeque<Job>,
     /// Handlers that have begun come before new work.
     resumes: VecDeque<(u64, Ticket)>,
     works: VecDeque<(Micros, Work)>,
@@ -91,7 +96,8 @@ pub struct Queue {
     parked_bytes: usize,
     warmed: warming::Warmed,
     pub kinds: usize,
-    pub suspended: usize,
+    /// Its handlers that wait, by what they wait for.
+    pub suspended: Pool,
     is_listed: bool,
     /// Whether its last work was done in one turn, and whether its present work has needed more.
     is_light: bool,
@@ -209,6 +215,15 @@ impl Queues {
         })
     }
 
+    pub fn position_of(&self, creator: &Name) -> Option<usize> {
+        self.positions.get(creator).copied()
+    }
+
+    /// The size of all clients' requests that are parked.
+    pub fn parked_total(&self) -> usize {
+        self.all.iter().map(|queue| queue.parked_bytes).sum()
+    }
+
     pub fn kinds(&self, creator: &Name) -> usize {
         self.positions.get(creator).map_or(0, |position| self.all[*position].kinds)
     }
@@ -239,6 +254,10 @@ impl Queues {
             Some(guest) => self.line(position, guest.clone()).push_back(job),
             None => self.push(position, Work::Request(job), now),
         }
+    }
+
+    pub fn push_cure(&mut self, position: usize, job: Job) {
+        self.list(position).cures.push_back(job);
     }
 
     /// A guest's line at a host's queue, for adding to.
@@ -344,10 +363,9 @@ impl Queues {
     }
 
     pub fn len(&self) -> usize {
-        let queued = self
-            .all
-            .iter()
-            .map(|queue| queue.works.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len());
+        let queued = self.all.iter().map(|queue| {
+            queue.works.len() + queue.cures.len() + queue.resumes.len() + queue.watches.len() + queue.guests.len()
+        });
         queued.chain(self.parked.values().map(|works| works.len().max(1))).sum()
     }
 
@@ -416,6 +434,16 @@ impl Owner {
         self.queues.check_room(position, asker, &self.capacities, now)
     }
 
+    /// Whether the request may go to the head of a queue that has no room: it is the operator's or the creator's own
+    /// way out, and it would pass no request of its client's to the same object.
+    pub(super) fn may_cure(&mut self, job: &Job, position: Option<usize>) -> bool {
+        let Caller::Client(holder, _) = &job.caller else { return false };
+        let has_place = |queue: &Queue| holder.controls(&queue.creator) && queue.cures.len() < CURES;
+        job.op.is_cure()
+            && position.is_none_or(|position| has_place(&self.queues.all[position]))
+            && !(job.is_ordered && self.sessions.has_unanswered_before(&job.origin, &job.object))
+    }
+
     /// The same for the queue of the object's creator.
     #[inline]
     pub(super) fn check_room_for(&mut self, id: &Name, asker: Option<&Name>, now: Micros) -> Result<(), Error> {
@@ -429,9 +457,11 @@ impl Owner {
     /// Keeps a request under the name of its object or its line. Letters are bounded by their senders' outboxes.
     pub(super) fn park_request(&mut self, name: &Name, job: Job, cx: &mut Context) {
         if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
+            let (Queue { creator, parked_bytes: held, .. }, bytes) = (&self.queues.all[serving], job.parked_bytes());
+            let has_memory = self.has_memory_for(creator, held + bytes, true);
             let (position, parked) = self.queues.parked_bytes.entry(name.clone()).or_insert((serving, 0));
-            let (queue, bytes) = (&mut self.queues.all[*position], job.parked_bytes());
-            if queue.parked_bytes + bytes > self.capacities.parked_bytes {
+            let queue = &mut self.queues.all[*position];
+            if queue.parked_bytes + bytes > self.capacities.parked_bytes || !has_memory {
                 return self.refuse_for_load(job, "too much is waiting for this creator's objects to start", cx);
             }
             (queue.parked_bytes, *parked) = (queue.parked_bytes + bytes, *parked + bytes);
@@ -501,6 +531,8 @@ impl Owner {
             spent += OVERHEAD;
             spent += if let Some(turn) = queue.preempted.take() {
                 self.proceed(*turn, engine, cx)
+            } else if let Some(job) = queue.cures.pop_front() {
+                self.run(Work::Request(job), engine, cx)
             } else if let Some((handler, ticket)) = queue.resumes.pop_front() {
                 queue.warmed.resumes = queue.warmed.resumes.saturating_sub(1);
                 self.resume(handler, ticket, engine, cx)
@@ -525,6 +557,7 @@ impl Owner {
             let (queue, cost) = (&mut self.queues.all[position], (spent - before) as i64);
             let lead = queue.guests_lead + if queue.is_guest_running { cost } else { -cost };
             queue.guests_lead = lead.clamp(-(QUANTUM as i64), QUANTUM as i64);
+            self.budget.is_under_way = false;
             self.store.end_turns();
             self.end_piece();
         }
@@ -532,6 +565,9 @@ impl Owner {
     }
 
     fn run(&mut self, work: Work, engine: &mut Engine, cx: &mut Context) -> u64 {
+        // A script's write or call is an effect of its handler.
+        self.budget.is_under_way =
+            matches!(work, Work::Request(Job { caller: Caller::Script { is_send: false, .. }, .. }));
         let (begin, cost) = match work {
             Work::Request(job) => self.execute(job, cx),
             Work::Timer { object, name, due_ms } => (self.take_timer(object, name, due_ms, cx), 0),

@@ -7,6 +7,7 @@ use super::Owner;
 use super::queue::{Caller, Job};
 use super::requests::no_such_object;
 use crate::context::{Context, Link};
+use crate::pool::{Charge, Pool};
 use crate::replica::age_ms;
 use crate::{ClientId, Fetch, PeerMessage, View};
 use lanternfall_model::protocol::{ObjectView, ToClient};
@@ -25,7 +26,7 @@ struct Followed {
 }
 
 enum Settling {
-    Request(Box<Job>),
+    Request(Box<(Job, Charge)>),
     Read(u64, Ticket),
 }
 
@@ -43,6 +44,8 @@ pub struct Readers {
     /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
     settling: Map<Name, VecDeque<(u64, Micros, Settling)>>,
     settling_count: usize,
+    /// The requests among those, by the shard that has the oldest verdict to give.
+    settling_requests: Pool,
     /// Objects with waiters, of which a change has been saved.
     released: Vec<Name>,
 }
@@ -204,7 +207,9 @@ impl Owner {
 
     /// Does the request once the transfers that are undecided now have their verdicts.
     pub(super) fn wait_until_settled(&mut self, job: Job, cx: &mut Context) {
-        if self.readers.settling_count >= self.capacities.settling_requests {
+        let oldest = self.store.holds_on(&job.object).first();
+        let awaited = oldest.map_or(self.shard, |hold| cx.link.routes.shard_of(&hold.coordinator)).into();
+        if !self.readers.settling_requests.has_room(awaited, 1, 2 * self.capacities.settling_requests) {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
         self.open_line(&job, cx.link.now);
@@ -212,7 +217,7 @@ impl Owner {
             &job.object.clone(),
             self.store.revision_of(&job.object),
             cx.link.now,
-            Settling::Request(Box::new(job)),
+            Settling::Request(Box::new((job, self.readers.settling_requests.charge(awaited, 1)))),
         );
     }
 
@@ -234,7 +239,7 @@ impl Owner {
         while let Some((since, waiter)) = self.pop_settling(id, |owner, revision, _| owner.has_settled(id, revision)) {
             match waiter {
                 Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
-                Settling::Request(job) => self.perform_settled(*job, since, cx),
+                Settling::Request(waiting) => self.perform_settled(waiting.0, since, cx),
             }
             self.end_piece();
         }
@@ -282,11 +287,12 @@ impl Owner {
             while let Some((_, waiter)) =
                 self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS)
             {
-                if let Settling::Request(job) = waiter
+                if let Settling::Request(waiting) = waiter
+                    && let (job, _) = *waiting
                     && matches!(job.caller, Caller::Client(..))
                 {
                     self.end_line(&job, now);
-                    self.refuse(*job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
+                    self.refuse(job, Code::Refused.because(format!("a transfer of {id} is still undecided")), 0, cx);
                 }
             }
         }

@@ -79,7 +79,9 @@ impl Owner {
         // A script's request is work already taken.
         let load = if matches!(job.caller, Caller::Client(..)) { job.op.load() } else { 0 };
         let room = if load > 0 { self.throttle.check_room(cx.link.now) } else { Ok(()) };
-        if let Err(error) = room.and_then(|()| self.check_room(queue, job.caller.creator(), cx.link.now)) {
+        let room = room.and_then(|()| self.check_room(queue, job.caller.creator(), cx.link.now));
+        let is_cure = room.is_err() && self.may_cure(&job, queue);
+        if let Some(error) = room.err().filter(|_| !is_cure) {
             self.count_refusal(&error, cx);
             return self.refuse(job, error, 0, cx);
         }
@@ -87,6 +89,7 @@ impl Owner {
         job.origin.key = claim;
         self.keys.mark_running(&job.origin, is_first_try, relay);
         match queue {
+            Some(queue) if is_cure => self.queues.push_cure(queue, job),
             Some(queue) => self.queues.push_request(queue, job, cx.link.now),
             None => {
                 let (handler, _) = self.execute(job, cx);
@@ -253,7 +256,12 @@ impl Owner {
             }
             Op::Transfer(_) => return self.begin_transfer(job, cx),
             Op::Deploy { .. } | Op::RestoreScript { .. } => return self.begin_compile(job, cx),
-            Op::Backup(_) => return self.perform_backup(job, cx),
+            Op::Backup(_) => {
+                if self.store.is_restoring {
+                    self.open_reserve(cx);
+                }
+                return self.perform_backup(job, cx);
+            }
             &Op::Failed(op) => self.perform_on_failed(id, op, cx),
             Op::Rollback => self.roll_back(id, &Revision::ROLLBACK, cx),
             Op::Revise(revision) if revision.source().is_some() => return self.begin_compile(job, cx),
@@ -381,6 +389,7 @@ impl Owner {
     pub(super) fn delete(&mut self, id: &Name, cx: &mut Context) {
         let creator = self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator.clone();
         self.wake_held_back(id, cx);
+        self.ended.note(self.life_of(id).expect("the caller found it"));
         self.drop_timers(id);
         self.drop_watches(id, cx);
         cx.discarded.extend(self.store.share_large_stores(id));

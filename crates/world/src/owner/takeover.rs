@@ -127,6 +127,9 @@ impl Takeover {
             Row::Handler(id) => {
                 let saved = owner.store.handlers.get(&id).expect("the set-up ends no handler").clone();
                 owner.adopt_handler(id, &saved);
+                if owner.life_of(&saved.start.event.object) != Some(saved.start.life) {
+                    owner.ended.note(saved.start.life);
+                }
                 return 1 + saved.progress.locks.len();
             }
             Row::Waits(id) => {
@@ -153,6 +156,7 @@ impl Takeover {
     pub fn finish(self, cx: &mut Context) -> Owner {
         let Takeover { mut owner, changed, .. } = self;
         owner.serving_since = cx.link.now;
+        owner.open_reserve(cx);
         changed.iter().for_each(|id| owner.handle_replica_changed(id, cx));
         owner
     }

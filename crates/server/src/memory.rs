@@ -1,0 +1,45 @@
+//! How much memory each shard may take, so that this node can take over a failed neighbour's.
+
+use lanternfall_model::{NodeId, ShardMap};
+use rustix::process::{Resource, getrlimit};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+const SHARD_BYTES_MIN: u64 = 16 << 20;
+
+pub fn shard_bytes(node: NodeId, map: &ShardMap) -> anyhow::Result<usize> {
+    let (mut system, own) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+    let of_cgroup = system.process(own).and_then(|process| process.cgroup_limits()).map(|limits| limits.total_memory);
+    let of_process = getrlimit(Resource::Data).current;
+    Ok(divide(of_cgroup.unwrap_or(u64::MAX).min(system.total_memory()), of_process, node, map) as usize)
+}
+
+/// A machine's nodes share its memory. A node may come to own twice its usual shards, each with a reserve of half its
+/// budget. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
+fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
+    let address = map.node(node).map(|info| &info.address);
+    let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;
+    let usual_shards = map.shards.len().div_ceil(map.nodes.len()) as u64;
+    let memory = (of_machine / neighbours).min(of_process.unwrap_or(u64::MAX));
+    (memory / (4 * usual_shards + 4)).max(SHARD_BYTES_MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::NodeInfo;
+
+    #[test]
+    fn a_shard_gets_a_twentieth_of_its_nodes_part_of_the_machine() {
+        let node = |id: NodeId| {
+            let (address, machine) = (format!("m{}:1", id % 4), format!("m{}", id % 4));
+            NodeInfo { id, address, http: String::new(), machine, zone: String::new(), cell: 0 }
+        };
+        let map = ShardMap::founding((1..=8).map(node).collect(), 4);
+        assert_eq!(divide(40 << 30, None, 1, &map), 1 << 30);
+        assert_eq!(divide(40 << 30, Some(10 << 30), 1, &map), 512 << 20);
+        assert_eq!(divide(1 << 20, None, 1, &map), SHARD_BYTES_MIN);
+        assert!(shard_bytes(1, &map).unwrap() as u64 > SHARD_BYTES_MIN, "this machine's memory was not found");
+    }
+}

@@ -1,0 +1,195 @@
+//! A shard's memory budget, and the pools that work for a failed shard must not use up.
+
+use crate::strangers::{code, event, made_by};
+use crate::world::{World, world_of};
+use lanternfall_client::Call;
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Key, Op, Outcome, Write};
+use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND, format_name};
+use lanternfall_sim::cluster::{ClientIndex, Crash, Fate, RequestId, event_op};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::{Gauges, PeerMessage};
+use serde_json::{Value as Json, json};
+
+const BUDGET: usize = 2 << 20;
+const SOURCE: &str = include_str!("budget.luau");
+
+/// Node 1 owns the region.
+struct Yard {
+    cluster: Cluster,
+    region: Name,
+}
+
+impl Yard {
+    fn new(capacities: Capacities) -> Yard {
+        let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(5, 1) });
+        cluster.deploy("hoarder", SOURCE).unwrap();
+        Yard { region: cluster.object_on(1, "yard", &[]), cluster }
+    }
+
+    fn small() -> Yard {
+        Yard::new(Capacities { shard_bytes: BUDGET, ..Capacities::default() })
+    }
+
+    fn hoarder(&mut self, creator: &str) -> Name {
+        let id = format_name!("{}:{creator}", self.region);
+        self.cluster.call(&id, Op::Create(Box::new(made_by(creator, "hoarder", json!({}))))).unwrap();
+        id
+    }
+
+    /// Has the object keep 20 KB more, and gives the refusal.
+    fn grow(&mut self, id: &str, how: &str, number: usize) -> Option<Code> {
+        if how != "nap" {
+            return code(self.cluster.call(id, event(how, json!(number))));
+        }
+        let nap = self.cluster.begin(id, event(how, json!("x".repeat(20_000))));
+        self.cluster.run_for(5 * MS);
+        self.cluster.outcome(nap).cloned().and_then(code)
+    }
+
+    /// Until it is refused, which must be with `limit`. Gives how often it grew.
+    fn fill(&mut self, id: &str, how: &str, first: usize) -> usize {
+        let refusal = (0..150).find_map(|count| Some((count, self.grow(id, how, first + count)?)));
+        assert!(matches!(refusal, Some((_, Code::Limit))), "{how} ended with {refusal:?}");
+        refusal.unwrap().0
+    }
+
+    fn gauges(&self) -> Gauges {
+        self.cluster.host(self.cluster.owner_of(&self.region).unwrap()).status().unwrap().gauges
+    }
+
+    fn game(&mut self) -> ClientIndex {
+        self.cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false)
+    }
+
+    fn keyed(&mut self, client: ClientIndex, id: &str, op: Op, key: &str) -> Outcome {
+        let request = self.cluster.submit(client, Call::new(id, op).key(Key::Caller(key.into())));
+        self.cluster.wait(request)
+    }
+
+    /// Each for an avatar of its own, so that none waits behind another.
+    fn crowd(&mut self, id: &str, args: &Json, count: usize) -> Vec<RequestId> {
+        let look = |number: usize| event_op("look", args.clone(), Some(&format!("player{number}")), None);
+        let crowd = (0..count).map(|number| {
+            self.cluster.run_for(5 * MS);
+            self.cluster.begin(id, look(number))
+        });
+        crowd.collect()
+    }
+}
+
+fn move_on() -> Op {
+    Op::Write(Write { add: Packed::from_json(&json!({ "n": 1 })), ..Write::default() })
+}
+
+#[test]
+fn creators_together_stop_at_the_shards_budget_and_the_largest_first() {
+    for how in ["objects", "stores", "timers", "nap"] {
+        let mut yard = Yard::small();
+        let hoarders = ["ann", "bob", "cyd", "dee"].map(|creator| yard.hoarder(creator));
+        let counts = Vec::from_iter(hoarders.iter().zip(0..).map(|(id, at)| yard.fill(id, how, 1_000 * at)));
+        assert!(counts[0] > 50 && counts[1] > 10 && counts[2] > 0, "{how}: {counts:?}");
+        assert!(20_000 * counts.iter().sum::<usize>() < BUDGET, "{how}: {counts:?}");
+
+        yard.cluster.crash(1, Crash::Kill);
+        yard.cluster.set_n(&yard.region.clone(), 1);
+        let after = hoarders.iter().zip(5..).map(|(id, at)| yard.fill(id, how, 1_000 * at)).sum::<usize>();
+        assert!(after < 10, "{how}: {after} more after a takeover");
+        assert!((BUDGET * 9 / 10..BUDGET * 11 / 10).contains(&(yard.gauges().shard_bytes as usize)), "{how}");
+    }
+}
+
+#[test]
+fn a_full_shard_still_reads_deletes_and_finishes_what_has_had_effects() {
+    let mut yard = Yard::small();
+    let (ann, bob, far) = (yard.hoarder("ann"), yard.hoarder("bob"), yard.cluster.object_on(2, "far", &[]));
+    let paid = yard.cluster.begin_event(&ann, "pay_then_record", json!(5_000));
+    yard.fill(&ann, "objects", 0);
+    yard.fill(&bob, "stores", 0);
+    assert_eq!(code(yard.cluster.wait(paid)), None);
+    assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": far })), Ok(json!(0)));
+    assert_eq!(yard.grow(&ann, "stores", 0), Some(Code::Limit));
+    yard.cluster.call(&bob, Op::Delete).unwrap();
+    (0..5).for_each(|number| _ = yard.cluster.call(&format!("{}:child{number}", yard.region), Op::Delete).unwrap());
+    assert_eq!(yard.grow(&ann, "stores", 0), None);
+}
+
+#[test]
+fn a_shard_that_is_far_over_its_budget_opens_and_finishes_its_handlers() {
+    let mut yard = Yard::new(Capacities::default());
+    let ann = yard.hoarder("ann");
+    (0..200).for_each(|number| assert_eq!(yard.grow(&ann, "stores", number), None));
+    let paid = yard.cluster.begin_event(&ann, "pay_then_record", json!(5_000));
+    yard.cluster.run_for(100 * MS);
+    yard.cluster.setup.capacities.shard_bytes = BUDGET / 4;
+    yard.cluster.nodes().into_iter().for_each(|node| yard.cluster.crash(node, Crash::Kill));
+    yard.cluster.nodes().into_iter().for_each(|node| yard.cluster.start(node));
+    assert_eq!(code(yard.cluster.wait(paid)), None);
+    assert_eq!(yard.grow(&ann, "stores", 200), Some(Code::Limit));
+    yard.cluster.create(&format!("{}:avatar", yard.region), None, json!({}), &[]).unwrap();
+}
+
+#[test]
+fn sleepers_are_charged_for_their_arguments_and_their_old_code() {
+    let capacities = Capacities { resting_bytes: 200_000, ..Capacities::default() };
+    let mut yard = Yard::new(capacities);
+    let (ann, bob) = (yard.hoarder("ann"), yard.hoarder("bob"));
+    assert!((8..10).contains(&yard.fill(&ann, "nap", 0)));
+    let is_refused = |version: usize| {
+        yard.cluster.deploy("hoarder", &format!("-- {version} {}\n{SOURCE}", "x".repeat(40_000))).unwrap();
+        let nap = yard.cluster.begin_event(&bob, "nap", json!(null));
+        yard.cluster.run_for(100 * MS);
+        yard.cluster.outcome(nap).is_some()
+    };
+    assert!((0..8).any(is_refused), "sleepers kept eight versions of 40 KB");
+}
+
+#[test]
+fn large_results_do_not_lock_a_game_server_out_of_its_keyed_requests() {
+    let mut yard = Yard::new(Capacities { key_outcome_bytes: 100_000, ..Capacities::default() });
+    let (book, game, avatar) = (yard.hoarder("operator"), yard.game(), yard.region.clone());
+    let read = |yard: &mut Yard, name: &str, number: usize| {
+        code(yard.keyed(game, &book, event(name, json!(null)), &format!("{name}{number}")))
+    };
+    let codes = Vec::from_iter((0..7).map(|number| read(&mut yard, "page", number)));
+    assert_eq!(codes, [[None; 5].as_slice(), &[Some(Code::Overloaded); 2]].concat());
+    assert_eq!(read(&mut yard, "page", 0), None, "a key was forgotten");
+    assert_eq!(read(&mut yard, "doze", 0), None);
+
+    // These cannot be undone. At last their keys keep only that they have run.
+    (0..8).for_each(|number| assert_eq!(read(&mut yard, "paid_page", number), None));
+    assert_eq!([0, 7].map(|number| read(&mut yard, "paid_page", number)), [None, Some(Code::Expired)]);
+    assert_eq!(yard.cluster.field(&book, "n"), 8);
+    let moves = [(); 2].map(|()| yard.keyed(game, &avatar, move_on(), "move").unwrap());
+    assert_eq!((&moves[0], yard.cluster.field(&avatar, "n")), (&moves[1], json!(1)));
+}
+
+#[test]
+fn handlers_that_wait_for_a_failed_shard_leave_places_and_memory_for_the_others() {
+    for (pages, places) in [(0, 8), (14, 1_000)] {
+        let mut yard = Yard::new(Capacities { suspended_handlers: places, ..Capacities::default() });
+        let ann = yard.hoarder("ann");
+        let (failed, healthy) = (yard.cluster.object_on(2, "failed", &[]), yard.cluster.object_on(3, "healthy", &[]));
+        yard.cluster.hold(|message| matches!(message, PeerMessage::Fetch(fetch) if fetch.id.starts_with("failed")));
+        let crowd = yard.crowd(&ann, &json!({ "id": failed, "pages": pages }), 45);
+        assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": healthy, "pages": pages })), Ok(json!(pages)));
+        yard.cluster.let_go();
+        let codes = Vec::from_iter(crowd.into_iter().filter_map(|look| code(yard.cluster.wait(look))));
+        assert!(!codes.is_empty() && codes.iter().all(|code| *code == Code::Overloaded), "{codes:?}");
+    }
+}
+
+#[test]
+fn sends_to_a_failed_shard_leave_room_for_sends_to_the_others() {
+    let mut yard = Yard::new(Capacities { queued_message_bytes: 100_000, ..Capacities::default() });
+    let ann = yard.hoarder("ann");
+    let (failed, healthy) = (yard.cluster.object_on(2, "failed", &[]), yard.cluster.object_on(3, "healthy", &[]));
+    let shard = yard.cluster.map().shard_of(&failed).id;
+    let is_lost = move |message: &PeerMessage| matches!(message, PeerMessage::Letters(it) if it.to == shard);
+    yard.cluster.steer(move |message| if is_lost(message) { Fate::Drop } else { Fate::Pass });
+    let codes = [(); 7].map(|()| code(yard.cluster.call(&ann, event("post", json!(failed)))));
+    assert_eq!((codes[4], codes[6]), (None, Some(Code::Overloaded)));
+    assert_eq!(code(yard.cluster.call(&ann, event("post", json!(healthy)))), None);
+    yard.cluster.run_for(SECOND);
+    assert_eq!(yard.cluster.field(&healthy, "n"), 1);
+}

@@ -1,0 +1,28 @@
+# Bug 63: large results locked a game server out of keyed writes for a day
+
+## How it showed
+
+A game server read a book of 60 KB 2,240 times, each under a key of its own. For the next 24 hours all its keyed requests to
+that shard's avatars got `overloaded`.
+
+## Cause
+
+A holder's keys may keep 128 MiB of outcomes. Past that every new key was refused, however small its outcome would be.
+
+## Fix
+
+A full quota now refuses only what it has no room for. A handler that ends with a result of over 1 KiB, and has had no effect, is
+undone with `overloaded` (`check_result`, in `owner/keys.rs`). All else runs, and its key keeps its outcome.
+
+A handler that has had an effect cannot be undone. Its result is kept until the keys hold twice the quota. Past that its caller
+gets the result, and its key keeps only that it ran: a resend gets `expired`, and is not applied.
+
+Dropping large results from the first quota on would have been simpler, but would give up a resend's answer far sooner.
+
+## Test
+
+`large_results_do_not_lock_a_game_server_out_of_its_keyed_requests`, in `crates/sim/tests/stories/budget.rs`.
+
+## Cost
+
+A holder's keys may keep twice as much. A large result is refused after its handler has run, and not before. No format changed.
