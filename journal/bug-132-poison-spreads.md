@@ -22,7 +22,9 @@ An heir that takes over from a stuck owner is stuck too, until its own sentry ac
 The collector's work belongs to no script, and is not watched.
 
 **Tests.** `crates/server/tests/sentry.rs` plants an abort, a panic, a stack overflow and an endless loop in a real process, and checks that a
-pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes.
+pause, an outside signal and an abort outside scripts blame no one. `crates/sim/tests/stories/condemned.rs` covers the other nodes. An abort, a panic and an
+endless loop were also planted in `print` on a cluster of five, behind repeating timers on three objects. Two or three nodes started again, and all of
+another creator's 24 doors answered within 1.6 s, or 3.2 s for the loop. They did after a restart of all nodes too.
 
 **Cost.** A message between nodes, a file, a thread, and an uncontended lock for each load and slice. A crash that is not the script's fault, such
 as a failed allocation, condemns the script that was running. A condemned handler that has had an effect ends half-way.

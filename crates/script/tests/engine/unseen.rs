@@ -1,6 +1,7 @@
 //! A script cannot tell whether it has paused, been replayed or been traced, nor when the collector has run.
 
 use crate::rig::*;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::Code;
 use lanternfall_script::Engine;
 use serde_json::{Value as Json, json};
@@ -164,4 +165,22 @@ fn generated_handlers_see_the_same_paused_replayed_and_traced() {
             assert_eq!(seen(&source, way), plain, "seed {seed}, way {way}");
         }
     }
+}
+
+/// Each toss depends on where two new tables lie in memory, so a replay would have to repeat two hundred by chance.
+#[test]
+fn the_length_of_a_table_with_gaps_is_the_same_in_a_replay() {
+    let body = "for _ = 1, 200 do
+            local key = {}
+            local list = { [key] = true, [{}] = true, [3] = true, [4] = true }
+            list[key] = nil
+            list[2] = true
+            world.send('o', 'f', #list)
+        end
+        world.sleep(1)";
+    let mut rig = Rig::new(body, json!({}));
+    let mut handler = rig.start().waits();
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    let replayed = rig.replay(&rig.script.clone(), &rig.notes.clone());
+    known_bug(130, "took another path", || assert_eq!(replayed.map(drop), Ok(())));
 }

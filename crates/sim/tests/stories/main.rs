@@ -32,6 +32,7 @@ mod resends;
 mod restarts;
 mod restore;
 mod returning;
+mod script_homes;
 mod shares;
 mod slices;
 mod starts;
