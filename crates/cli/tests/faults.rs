@@ -13,7 +13,7 @@ async fn promises_hold(nodes: usize, machines: usize, up_args: &[&str], kinds: &
     let up_args = up_args.iter().chain(&["--snapshot-kib=64"]).map(|arg| arg.to_string()).collect();
     let layout =
         Layout { program, dir: dir.path().into(), nodes, machines: Some(machines), port: 0, cpus: None, up_args };
-    let load = Load { seed: 1, mix: Mix::Everything, pace_ms: 100, furnaces: 0 };
+    let load = Load { seed: 1, mix: Mix::Everything, pace_ms: 100, furnaces: 0, extras: Vec::new() };
     let verdict = run::on_local_cluster(layout, load, Faults { kinds: kinds.into(), rounds: 1 }, manner).await.unwrap();
     let (summary, report) = (&verdict.summary, &verdict.report);
     // That checker needs faults that last, and a quiet machine.

@@ -28,6 +28,11 @@ pub const NURSERY: &str = "nursery";
 pub const MARKET: &str = "market";
 /// Is flooded, to overload its shard.
 pub const FURNACE: &str = "furnace";
+/// Keeps one odd value.
+pub const ATTIC: &str = "attic";
+/// Has an `_init` or `_upgrade` that marks its plot, and fails at first.
+pub const SEEDLING: &str = "seedling";
+pub const PLOT: &str = "plot";
 
 /// The one item that is minted and burnt during a run.
 pub const SUPPLIED: &str = "gold";
@@ -41,6 +46,11 @@ pub fn id(kind: &str, number: u64, run: &str) -> Name {
 
 pub fn kind_of(id: &str) -> &str {
     id.split_once('.').map_or(id, |(kind, _)| kind)
+}
+
+/// Registers are deleted, and shops destroy themselves.
+pub fn may_vanish(id: &str) -> bool {
+    matches!(kind_of(id), REGISTER | MARKET)
 }
 
 /// The object of another kind with the same number.

@@ -46,6 +46,9 @@ impl Http {
             Op::Get { .. } => return self.to(node, Method::GET, &object).query(&bound),
             Op::Delete => return self.to(node, Method::DELETE, &object),
             Op::Create(create) => (Method::PUT, object, json!(create)),
+            Op::SetScript { script, init } => {
+                (Method::PUT, format!("{object}/script"), json!({"script": script, "init": init}))
+            }
             Op::Write(write) => (Method::PATCH, object, json!(write)),
             Op::Supply(supply) => (Method::PATCH, object, json!({"mint": supply.mint, "burn": supply.burn})),
             Op::Event { name, args, avatar, offer } => (
@@ -75,6 +78,19 @@ impl Http {
     pub async fn is_ready(&self, node: NodeId) -> bool {
         let Ok(page) = self.query(node, "/metrics").await else { return false };
         page.text().await.is_ok_and(|page| page.lines().any(|line| line == "lanternfall_ready 1"))
+    }
+
+    /// What the manual tells an operator to wait for.
+    pub async fn says_ready(&self, node: NodeId) -> bool {
+        self.query(node, "/readyz").await.is_ok()
+    }
+
+    /// Gives the new creator's token.
+    pub async fn make_creator(&self, name: &str) -> Result<String> {
+        let request =
+            self.to(self.nodes()[0], Method::POST, "/v1/tokens").json(&json!({"role": "creator", "name": name}));
+        let answer: Json = request.send().await?.error_for_status()?.json().await?;
+        answer["token"].as_str().map(String::from).context("the answer has no token")
     }
 
     /// Who owns the object, as `node` has it.

@@ -17,6 +17,6 @@ pub mod run;
 mod summary;
 pub mod timed;
 
-pub use load::{ERRAND_KINDS, Mix};
+pub use load::{ERRAND_KINDS, Extra, Mix};
 pub use local::Layout;
 pub use nemesis::Kind;

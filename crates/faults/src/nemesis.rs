@@ -1,5 +1,5 @@
-//! The faults. Each is done, held and undone, and the next waits until every node says that it is ready, because the
-//! promises cover one bad disk at a time.
+//! The faults. Each is done, held and undone, and the next waits until every node says that it is ready, because a
+//! disk counts as bad until then.
 
 use crate::cast::{BOOTH, REGISTER, REGULAR, STALL, kind_of};
 use crate::driver::Ask;
@@ -11,7 +11,7 @@ use crate::record::{Bound, Entry, Fault, Route};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Name, NodeId};
+use lanternfall_model::{Name, NodeId, VOTERS};
 use rustix::process::Signal;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -60,9 +60,30 @@ pub enum Kind {
     Join,
     /// Drain a node that has joined
     Drain,
+    /// Replace every machine's disk in turn, as the manual says. The first, and half of the rest, are away for 40 s
+    ReplaceDisks,
+    /// Do that, and then kill -9 everything, and start four machines before the others. Each four in a row get a turn
+    ReplaceDisksAndBoot,
+    /// Empty the disks of two nodes at once
+    TwoEmptyDisks,
+    /// Roll two nodes' disks back to when a third was stopped, and start those three before the others
+    TwoOldDisks,
+    /// No fault, for as long as one would be held
+    Calm,
 }
 
+/// Long enough for a machine's copies to be rebuilt on others.
+const ABSENCE: Duration = Duration::from_secs(40);
+/// How long before the others the first machines are back from a blackout.
+const HEAD_START: Duration = Duration::from_secs(3);
+
 impl Kind {
+    /// The others take minutes, or ask for more than one bad disk at a time, so a run has them only by name.
+    pub fn is_usual(&self) -> bool {
+        use Kind::*;
+        !matches!(self, ReplaceDisks | ReplaceDisksAndBoot | TwoEmptyDisks | TwoOldDisks | Calm)
+    }
+
     pub fn needs_proxies(self) -> bool {
         matches!(self, Kind::Sleeper | Kind::Cut | Kind::Isolate | Kind::OneWay | Kind::CutLink | Kind::Partition)
     }
@@ -93,6 +114,13 @@ fn pause(cluster: &Local, processes: &[Process], fault: &mut Fault) -> Result<()
     Ok(())
 }
 
+/// Records the failure, if there is one.
+fn is_whole(lane: &Lane, failure: Option<(NodeId, String)>) -> bool {
+    let Some((node, why)) = failure else { return true };
+    lane.driver.record.push(Entry::NodeFailed { at: lane.driver.record.now(), node, why });
+    false
+}
+
 impl Nemesis<'_> {
     /// Does one fault to the owner of `object`, and records it. Says whether the cluster came back whole.
     pub async fn strike(&mut self, kind: Kind, object: &Name, hold: Duration, mut fault: Fault) -> Result<bool> {
@@ -118,8 +146,9 @@ impl Nemesis<'_> {
             fault.repaired = driver.record.now();
             driver.record.push(Entry::Fault(fault));
         }
-        let Some((node, why)) = failure else { return Ok(true) };
-        driver.record.push(Entry::NodeFailed { at: driver.record.now(), node, why });
+        if is_whole(&self.lane, failure) {
+            return Ok(true);
+        }
         self.cluster.start_stopped()?;
         Ok(false)
     }
@@ -171,9 +200,7 @@ impl Nemesis<'_> {
                 for machine in machines {
                     cluster.stop(&cluster.processes_on(&[machine]), Signal::TERM).await?;
                     cluster.start_stopped()?;
-                    if let Some((node, why)) = cluster.await_ready().await {
-                        let record = &self.lane.driver.record;
-                        record.push(Entry::NodeFailed { at: record.now(), node, why });
+                    if !is_whole(&self.lane, cluster.await_ready().await) {
                         break;
                     }
                 }
@@ -181,6 +208,19 @@ impl Nemesis<'_> {
             Kind::Join => fault.nodes = vec![cluster.join()?],
             Kind::Drain => fault.nodes = Vec::from_iter(cluster.drain().await?),
             Kind::Ambush => self.ambush(fault).await?,
+            Kind::ReplaceDisks | Kind::ReplaceDisksAndBoot => {
+                fault.nodes = nodes.to_vec();
+                if self.replace_disks(&machines).await? && kind == Kind::ReplaceDisksAndBoot {
+                    self.boot_in_fours(machines).await?;
+                }
+            }
+            Kind::TwoEmptyDisks => {
+                fault.nodes = nodes[..2].to_vec();
+                cluster.stop(&fault.nodes, Signal::KILL).await?;
+                fault.nodes.iter().try_for_each(|node| Image::EMPTY.restore(&cluster.node(*node).dir))?;
+            }
+            Kind::TwoOldDisks => self.two_old_disks(nodes, fault).await?,
+            Kind::Calm => fault.nodes.clear(),
         }
         Ok(())
     }
@@ -221,6 +261,59 @@ impl Nemesis<'_> {
         if damage != Kind::Kill {
             image.restore(&dir)?;
         }
+        Ok(())
+    }
+
+    /// Says whether the cluster came back whole each time.
+    async fn replace_disks(&mut self, machines: &[u32]) -> Result<bool> {
+        for machine in machines {
+            let cluster = &mut *self.cluster;
+            cluster.stop(&cluster.processes_on(&[*machine]), Signal::TERM).await?;
+            for node in cluster.nodes_on(&[*machine]) {
+                Image::EMPTY.restore(&cluster.node(node).dir)?;
+            }
+            if *machine == machines[0] || self.lane.rng.bool() {
+                sleep(ABSENCE).await;
+            }
+            cluster.start_stopped()?;
+            if !is_whole(&self.lane, cluster.await_readyz().await) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Four machines in a row founded some shards together, which may since have moved to the others.
+    async fn boot_in_fours(&mut self, mut machines: Vec<u32>) -> Result<()> {
+        machines.sort_unstable();
+        for _ in 0..machines.len() {
+            let cluster = &mut *self.cluster;
+            cluster.stop(&cluster.processes_on(&machines), Signal::KILL).await?;
+            cluster.start_all_but(&cluster.processes_on(&machines[VOTERS..]))?;
+            sleep(HEAD_START).await;
+            cluster.start_stopped()?;
+            if !is_whole(&self.lane, cluster.await_ready().await) {
+                break;
+            }
+            machines.rotate_left(1);
+        }
+        Ok(())
+    }
+
+    /// Only the nodes that start late then have the last second's changes.
+    async fn two_old_disks(&mut self, nodes: &[NodeId], fault: &mut Fault) -> Result<()> {
+        let (cluster, old) = (&mut *self.cluster, &nodes[..2]);
+        fault.nodes = nodes.to_vec();
+        cluster.stop(&nodes[2..3], Signal::KILL).await?;
+        pause(cluster, &[old[0].into(), old[1].into()], fault)?;
+        sleep(Duration::from_millis(30)).await;
+        let images = old.iter().map(|node| Image::of(&cluster.node(*node).dir)).collect::<Result<Vec<_>, _>>()?;
+        old.iter().try_for_each(|node| cluster.signal(*node, Signal::CONT))?;
+        sleep(Duration::from_millis(1_500)).await;
+        cluster.stop(&[old, &nodes[3..]].concat(), Signal::KILL).await?;
+        old.iter().zip(images).try_for_each(|(node, image)| image.restore(&cluster.node(*node).dir))?;
+        cluster.start_all_but(&Vec::from_iter(nodes[3..].iter().copied().map(Process::Node)))?;
+        sleep(HEAD_START).await;
         Ok(())
     }
 

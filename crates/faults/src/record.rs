@@ -47,6 +47,11 @@ pub enum Entry {
     },
     Fault(Fault),
     Backup(Backup),
+    /// `restore` refused a file that `backup` had written.
+    Unrestorable {
+        why: String,
+    },
+    Greed(Greed),
     /// A node's process ended though nobody had killed it, or never became ready.
     NodeFailed {
         at: Micros,
@@ -125,6 +130,16 @@ pub struct Backup {
     pub done: Micros,
     /// Each of the run's objects with its version and items, or why the command failed.
     pub objects: Result<Vec<(Name, u64, Items)>, String>,
+}
+
+/// A creator took all that it could of something, until the load stopped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greed {
+    pub name: String,
+    pub began: Micros,
+    pub ended: Micros,
+    /// Why the operator could not then delete one of its objects.
+    pub removal: Result<(), String>,
 }
 
 impl fmt::Display for Call {

@@ -4,13 +4,13 @@
 //! cluster, and the same checkers then judge it as the end of that shorter run.
 
 use crate::cast::{BOOK, DEPOT, ERRAND, INBOX, OBSERVER, REGISTER, kind_of, partner};
-use crate::check::{Fate, History, Report};
+use crate::check::{Fate, History, Report, check};
 use crate::driver::{Ask, Driver};
 use crate::load::{Lane, Mix};
 use crate::local::{Layout, Local};
 use crate::record::{Backup, Call, Entry, Fault};
 use crate::run::{conclude, settle};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use lanternfall_model::{Set, protocol::Op};
 use rustix::process::Signal;
@@ -75,7 +75,10 @@ pub async fn rehearse(old: &Driver, backup: &Backup, file: &Path, layout: Layout
     let mut restore = Command::new(program);
     restore.arg("restore").arg(file).arg("--cluster").arg(dir.join("cluster.json")).arg("--timeout-ms=60000");
     let output = restore.output().await?;
-    ensure!(output.status.success(), "restoring {}: {}", file.display(), String::from_utf8_lossy(&output.stderr));
+    if !output.status.success() {
+        let why = format!("{}: {}", file.display(), String::from_utf8_lossy(&output.stderr).trim());
+        return Ok(check(&[Entry::Unrestorable { why }]));
+    }
 
     let entries = record_until(&old.record.entries(), backup);
     let asks = resends(&History::of(&entries));

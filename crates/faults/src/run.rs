@@ -2,7 +2,7 @@
 
 use crate::check::{self, Report};
 use crate::driver::{Ask, Driver};
-use crate::load::{self, Lane, Mix, backups::Operator, furnaces, shops::Round};
+use crate::load::{self, Extra, Lane, Mix, backups::Operator, furnaces, shops::Round};
 use crate::local::{Layout, Local};
 use crate::nemesis::{Kind, Nemesis};
 use crate::record::{self, Entry, Fault};
@@ -22,6 +22,8 @@ use tokio::time::sleep;
 
 /// How long a healed cluster has to deliver its last messages, timers and verdicts.
 const SETTLING_TIME: Duration = Duration::from_secs(30);
+/// Beside the extra loads, so that a greedy creator who escapes the quotas ends a node and not the machine.
+const NODE_MEMORY_BYTES: u64 = 3 << 29;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
@@ -36,11 +38,17 @@ pub struct Load {
     /// Flood this many objects, on and off, with several times the work that a core can do
     #[arg(long, default_value_t = 0)]
     pub furnaces: u64,
+    /// More kinds of load, each with its own checker
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub extras: Vec<Extra>,
 }
 
 impl Load {
     async fn start(&self, lane: &mut Lane, operator: Operator) -> Result<()> {
         lane.start(self.mix).await?;
+        for extra in &self.extras {
+            lane.start_extra(*extra, &ClusterFile::read(&operator.cluster)?).await?;
+        }
         if self.mix == Mix::Everything {
             operator.start(lane);
         }
@@ -66,7 +74,7 @@ pub struct Manner {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Faults {
-    /// The kinds of fault; all by default
+    /// The kinds of fault; by default, all down to `drain`
     #[arg(long, value_enum, value_delimiter = ',')]
     pub kinds: Vec<Kind>,
     /// How often to do each kind, in random order
@@ -90,13 +98,16 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
     let is_possible = |kind: &Kind| !(manner.direct && kind.needs_proxies());
     ensure!(faults.kinds.iter().all(is_possible), "links cannot be cut with --direct");
     let is_distinct = |kind: &Kind| layout.machines() < layout.nodes || !kind.needs_shared_switches();
-    let all = Kind::value_variants().iter().copied().filter(is_possible).filter(is_distinct);
+    let all = Kind::value_variants().iter().copied().filter(Kind::is_usual).filter(is_possible).filter(is_distinct);
     let mut kinds = if faults.kinds.is_empty() { all.collect() } else { faults.kinds };
     let (program, dir) = (layout.program.clone(), &layout.dir);
     let (file, keeps_all) = (dir.join("backup.jsonl"), manner.restores > 0);
     let operator = Operator { program, cluster: dir.join("cluster.json"), file, keeps_all };
     let joiners = faults.rounds * kinds.iter().filter(|kind| **kind == Kind::Join).count();
     let mut cluster = Local::start(layout, !manner.direct, joiners).await?;
+    if !load.extras.is_empty() {
+        cluster.limit_memory(NODE_MEMORY_BYTES)?;
+    }
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;
     let mut lane = Lane::first(&driver, load.seed, Duration::from_millis(load.pace_ms));
     let mut nemesis = Nemesis { cluster: &mut cluster, lane: lane.fork() };
@@ -116,8 +127,8 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
                 if let Some((node, why)) = nemesis.cluster.await_ready().await {
                     driver.stop.cancel();
                     let dir = &cluster.layout.dir;
-                    record::save(&driver.record.entries(), &dir.join("record.jsonl"))?;
-                    bail!("node {node} {why}, also when it was started again: see {}", dir.display());
+                    let so_far = conclude(&driver, &dir.join("record.jsonl"))?.report;
+                    bail!("node {node} {why}, also when it was started again: see {}\n{so_far}", dir.display());
                 }
                 break 'rounds;
             }
@@ -210,7 +221,9 @@ pub(crate) async fn settle(lane: &mut Lane, mix: Mix) {
     for reading in 1.. {
         let stores = objects.iter().filter(|id| Round::is_shop(id)).map(|id| (id, Market::list_stores()));
         let reads = objects.iter().map(|id| (id, Op::Get { items: true })).chain(stores);
+        let closing = objects.iter().flat_map(|id| load::closing_requests(id).into_iter().map(move |op| (id, op)));
         let read = |(id, op)| driver.send(Ask { timeout_ms: 5_000, ..driver.ask(id, |_| op) }, driver.route(0));
+        stream::iter(closing).map(read).buffer_unordered(64).count().await;
         stream::iter(reads).map(read).buffer_unordered(64).count().await;
         // It takes two readings to see that a repeating timer still ticks.
         if began.elapsed() > SETTLING_TIME

@@ -3,17 +3,24 @@
 
 use super::reads::{high_waters, mark, sightings};
 use super::{Fate, Findings, History};
-use crate::cast::{MARKET, REGISTER, SUPPLIED, kind_of};
+use crate::cast::{MARKET, SUPPLIED, kind_of, may_vanish};
 use crate::load::shops::Round;
 use crate::record::{Backup, Entry};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Items, Map, Micros, Name, Set};
 use std::collections::BTreeSet;
 
+pub fn backups<'h>(history: &History<'h>) -> impl Iterator<Item = &'h Backup> {
+    history.entries.iter().filter_map(|entry| if let Entry::Backup(backup) = entry { Some(backup) } else { None })
+}
+
 pub fn whole(history: &History, findings: &mut Findings) {
-    let backups =
-        history.entries.iter().filter_map(|entry| if let Entry::Backup(backup) = entry { Some(backup) } else { None });
-    let backups: Vec<_> = backups.collect();
+    for entry in history.entries {
+        if let Entry::Unrestorable { why } = entry {
+            claim!(findings, false, "a backup could not be restored: {why}");
+        }
+    }
+    let backups: Vec<_> = backups(history).collect();
     let Some(last) = backups.last() else { return };
     claim!(findings, last.objects.is_ok(), "the backup after the faults failed: {:?}", last.objects);
 
@@ -24,7 +31,7 @@ pub fn whole(history: &History, findings: &mut Findings) {
         _ => None,
     });
     // Registers are deleted, and hold no items. Shops destroy themselves, so `markets_balance` judges them.
-    let made: Map<_, _> = made.filter(|(id, _)| !matches!(kind_of(id), REGISTER | MARKET)).collect();
+    let made: Map<_, _> = made.filter(|(id, _)| !may_vanish(id)).collect();
     for Backup { began, done, objects } in backups {
         let Ok(objects) = objects else { continue };
         let mut surplus = Map::<&[u8], i128>::default();

@@ -4,7 +4,7 @@
 //! answers come is judged by `timed::outage`.
 
 use super::{Fate, Findings, History, Request, is_final};
-use crate::cast::{BARTERER, COUNTER, FURNACE, MARKET, REGISTER, kind_of};
+use crate::cast::{ATTIC, BARTERER, COUNTER, FURNACE, MARKET, REGISTER, SEEDLING, kind_of};
 use crate::record::{Call, Entry, Fault, Route};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, Micros, SECOND};
@@ -12,11 +12,11 @@ use lanternfall_model::{Code, MS, Micros, SECOND};
 /// How long past its deadline an answer may come before it counts as a hang.
 pub const GRACE: Micros = 3 * SECOND;
 /// How long after a node's failure the others must be doing all of its work.
-const TAKEOVER: Micros = 3 * SECOND;
+pub const TAKEOVER: Micros = 3 * SECOND;
 const SINGLE_FAILURES: [&str; 7] =
     ["kill", "pause", "isolate", "kill-switch", "pause-switch", "kill-machine", "pause-machine"];
 
-fn faults<'h>(history: &History<'h>) -> impl Iterator<Item = &'h Fault> {
+pub fn faults<'h>(history: &History<'h>) -> impl Iterator<Item = &'h Fault> {
     history.entries.iter().filter_map(|entry| if let Entry::Fault(fault) = entry { Some(fault) } else { None })
 }
 
@@ -35,11 +35,13 @@ pub fn no_hangs(history: &History, findings: &mut Findings) {
 }
 
 /// Whether the request, or a call that its script made with ordinary limits, could not be served in time.
-fn went_unserved(request: &Request) -> bool {
+pub fn went_unserved(request: &Request) -> bool {
     let (call, args, result) = (request.first_call(), request.args(), request.result());
     let is_unserved = |code: Option<&str>| matches!(code, Some("timeout" | "refused" | "stale" | "overloaded"));
     let is_ordinary = |bound_ms: Option<u64>| bound_ms.is_none_or(|bound_ms| bound_ms >= 250);
     match &call.outcome {
+        // Its start is made to fail with `timeout`.
+        _ if request.kind() == SEEDLING && request.event() == "ping" => false,
         Some(Err(error)) if lanternfall_serial::is_raised_by_script(error) && request.kind() == MARKET => false,
         Some(Err(error)) if error.code == Code::Stale => is_ordinary(call.bound.map(|bound| bound.max_age_ms.into())),
         Some(Err(error)) if error.code == Code::Partial => true,
@@ -88,7 +90,8 @@ pub fn progress(history: &History, findings: &mut Findings) {
     for object in history.objects() {
         claim!(findings, history.at_rest(object).is_some(), "{object} could not be read at rest");
     }
-    for request in history.requests.iter().filter(|request| request.kind() != MARKET) {
+    // These have checkers of their own, which know the errors that they may get.
+    for request in history.requests.iter().filter(|request| !matches!(request.kind(), MARKET | ATTIC | SEEDLING)) {
         let Fate::Refused(code) = request.fate else { continue };
         let is_burn = matches!(request.op, Op::Supply(supply) if !supply.burn.is_empty());
         // A `partial` needs the cause that its error would have needed with no effect before it.

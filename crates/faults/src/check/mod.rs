@@ -16,6 +16,7 @@ macro_rules! claim {
 
 mod backups;
 mod books;
+mod extras;
 mod handlers;
 mod history;
 mod linearizable;
@@ -26,6 +27,7 @@ mod serial;
 mod tests;
 mod trades;
 
+use crate::cast::{ATTIC, kind_of};
 use crate::record::Entry;
 pub use history::{Fate, History, Request, is_expired, is_final};
 pub use liveness::GRACE;
@@ -68,6 +70,10 @@ const CHECKERS: [(&str, Checker); 26] = [
     ("progress", liveness::progress),
 ];
 
+/// A report names one of these only if the run had its load.
+const EXTRA_CHECKERS: [(&str, Checker); 3] =
+    [("values", extras::values), ("starts", extras::starts), ("fair-shares", extras::fair_shares)];
+
 pub struct Report(pub Vec<(&'static str, Findings)>);
 
 pub fn check(entries: &[Entry]) -> Report {
@@ -77,7 +83,12 @@ pub fn check(entries: &[Entry]) -> Report {
         checker(&history, &mut findings);
         (name, findings)
     };
-    Report(CHECKERS.into_iter().map(run).collect())
+    let extras = EXTRA_CHECKERS.into_iter().map(run).filter(|(_, findings)| findings.claims > 0);
+    let mut report = Report(CHECKERS.into_iter().map(run).chain(extras).collect());
+    if history.objects().any(|object| kind_of(object) == ATTIC) {
+        report.0.push(run(("one-moment", extras::one_moment)));
+    }
+    report
 }
 
 impl Report {

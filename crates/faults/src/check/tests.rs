@@ -1,5 +1,7 @@
 //! Each checker passes an honest record, and fails it once it has been doctored.
 
+mod extras;
+
 use super::check;
 use crate::cast::{PLENTY, PRICE};
 use crate::driver::event;

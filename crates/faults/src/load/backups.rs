@@ -4,13 +4,31 @@ use super::Lane;
 use crate::record::{Backup, Entry};
 use anyhow::{Result, ensure};
 use lanternfall_model::{Items, Micros, Name};
-use serde_json::Value as Json;
+use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::process::Command;
 
 /// Far more than eight tries need, so that only a hang reaches it.
 const PATIENCE: Duration = Duration::from_secs(180);
+
+/// What the checkers need of a backup's line. The values in it are passed over, however odd.
+#[derive(Deserialize)]
+struct Line {
+    object: Option<Object>,
+}
+
+#[derive(Deserialize)]
+struct Object {
+    id: Name,
+    contents: Contents,
+}
+
+#[derive(Deserialize)]
+struct Contents {
+    version: u64,
+    items: Items,
+}
 
 #[derive(Clone)]
 pub struct Operator {
@@ -50,11 +68,8 @@ impl Operator {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
         let mut objects = Vec::new();
         for line in tokio::fs::read_to_string(file).await?.lines().filter(|line| line.contains(run)) {
-            let object = serde_json::from_str::<Json>(line)?["object"].take();
-            let (id, contents) = (&object["id"], &object["contents"]);
-            if id.as_str().is_some_and(|id| id.ends_with(run)) {
-                objects.push(serde_json::from_value(serde_json::json!([id, contents["version"], contents["items"]]))?);
-            }
+            let object = serde_json::from_str::<Line>(line)?.object.filter(|object| object.id.ends_with(run));
+            objects.extend(object.map(|Object { id, contents }| (id, contents.version, contents.items)));
         }
         Ok(objects)
     }

@@ -3,19 +3,23 @@
 //! A lane keeps to one route and waits for each answer. So the lanes of a paused node have requests waiting when it
 //! wakes up, which is when it is most likely to answer wrongly, and the other lanes go on meanwhile.
 
+mod attics;
 pub mod backups;
 mod followers;
 pub mod furnaces;
+mod gluttons;
 mod market;
 mod objects;
+mod seedlings;
 pub mod shops;
 
 use crate::cast;
-use crate::driver::{Ask, Driver};
+use crate::driver::{Ask, Driver, event};
 use crate::record::Route;
 use anyhow::{Result, bail};
 use fastrand::Rng;
 use futures_util::future::try_join_all;
+use lanternfall_client::ClusterFile;
 use lanternfall_model::protocol::{Create, Op, Outcome};
 use lanternfall_model::{Code, Items, Name, Packed};
 pub use objects::{ERRAND_KINDS, errand, errand_objects, touch_registers};
@@ -45,6 +49,32 @@ pub enum Mix {
     Everything,
     /// Purchases across servers, and nothing else
     Purchases,
+}
+
+/// Loads that run only if they are named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Extra {
+    /// Odd values in state, stores, timers, sleeping handlers and failed sends. Use it with --restores
+    Values,
+    /// `_init`s and `_upgrade`s that have an effect, and then fail for a while
+    Starts,
+    /// A creator breeds sleeping handlers with large arguments
+    Sleepers,
+    /// A creator fills the line at an object whose `_init` never ends, and the operator's scripts then send to it
+    Trap,
+    /// A creator has 64 MiB of answers kept behind one slow call
+    Hoard,
+    /// A creator's timers need several times the core that their shard has
+    Runaway,
+}
+
+/// What a reading at rest sends to an object before it reads it.
+pub fn closing_requests(id: &str) -> Vec<Op> {
+    match cast::kind_of(id) {
+        cast::ATTIC => vec![event("show", Json::Null)],
+        cast::SEEDLING => vec![seedlings::water(), event("ping", Json::Null)],
+        _ => Vec::new(),
+    }
 }
 
 pub struct Lane {
@@ -133,10 +163,22 @@ impl Lane {
         Ok(())
     }
 
-    pub async fn deploy_scripts(&self) -> Result<()> {
-        let client = self.driver.clients[0].with_timeout(Duration::from_secs(60));
-        try_join_all(SCRIPTS.map(|(kind, source)| client.deploy(&script_name(kind), source))).await?;
+    async fn deploy(&self, kind: &str, source: &str) -> Result<()> {
+        self.driver.clients[0].with_timeout(Duration::from_secs(60)).deploy(&script_name(kind), source).await?;
         Ok(())
+    }
+
+    pub async fn deploy_scripts(&self) -> Result<()> {
+        try_join_all(SCRIPTS.map(|(kind, source)| self.deploy(kind, source))).await?;
+        Ok(())
+    }
+
+    pub async fn start_extra(&mut self, extra: Extra, cluster: &ClusterFile) -> Result<()> {
+        match extra {
+            Extra::Values => attics::start(self).await,
+            Extra::Starts => seedlings::start(self).await,
+            greed => gluttons::start(self, cluster, greed).await,
+        }
     }
 
     /// Makes the objects and starts the lanes, which run until `driver.stop`.

@@ -77,6 +77,7 @@ pub struct Local {
     pub via: Map<String, String>,
     joiners: VecDeque<ClusterNode>,
     running: BTreeMap<Process, Child>,
+    memory_bytes: Option<u64>,
     /// While it lives, no other cluster picks the ports of a node that is down.
     _up: Child,
 }
@@ -108,7 +109,7 @@ impl Local {
             }
         }
         let (http, running) = (Http::new(&file)?, BTreeMap::new());
-        let mut local = Local { layout, file, http, links, via, joiners, running, _up: up };
+        let mut local = Local { layout, file, http, links, via, joiners, running, memory_bytes: None, _up: up };
         local.start_stopped()?;
         if let Some((node, why)) = local.await_ready().await {
             bail!("node {node} {why}");
@@ -168,11 +169,17 @@ impl Local {
 
     /// Starts each node that is not running, and each switch that one needs, with its usual command.
     pub fn start_stopped(&mut self) -> Result<()> {
+        self.start_all_but(&[])
+    }
+
+    pub fn start_all_but(&mut self, late: &[Process]) -> Result<()> {
         let nodes = self.file.nodes.iter().map(|node| (node.id.into(), format!("node-{}", node.id), &node.command));
         let switches = self.file.machines.iter().filter(|machine| !self.nodes_on(&[machine.id]).is_empty());
         let switches = switches.map(|it| (Process::Switch(it.id), format!("switch-{}", it.id), &it.command));
-        let stopped: Vec<_> =
-            switches.chain(nodes).filter(|(process, ..)| !self.running.contains_key(process)).collect();
+        let stopped: Vec<_> = switches
+            .chain(nodes)
+            .filter(|(process, ..)| !self.running.contains_key(process) && !late.contains(process))
+            .collect();
         for (process, name, words) in stopped {
             // With this signal ignored, a write past the file size limit fails as it would on a full disk.
             let mut command = Command::new("sh");
@@ -185,6 +192,15 @@ impl Local {
             let mut stderr = child.stderr.take().context("stderr is piped")?;
             tokio::spawn(async move { tokio::io::copy(&mut stderr, &mut log).await });
             self.running.insert(process, child);
+        }
+        self.memory_bytes.map_or(Ok(()), |bytes| self.limit_memory(bytes))
+    }
+
+    /// Makes each process's allocations past this fail, also after it has been started again.
+    pub fn limit_memory(&mut self, bytes: u64) -> Result<()> {
+        self.memory_bytes = Some(bytes);
+        for child in self.running.values() {
+            prlimit(Some(pid_of(child)?), Resource::Data, Rlimit { current: Some(bytes), maximum: None })?;
         }
         Ok(())
     }
@@ -225,14 +241,27 @@ impl Local {
 
     /// Waits until every node is ready. Otherwise it names one that has ended or stays unready.
     pub async fn await_ready(&mut self) -> Option<(NodeId, String)> {
+        self.await_each(Http::is_ready, PATIENCE).await
+    }
+
+    /// The same by `/readyz`, which may also wait for copies to move.
+    pub async fn await_readyz(&mut self) -> Option<(NodeId, String)> {
+        self.await_each(Http::says_ready, 3 * PATIENCE).await
+    }
+
+    async fn await_each(
+        &mut self,
+        is_ready: impl AsyncFn(&Http, NodeId) -> bool,
+        patience: Duration,
+    ) -> Option<(NodeId, String)> {
         let began = Instant::now();
         for node in self.http.nodes() {
-            while !self.http.is_ready(node).await {
+            while !is_ready(&self.http, node).await {
                 if let Some(ended) = self.take_ended() {
                     return Some(ended);
                 }
-                if began.elapsed() > PATIENCE {
-                    return Some((node, format!("was not ready after {PATIENCE:?}")));
+                if began.elapsed() > patience {
+                    return Some((node, format!("was not ready after {patience:?}")));
                 }
                 sleep(POLL).await;
             }
