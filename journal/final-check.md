@@ -6,7 +6,7 @@ No run of the product within its assumptions lost or repeated a change.
 
 ## On the final code
 
-[Promises](../docs/promises.md#safety) has the harness's runs with their commands. Each ran once, with a new seed.
+[Another page](harness-runs.md#safety) has the harness's runs with their commands. Each ran once, with a new seed.
 
 | Check | Size | Result |
 |---|---|---|

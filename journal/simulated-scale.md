@@ -43,6 +43,29 @@ are more owners than watches, and its machine ends up spending its whole budget 
 Relays had hidden this: with them, a node of 64 sent 470 frames a second however much it watched. One watermark for each
 machine would divide the count by the nodes on a machine. That is not built.
 
+### Side by side
+
+Packets a second for each machine of two nodes, as the mean and the most:
+
+| Machines | Links | `--idle 0` | `--idle 64` | `--mix 500` | `--mix 10000` |
+|---|---|---|---|---|---|
+| 16 | 15 | 231, 263 | 536, 592 | 5,357, 9,887 | 7,814, 9,986 |
+| 64 | 15 | 228, 325 | 2,306, 2,611 | 7,768, 10,238 | 8,247, 9,990 |
+| 256 | 31 | 221, 378 | 4,980, 6,492 | 8,357, 10,516 | not run |
+| 1,000 | 28 | 222, 279 | 7,527, 7,762 | 8,497, 10,507 | not run |
+
+### Changes at scale
+
+One run of `sim-scale --nodes 2000 --machines 125 --mix 20 --seconds 1 --changes` on `fafb410` had no error.
+
+| Change | Maps | Longest wait, ms | Most KB that a node sent in 100 ms | KB/s that the mean node received |
+|---|---|---|---|---|
+| None | 0 | 27 | 35 | 15.4 |
+| The first revocation, which also logs the map once | 0 | 27 | 573 | 15.5 |
+| A join, in 5 s | 6 | 28 | 85 | 15.7 |
+| A drain, in 4.5 s | 6 | 27 | 79 | 16.1 |
+| The director's machine loses power | 0 | 280 | 34 | 16.1 |
+
 ## Before the grid
 
 The run with 2,000 nodes and `--mix 500 --seconds 1` took 22 minutes and 10 GB on a busy machine.
