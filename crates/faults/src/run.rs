@@ -127,8 +127,8 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
                 if let Some((node, why)) = nemesis.cluster.await_ready().await {
                     driver.stop.cancel();
                     let dir = &cluster.layout.dir;
-                    let so_far = conclude(&driver, &dir.join("record.jsonl"))?.report;
-                    bail!("node {node} {why}, also when it was started again: see {}\n{so_far}", dir.display());
+                    record::save(&driver.record.entries(), &dir.join("record.jsonl"))?;
+                    bail!("node {node} {why}, also when it was started again: see {}", dir.display());
                 }
                 break 'rounds;
             }
