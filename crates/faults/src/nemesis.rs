@@ -62,7 +62,7 @@ pub enum Kind {
     Drain,
     /// Replace every machine's disk in turn, as the manual says. The first, and half of the rest, are away for 40 s
     ReplaceDisks,
-    /// Do that, and then kill -9 everything, and start four machines before the others. Each four in a row get a turn
+    /// Replace one disk slowly and then all quickly. Then kill -9 everything, and start each four in a row first in turn
     ReplaceDisksAndBoot,
     /// Empty the disks of two nodes at once
     TwoEmptyDisks,
@@ -208,10 +208,19 @@ impl Nemesis<'_> {
             Kind::Join => fault.nodes = vec![cluster.join()?],
             Kind::Drain => fault.nodes = Vec::from_iter(cluster.drain().await?),
             Kind::Ambush => self.ambush(fault).await?,
-            Kind::ReplaceDisks | Kind::ReplaceDisksAndBoot => {
+            Kind::ReplaceDisks => {
                 fault.nodes = nodes.to_vec();
-                if self.replace_disks(&machines).await? && kind == Kind::ReplaceDisksAndBoot {
-                    self.boot_in_fours(machines).await?;
+                let absences = machines.iter().map(|it| (*it, machine.contains(it) || rng.bool())).collect();
+                self.replace_disks(absences).await?;
+            }
+            Kind::ReplaceDisksAndBoot => {
+                fault.nodes = nodes.to_vec();
+                if self.replace_disks(vec![(machine[0], true)]).await? {
+                    // Its shards come to rest away from their founders, who then forget that they ever had them.
+                    sleep(ABSENCE / 2).await;
+                    if self.replace_disks(machines.iter().map(|it| (*it, false)).collect()).await? {
+                        self.boot_in_fours(machines).await?;
+                    }
                 }
             }
             Kind::TwoEmptyDisks => {
@@ -264,15 +273,15 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// Says whether the cluster came back whole each time.
-    async fn replace_disks(&mut self, machines: &[u32]) -> Result<bool> {
-        for machine in machines {
+    /// Takes each machine with whether it stays away for long. Says whether the cluster came back whole each time.
+    async fn replace_disks(&mut self, machines: Vec<(u32, bool)>) -> Result<bool> {
+        for (machine, stays_away) in machines {
             let cluster = &mut *self.cluster;
-            cluster.stop(&cluster.processes_on(&[*machine]), Signal::TERM).await?;
-            for node in cluster.nodes_on(&[*machine]) {
+            cluster.stop(&cluster.processes_on(&[machine]), Signal::TERM).await?;
+            for node in cluster.nodes_on(&[machine]) {
                 Image::EMPTY.restore(&cluster.node(node).dir)?;
             }
-            if *machine == machines[0] || self.lane.rng.bool() {
+            if stays_away {
                 sleep(ABSENCE).await;
             }
             cluster.start_stopped()?;
