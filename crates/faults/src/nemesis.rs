@@ -10,6 +10,7 @@ use crate::local::{Local, PATIENCE, Process};
 use crate::record::{Bound, Entry, Fault, Route};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use futures_util::future::join_all;
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Name, NodeId, VOTERS};
 use rustix::process::Signal;
@@ -62,7 +63,7 @@ pub enum Kind {
     Drain,
     /// Replace every machine's disk in turn, as the manual says. The first, and half of the rest, are away for 40 s
     ReplaceDisks,
-    /// Replace one disk slowly and then all quickly. Then kill -9 everything, and start each four in a row first in turn
+    /// Replace one disk slowly and then all quickly. Then kill -9 everything, and start four machines before the others
     ReplaceDisksAndBoot,
     /// Empty the disks of two nodes at once
     TwoEmptyDisks,
@@ -76,6 +77,8 @@ pub enum Kind {
 const ABSENCE: Duration = Duration::from_secs(40);
 /// How long before the others the first machines are back from a blackout.
 const HEAD_START: Duration = Duration::from_secs(3);
+/// Enough objects to have some in every shard.
+const PROBES: usize = 200;
 
 impl Kind {
     /// The others take minutes, or ask for more than one bad disk at a time, so a run has them only by name.
@@ -219,7 +222,7 @@ impl Nemesis<'_> {
                     // Its shards come to rest away from their founders, who then forget that they ever had them.
                     sleep(ABSENCE / 2).await;
                     if self.replace_disks(machines.iter().map(|it| (*it, false)).collect()).await? {
-                        self.boot_in_fours(machines).await?;
+                        self.boot_founders_first(machines).await?;
                     }
                 }
             }
@@ -292,20 +295,17 @@ impl Nemesis<'_> {
         Ok(true)
     }
 
-    /// Four machines in a row founded some shards together, which may since have moved to the others.
-    async fn boot_in_fours(&mut self, mut machines: Vec<u32>) -> Result<()> {
-        machines.sort_unstable();
-        for _ in 0..machines.len() {
-            let cluster = &mut *self.cluster;
-            cluster.stop(&cluster.processes_on(&machines), Signal::KILL).await?;
-            cluster.start_all_but(&cluster.processes_on(&machines[VOTERS..]))?;
-            sleep(HEAD_START).await;
-            cluster.start_stopped()?;
-            if !is_whole(&self.lane, cluster.await_ready().await) {
-                break;
-            }
-            machines.rotate_left(1);
-        }
+    /// The first of `machines` and the next three by number founded its shards, which may since have left them all.
+    async fn boot_founders_first(&mut self, mut machines: Vec<u32>) -> Result<()> {
+        let (cluster, driver, first) = (&mut *self.cluster, &self.lane.driver, machines[0]);
+        machines.sort_by_key(|machine| machine.wrapping_sub(first));
+        cluster.stop(&cluster.processes_on(&machines), Signal::KILL).await?;
+        cluster.start_all_but(&cluster.processes_on(&machines[VOTERS..]))?;
+        sleep(HEAD_START).await;
+        // Most lanes are waiting for some shard that has no owner, and would miss one that has two.
+        let (objects, node) = (driver.objects.lock().unwrap().clone(), cluster.nodes_on(&[first])[0]);
+        let read = |id| Ask { timeout_ms: 500, ..driver.ask(id, |_| Op::Get { items: false }) };
+        join_all(objects.iter().take(PROBES).map(|id| driver.send(read(id), Route::Http { node }))).await;
         Ok(())
     }
 
