@@ -336,7 +336,7 @@ impl Op {
         }
     }
 
-    /// About how many bytes its variable parts take.
+    /// About how many bytes its variable parts take. A client must never send more than it has counted.
     #[inline]
     pub fn payload_bytes(&self) -> usize {
         let of_write = |write: &Write| write.set.bytes().len() + write.add.bytes().len();
@@ -353,15 +353,9 @@ impl Op {
             }
             Op::Transfer(trade) => trade.to.len() + trade.give.0.bytes().len() + trade.take.0.bytes().len(),
             Op::Deploy { source } | Op::RestoreScript { source } => source.len(),
-            Op::Revise(revision) => match &revision.to {
-                Wanted::Gathered { text, modules } => {
-                    text.len() + modules.as_ref().map_or_else(|error| error.message.len(), String::len)
-                }
-                _ => revision.source().map_or(0, str::len),
-            },
             Op::List { after, .. } => after.len(),
-            Op::Admin(_) | Op::Backup(_) => crate::wire::encode(self).len(),
-            _ => 0,
+            Op::Delete | Op::Get { .. } | Op::Rollback | Op::Source | Op::Transfers { .. } | Op::Stores => 0,
+            _ => crate::wire::encode(self).len(),
         }
     }
 

@@ -62,3 +62,12 @@ fn bad_input_is_refused_with_its_cause_and_harms_no_node() {
     assert!(metric(&cluster, "lanternfall_handlers_run_total") >= 5.0);
     assert!(metric(&cluster, "lanternfall_messages_sent_total") > 0.0);
 }
+
+#[test]
+fn a_request_that_fills_its_body_with_a_name_is_refused_before_it_is_sent() {
+    let cluster = crate::cluster::Cluster::start(4);
+    cluster.ok(1, "PUT", "/v1/objects/ann", "");
+    let body = format!(r#"{{"script":"{}"}}"#, "x".repeat((1 << 20) - 13));
+    let answer = crate::world::Visitor::operator(&cluster, 1).send("PUT /v1/objects/ann/script?timeout_ms=10000", body);
+    assert_eq!(answer.failure(), (422, "limit"));
+}

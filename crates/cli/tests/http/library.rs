@@ -147,3 +147,22 @@ async fn a_client_with_one_link_reaches_every_node_and_leaves_no_outcome_behind(
     std::thread::spawn(move || runtime.block_on(work)).join().unwrap();
     crate::cluster::wait_for("the outcomes to be freed", || (unheard(&cluster) == 0).then_some(()));
 }
+
+#[tokio::test]
+async fn a_creators_follow_past_the_limit_gets_an_error_and_the_others_go_on() {
+    let cluster = Cluster::start(4);
+    let mut following =
+        connect(&cluster.file.with_token(world::token(&cluster, "creator", "mia"))).await.follow("garden:0");
+    (1..=1_000).for_each(|number| following.add(&format!("garden:{number}")));
+    let (mut views, mut errors) = (0, Vec::new());
+    let first_updates = async {
+        while views + errors.len() < 1_001 {
+            match following.next().await {
+                Ok(update) => views += usize::from(matches!(update, Update::View { .. })),
+                Err(error) => errors.push(error.code),
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, first_updates).await.expect("following has hung");
+    assert_eq!(errors, [Code::Limit]);
+}

@@ -151,8 +151,9 @@ impl Client {
         grid.uplink_packets_per_s = grid.uplink_packets_per_s.min(lingering_rate);
         let uplink =
             Uplink::new(first.client, first.machine, machine.is_some(), cluster.token.clone().into(), seed, grid);
-        let endpoint =
-            Endpoint::new(Session::new(id, map.clone(), session::Options { in_flight_per_shard, home }), uplink);
+        let mut session = Session::new(id, map.clone(), session::Options { in_flight_per_shard, home });
+        session.set_role(first.holder.role);
+        let endpoint = Endpoint::new(session, uplink);
         let (mailbox, holder) = (Arc::<Mailbox<_>>::default(), first.holder.clone());
         let (links, (map_sender, map)) = (Links::new(network, mailbox.clone(), first.client), watch::channel(map));
         tokio::spawn(Driver::new(endpoint, links, mailbox.clone(), map_sender).run(first));

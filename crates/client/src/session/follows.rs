@@ -43,6 +43,10 @@ pub struct Follows {
 }
 
 impl Follows {
+    pub fn len(&self) -> usize {
+        self.objects.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.objects.is_empty()
     }

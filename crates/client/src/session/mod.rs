@@ -85,6 +85,7 @@ pub struct Session {
     timers: BinaryHeap<Reverse<(Micros, ShardId)>>,
     next_want_map: Micros,
     follow_count: usize,
+    follows_per_shard: usize,
     silence: Micros,
     informants: Informants,
     reports: Reports,
@@ -113,6 +114,7 @@ impl Session {
             timers: BinaryHeap::new(),
             next_want_map: 0,
             follow_count: 0,
+            follows_per_shard: limits::FOLLOWS_PER_CONNECTION,
             silence: lane::silence(0),
             informants: Informants::default(),
             reports: Reports::default(),
@@ -129,6 +131,13 @@ impl Session {
 
     pub fn map(&self) -> &Arc<ShardMap> {
         self.routes.map()
+    }
+
+    /// An owner closes a connection that asks for more than its holder's role allows, so the session must not.
+    pub fn set_role(&mut self, role: Role) {
+        if role == Role::Creator {
+            self.follows_per_shard = limits::FOLLOWS_PER_CREATOR_CONNECTION;
+        }
     }
 
     /// Says how slowly the cluster's machines beat, so that their usual waits do not pass for silence.
@@ -216,7 +225,7 @@ impl Session {
     /// Starts `View` and `Emit` events for an object, beginning with its current view.
     pub fn follow(&mut self, now: Micros, id: Name) -> Result<(), Error> {
         check_id(&id)?;
-        let is_full = self.follow_count >= limits::FOLLOWS_PER_CONNECTION;
+        let (is_full, in_a_shard) = (self.follow_count >= limits::FOLLOWS_PER_CONNECTION, self.follows_per_shard);
         let lane = self.touch(self.routes.shard_of(&id));
         if lane.follows.get_mut(&id).is_some() {
             return Ok(());
@@ -224,6 +233,10 @@ impl Session {
         if is_full {
             let most = limits::FOLLOWS_PER_CONNECTION;
             return Err(Code::Limit.because(format!("a client can follow at most {most} objects")));
+        }
+        if lane.follows.len() >= in_a_shard {
+            return Err(Code::Limit
+                .because(format!("{id} is past the {in_a_shard} objects of a shard that this client may follow")));
         }
         if !lane.is_waiting() {
             lane.wake(now);
@@ -378,6 +391,11 @@ impl Session {
         if let (Op::Transfer(transfer), Ok(Reply::Transferred { to_version, .. })) = (op, &outcome) {
             self.marks.note(now, &transfer.to, *to_version);
         }
+        // An answer gives only its own object's version, and an error none, though the handler may have had an effect.
+        if let (Op::Event { avatar, .. }, Some(_)) = (op, pending.first_sent) {
+            let unknown = avatar.iter().chain(outcome.is_err().then_some(object));
+            unknown.for_each(|id| self.marks.note_unknown(now, id));
+        }
         self.note_version(now, object, &outcome);
         self.events.push_back(Event::Done { tag: pending.tag, outcome });
     }
@@ -397,7 +415,7 @@ impl Session {
 
     fn note_version(&mut self, now: Micros, id: &str, outcome: &Outcome) {
         match outcome {
-            Ok(Reply::Result { version, .. } | Reply::Version(version))
+            Ok(Reply::Result { version, .. } | Reply::Unchanged { version, .. } | Reply::Version(version))
             | Ok(Reply::Transferred { from_version: version, .. }) => self.marks.note(now, id, *version),
             Ok(Reply::Object(view)) => self.marks.note(now, id, view.version),
             Err(Error { code: Code::NotFound, .. }) => self.marks.note_unknown(now, id),

@@ -1,5 +1,6 @@
 //! Reads through a node's replica. Any node can serve them, and they change nothing, so one that meets silence
-//! or a reset is asked again elsewhere.
+//! or a reset is asked again elsewhere. The first time, that is after a few of its usual round trips, so that a paused home
+//! holds no one up. The first node to answer becomes the home.
 
 use super::outbox::Outbox;
 use crate::Peek;
@@ -8,12 +9,16 @@ use lanternfall_model::{MS, Micros, NodeId, ShardMap};
 use std::collections::BTreeMap;
 
 const SILENCE: Micros = 300 * MS;
+const LATE_MIN: Micros = 20 * MS;
+const LATE_ROUND_TRIPS: u64 = 2;
 const SWEEP_INTERVAL: Micros = 5 * MS;
 
 pub struct Asked {
     pub tag: u64,
     pub peek: Peek,
     deadline: Micros,
+    /// The node that was asked first, and when.
+    first: (NodeId, Micros),
     node: NodeId,
     resend_at: Micros,
 }
@@ -38,6 +43,8 @@ pub fn next_elsewhere(map: &ShardMap, node: NodeId) -> NodeId {
 pub struct Peeks {
     home: NodeId,
     is_pinned: bool,
+    /// A running mean.
+    round_trip: Micros,
     last_number: u64,
     asked: BTreeMap<u64, Asked>,
     next_sweep: Micros,
@@ -45,7 +52,7 @@ pub struct Peeks {
 
 impl Peeks {
     pub fn new(home: NodeId, is_pinned: bool) -> Peeks {
-        Peeks { home, is_pinned, last_number: 0, asked: BTreeMap::new(), next_sweep: Micros::MAX }
+        Peeks { home, is_pinned, round_trip: LATE_MIN, last_number: 0, asked: BTreeMap::new(), next_sweep: Micros::MAX }
     }
 
     pub fn len(&self) -> usize {
@@ -57,23 +64,27 @@ impl Peeks {
     }
 
     /// A pinned home has no stand-in, so only a reset is a reason to ask it again.
-    fn resend_at(&self, now: Micros) -> Micros {
-        if self.is_pinned { Micros::MAX } else { now + SILENCE }
+    fn resend_at(&self, now: Micros, silence: Micros) -> Micros {
+        if self.is_pinned { Micros::MAX } else { now + silence }
     }
 
     pub fn ask(&mut self, now: Micros, tag: u64, peek: Peek, outbox: &mut Outbox) {
         self.last_number += 1;
         let deadline = now + u64::from(peek.timeout_ms) * MS;
-        let asked = Asked { tag, peek, deadline, node: self.home, resend_at: self.resend_at(now) };
+        let resend_at = self.resend_at(now, (LATE_ROUND_TRIPS * self.round_trip).clamp(LATE_MIN, SILENCE));
+        let asked = Asked { tag, peek, deadline, first: (self.home, now), node: self.home, resend_at };
         asked.send(self.last_number, now, outbox);
         self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
         self.asked.insert(self.last_number, asked);
     }
 
     /// Takes an answered peek. The node that could answer serves the next ones.
-    pub fn answer(&mut self, number: u64, from: NodeId, is_ok: bool) -> Option<Asked> {
+    pub fn answer(&mut self, now: Micros, number: u64, from: NodeId, is_ok: bool) -> Option<Asked> {
         let asked = self.asked.remove(&number)?;
         if is_ok {
+            if asked.first.0 == from {
+                self.round_trip = (7 * self.round_trip + (now - asked.first.1).min(SILENCE)) / 8;
+            }
             self.prefer(from);
         }
         Some(asked)
@@ -98,7 +109,7 @@ impl Peeks {
             return Vec::new();
         }
         let late = self.asked.extract_if(.., |_, asked| asked.deadline <= now).map(|(_, asked)| asked).collect();
-        let resend_at = self.resend_at(now);
+        let resend_at = self.resend_at(now, SILENCE);
         for (number, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.resend_at <= now) {
             if !self.is_pinned {
                 asked.node = next_elsewhere(map, asked.node);

@@ -91,7 +91,7 @@ impl Session {
             }
             ToClient::Told { number, answer } => self.events.push_back(Event::Told { number, answer }),
             ToClient::Peeked { number, outcome } => {
-                if let Some(asked) = self.peeks.answer(number, from, outcome.is_ok()) {
+                if let Some(asked) = self.peeks.answer(now, number, from, outcome.is_ok()) {
                     self.finish_read(now, asked.tag, &asked.peek.id, Wanted::ANY, outcome);
                 }
             }

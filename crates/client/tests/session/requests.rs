@@ -169,3 +169,18 @@ fn large_requests_are_split_over_frames_or_refused() {
     assert!(tags.iter().all(|tag| stage.code(*tag).is_none()));
     assert_eq!(stage.code(huge), Some(Code::Limit));
 }
+
+#[test]
+fn any_request_that_is_too_large_for_a_frame_is_refused_unsent() {
+    let (mut stage, long) = (Stage::new(1, Options::default()), Name::from("x".repeat(limits::CLIENT_FRAME_BYTES)));
+    for op in [
+        Op::SetScript { script: long.clone(), init: false },
+        Op::Scripts(Box::new(ScriptQuery { creator: None, after: long.clone() })),
+        Op::Revise(Box::new(Revision { to: Wanted::Version(long.clone()), replaces: None })),
+        Op::Revise(Box::new(Revision { to: Wanted::Previous, replaces: Some(long) })),
+    ] {
+        let tag = stage.submit(lanternfall_client::Call::new("a", op));
+        stage.run(10 * MS);
+        assert_eq!((stage.code(tag), stage.requests_sent()), (Some(Code::Limit), 0));
+    }
+}

@@ -22,6 +22,7 @@ mod lines;
 mod offers;
 mod order;
 mod overload;
+mod peeks;
 mod quiet;
 mod quotas;
 mod redelivery;

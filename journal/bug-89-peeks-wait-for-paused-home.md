@@ -1,0 +1,22 @@
+# Bug 89: every peek of a client waited for one paused node
+
+## How it showed
+
+With the client's home node paused, a peek took 302 ms, and a `get` of the same object 1 ms.
+
+## Cause
+
+A peek tried another node only after 300 ms of silence.
+
+## Fix
+
+It now asks a node of another machine too once it is two mean round trips late, or 20 ms if that is more. The first node to answer becomes the home.
+The owner is not the second choice, since the clients of a hot object would all end up with it as their home.
+
+## Tests
+
+`no_peek_waits_for_a_paused_node_that_does_not_own_its_object` in `crates/sim/tests/stories/peeks.rs`.
+
+## Cost
+
+Peeks in the first moments of a pause still wait that long. A peek that is slow because its replica must be fetched may be asked twice.
