@@ -15,9 +15,9 @@ fn has_private_field(bytes: &[u8]) -> bool {
     }
 }
 
-/// Most values are no tables, and this spares them a call.
+/// Whether an encoded value has a private field inside it. Most values are no tables, and this spares them a call.
 #[inline(always)]
-fn is_secretive_table(bytes: &[u8]) -> bool {
+pub fn is_secretive_table(bytes: &[u8]) -> bool {
     Value::is_table(bytes) && has_private_field(bytes)
 }
 

@@ -37,9 +37,23 @@ pub fn push_error(stack: Stack, error: &Error) {
     stack.set_metatable(-2);
 }
 
-/// Whether `push_error` made the value on top of the stack.
-pub fn is_from_world(stack: Stack) -> bool {
-    stack.at(-1).table().is_some_and(|table| is_error(stack, table))
+/// Where a handler failed.
+#[derive(Clone, Copy)]
+pub struct Blame {
+    pub line: Option<u32>,
+    /// Whether `push_error` or Luau made the error, and not the script.
+    pub is_from_runtime: bool,
+}
+
+impl Blame {
+    /// For the error on top of the stack that it has ended.
+    pub fn of(stack: Stack) -> Blame {
+        let is_from_runtime = match stack.at(-1).table() {
+            Some(table) => is_error(stack, table),
+            None => !stack.is_in_builtin(&[c"error", c"assert"]),
+        };
+        Blame { line: stack.line(), is_from_runtime }
+    }
 }
 
 pub fn is_error<'a>(stack: Stack<'a>, table: Table<'a>) -> bool {

@@ -5,6 +5,7 @@
 
 use crate::bytecode::op::{self, Instruction};
 use crate::context::{self, Context};
+use crate::failure::Blame;
 use crate::heap::{Heap, THREAD_BYTES};
 use crate::keyed::Stores;
 use crate::luau::{Flow, Frame, Ref, Resumed, Stack, Thread, Val, Wake};
@@ -35,7 +36,7 @@ struct Join {
     list: Ref,
     running: usize,
     /// The error of the earliest function in the list that has failed, kept in a table because it may be nil.
-    failure: Option<(usize, Ref, Option<u32>)>,
+    failure: Option<(usize, Ref, Blame)>,
 }
 
 #[derive(Default)]
@@ -78,10 +79,10 @@ pub struct Run {
     waiting: Vec<(Ticket, usize)>,
     forked: Option<(Ref, usize)>,
     /// The identity of the error that `world.all` last passed up, and the line where it was raised.
-    passed_up: Option<(usize, Option<u32>)>,
+    passed_up: Option<(usize, Blame)>,
     /// Where the handler failed.
     pub line: Option<u32>,
-    pub failed_in_world: bool,
+    pub failed_in_runtime: bool,
 }
 
 pub enum SliceEnd {
@@ -213,7 +214,7 @@ impl Run {
         self.prefetch.clear();
         (self.turn, self.next_ticket, self.usage) = (0, 0, Usage::default());
         (self.random, self.arrived, self.passed_up, self.line) = (None, None, None, None);
-        (self.failed_in_world, self.is_paused, self.waits, self.unguarded_at) = (false, false, 0, None);
+        (self.failed_in_runtime, self.is_paused, self.waits, self.unguarded_at) = (false, false, 0, None);
     }
 
     #[inline(never)]
@@ -231,8 +232,10 @@ impl Run {
         self.branches[self.current].join = Some(Box::new(Join { list, running: count, failure: None }));
     }
 
-    fn failing_line(&self, stack: Stack) -> Option<u32> {
-        self.passed_up.filter(|(error, _)| *error == stack.identity(-1)).map_or_else(|| stack.line(), |(_, line)| line)
+    fn blame(&self, stack: Stack) -> Blame {
+        self.passed_up
+            .filter(|(error, _)| *error == stack.identity(-1))
+            .map_or_else(|| Blame::of(stack), |(_, blame)| blame)
     }
 
     /// Hands a branch's result or error to its parent, and wakes the parent if it was the last.
@@ -246,11 +249,11 @@ impl Run {
             stack.set_top(2);
             stack.set_element(1, position);
         } else if join.failure.as_ref().is_none_or(|(earliest, ..)| position < *earliest) {
-            let line = self.failing_line(stack);
+            let blame = self.blame(stack);
             main.push_table(1, 0);
             stack.move_to(main);
             main.set_element(-2, 1);
-            if let Some((_, later, _)) = join.failure.replace((position, main.keep(-1), line)) {
+            if let Some((_, later, _)) = join.failure.replace((position, main.keep(-1), blame)) {
                 main.release(later);
             }
             main.pop(1);
@@ -271,11 +274,11 @@ impl Run {
                 value::keep_nil_results(stack);
                 Wake::With(1)
             }
-            Some((_, error, line)) => {
+            Some((_, error, blame)) => {
                 stack.push_ref(&error);
                 stack.get_element(-1, 1);
                 stack.release(error);
-                self.passed_up = Some((stack.identity(-1), line));
+                self.passed_up = Some((stack.identity(-1), blame));
                 Wake::Raising
             }
         };
@@ -287,6 +290,8 @@ impl Run {
 impl Context<'_> {
     /// Runs until the turn or the slice ends. A replay goes on through turns.
     pub fn run_slice(&mut self, heap: &mut Heap) -> Result<SliceEnd, Error> {
+        // Unless the script raises an error of its own.
+        self.run.failed_in_runtime = true;
         loop {
             if self.run.ready.is_empty() || self.run.is_paused {
                 self.end_wait(heap)?;
@@ -409,8 +414,7 @@ impl Context<'_> {
                     return Ok(Some(SliceEnd::Finished { result, patch, is_foregone }));
                 }
                 (Resumed::Failed, None) => {
-                    self.run.line = self.run.failing_line(stack);
-                    self.run.failed_in_world = failure::is_from_world(stack);
+                    Blame { line: self.run.line, is_from_runtime: self.run.failed_in_runtime } = self.run.blame(stack);
                     return Err(failure::uncaught(stack, self.run, &self.run.script, self.run.line));
                 }
             }

@@ -68,6 +68,12 @@ impl<'a> Stack<'a> {
         frames.filter(|info| module_of(info).is_none()).find_map(|info| info.currentline.try_into().ok())
     }
 
+    /// Whether the innermost call is to a function of one of these names that is not written in Luau.
+    pub fn is_in_builtin(self, names: &[&CStr]) -> bool {
+        let info = self.info(0, c"ln").filter(|info| info.currentline < 0 && !info.name.is_null());
+        info.is_some_and(|info| names.contains(&unsafe { CStr::from_ptr(info.name) }))
+    }
+
     /// Pushes a local variable, counted from 1, of the function `level` calls up, if it has so many.
     pub fn push_local(self, level: Slot, number: Slot) -> bool {
         unsafe { !ffi::lua_getlocal(self.raw, level, number).is_null() }

@@ -1,11 +1,15 @@
 //! Who may ask for what, and whether the request is well formed. Scripts' arguments were checked by the engine.
 
+use super::handlers::Handler;
 use super::queue::Caller;
 use lanternfall_model::protocol::{NO_SCRIPT, Op, Wanted, Write};
 use lanternfall_model::{
     Code, Error, MAP_OBJECT, Name, OPERATOR, Principal, Role, Value, check_id, check_name, is_private, limits,
 };
-use lanternfall_model::{SCRIPT_PREFIX, region_of, script_object_id};
+use lanternfall_model::{Packed, SCRIPT_PREFIX, is_secretive_table, region_of, script_object_id};
+
+/// Stands for a game server, and is no creator's name.
+static OUTSIDER: Name = Name::new_static("$game");
 
 fn allow(is_allowed: bool, rule: &str) -> Result<(), Error> {
     if is_allowed { Ok(()) } else { Err(Code::Denied.because(rule)) }
@@ -174,6 +178,31 @@ pub fn check_request(caller: &Caller, id: &str, op: &Op) -> Result<(), Error> {
         | Op::List { .. }
         | Op::Transfers { .. } => Ok(()),
     }
+}
+
+/// A write replaces whole fields, so a game server could erase a private field inside one without ever seeing it.
+pub fn check_overwrite(caller: &Caller, op: &Op, state: &Packed) -> Result<(), Error> {
+    let (Caller::Client(Principal { role: Role::Game, .. }, _), Op::Write(write)) = (caller, op) else { return Ok(()) };
+    let mut written = write.set.fields().map(|(name, _)| name).peekable();
+    let erases = state.fields().any(|(name, old)| {
+        while written.next_if(|other| *other < name).is_some() {}
+        written.peek() == Some(&name) && is_secretive_table(old)
+    });
+    allow(!erases, "a game server cannot replace a value that has a private field inside it")
+}
+
+/// Whose request this is, as far as private fields go. An operator, who sees all, is no one.
+pub fn asker_of(caller: &Caller) -> Option<&Name> {
+    match caller {
+        Caller::Client(Principal { role: Role::Game, .. }, _) => Some(&OUTSIDER),
+        _ => caller.creator(),
+    }
+}
+
+/// The same for a handler. A client's role is not saved, so after a takeover it counts as a game server.
+pub fn asker_of_handler(handler: &Handler) -> Option<&Name> {
+    let is_outsiders = handler.start.origin.is_some() && !handler.client_controls_object;
+    handler.start.event.from.as_ref().map(|from| &from.1).or(is_outsiders.then_some(&OUTSIDER))
 }
 
 /// The checks that need the object's creator.

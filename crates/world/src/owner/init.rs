@@ -179,7 +179,7 @@ impl Owner {
             match work {
                 Work::Request(job) if may_pass && job.is_send() => sends.push(job),
                 Work::Request(job) if matches!(job.op, Op::Event { .. }) => {
-                    let error = code.because(message(job.caller.creator()));
+                    let error = code.because(message(super::access::asker_of(&job.caller)));
                     self.refuse(job, error, self.store.revision, cx);
                 }
                 other => self.queues.park(id).push(other),

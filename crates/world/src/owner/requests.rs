@@ -177,6 +177,7 @@ impl Owner {
             ) => Ok(()),
             (op, Some(object)) => {
                 access::check_object(&job.caller, &job.object, op, &self.store.kind_of(object).creator)
+                    .and_then(|()| access::check_overwrite(&job.caller, op, &object.state))
             }
             (_, None) => Err(no_such_object(&job.object)),
         };
@@ -305,6 +306,7 @@ impl Owner {
         else {
             unreachable!()
         };
+        let controls = matches!(&caller, Caller::Client(holder, _) if holder.creator().is_some());
         let (from, depth, callers, is_send) = match caller {
             Caller::Client(..) => (None, 0, None, false),
             Caller::Script { sender, is_send } => {
@@ -326,6 +328,7 @@ impl Owner {
         };
         let start = Start { event, life, kind, script: script.hash, origin, depth, is_init: false };
         let mut handler = Handler::new(start, script, is_send);
+        handler.client_controls_object = controls;
         (handler.session, handler.due_ms, handler.progress.callers) = (session, due_ms, callers);
         Some(handler)
     }
@@ -403,7 +406,9 @@ impl Owner {
                 Ok(Reply::Ids(self.listing.page(&self.store, region_of(&job.object), after, *limit as usize)))
             }
             Op::Transfers { limit } => {
-                Ok(Reply::Transfers(self.store.transfers_of(&job.object, (*limit as usize).min(limits::LIST_PAGE))))
+                let (limit, is_operator) =
+                    ((*limit as usize).min(limits::LIST_PAGE), access::asker_of(&job.caller).is_none());
+                Ok(Reply::Transfers(self.store.transfers_of(&job.object, limit, is_operator)))
             }
             _ => unreachable!("only these two scan"),
         }

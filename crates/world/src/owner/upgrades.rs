@@ -208,7 +208,7 @@ impl Owner {
         let awaited = self.handlers_of(id).filter(|handler| handler.is_shelved() && handler.start.origin.is_some());
         for handler in awaited.map(|handler| handler.id).collect::<Vec<_>>() {
             self.work_on(handler, |owner, handler| {
-                let error = error(handler.start.event.from.as_ref().map(|from| &from.1));
+                let error = error(super::access::asker_of_handler(handler));
                 let error = owner.free_key(handler.start.origin.as_mut().expect("it is awaited"), error, cx);
                 owner.end(handler, Err(error), cx);
                 (false, 0)
