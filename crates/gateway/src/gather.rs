@@ -4,9 +4,9 @@
 //! cluster the nodes are split into about √N groups, and one member asks the rest of each and merges their answers, so
 //! that no node takes in more than about 2√N pages of a log.
 
-use crate::Gateway;
 use crate::cluster::NodeLoad;
 use crate::log_ring::{Cursor, Entry, Filter};
+use crate::{Gateway, reach};
 use futures_util::future::join_all;
 use lanternfall_model::{Code, Error, Name, NodeId, Role};
 use lanternfall_world::ScriptUse;
@@ -23,9 +23,16 @@ const GATHERS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
+    /// Any answer will do.
+    Presence,
     Load,
-    Usage { creator: Option<Name> },
-    Logs { filter: Filter, after: Option<Cursor> },
+    Usage {
+        creator: Option<Name>,
+    },
+    Logs {
+        filter: Filter,
+        after: Option<Cursor>,
+    },
 }
 
 /// Some nodes' answers, merged.
@@ -109,12 +116,17 @@ impl Gateway {
     pub async fn gather(&self, question: &Question) -> Result<Gathered, Error> {
         let busy = |_| Code::Overloaded.because("this node is already asking the cluster too many questions");
         let _place = self.gatherer.places.try_acquire().map_err(busy)?;
-        let nodes: Vec<NodeId> = self.map().await?.nodes.iter().map(|node| node.id).collect();
-        if nodes.len() <= NODES_ASKED_DIRECTLY {
-            return Ok(self.ask_each(question, &nodes).await);
-        }
-        let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(question, group));
-        Ok(Gathered::merge(join_all(groups).await, question))
+        let map = self.map().await?;
+        let nodes: Vec<NodeId> = map.nodes.iter().map(|node| node.id).collect();
+        let gathered = if nodes.len() <= NODES_ASKED_DIRECTLY {
+            self.ask_each(question, &nodes).await
+        } else {
+            let groups = nodes.chunks(nodes.len().isqrt()).map(|group| self.ask_group(question, group));
+            Gathered::merge(join_all(groups).await, question)
+        };
+        let elsewhere = reach::nodes_elsewhere(&map, self.config.node);
+        let is_alone = !elsewhere.is_empty() && elsewhere.iter().all(|node| gathered.unreachable.contains(node));
+        if is_alone { Err(reach::cut_off()) } else { Ok(gathered) }
     }
 
     async fn ask_group(&self, question: &Question, group: &[NodeId]) -> Gathered {
@@ -142,6 +154,7 @@ impl Gateway {
     async fn answer(&self, question: &Question) -> Result<Gathered, Error> {
         let (node, mut own) = (self.config.node, Gathered::default());
         match question {
+            Question::Presence => {}
             Question::Load => own.loads.push(NodeLoad::of(self, &self.status().await?)),
             Question::Usage { creator } => {
                 own.scripts = self.status().await?.scripts;
@@ -156,7 +169,7 @@ impl Gateway {
         Ok(own)
     }
 
-    async fn send_errand(&self, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
+    pub async fn send_errand(&self, to: NodeId, question: &Question, nodes: &[NodeId]) -> Option<Gathered> {
         let mut question = question.clone();
         if let Question::Logs { after: Some(after), .. } = &mut question {
             after.retain(|node, _| nodes.contains(node));

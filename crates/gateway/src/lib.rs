@@ -17,6 +17,7 @@ mod logs;
 mod machines;
 mod metrics;
 mod objects;
+mod reach;
 mod register;
 mod routes;
 mod scripts;
@@ -58,6 +59,8 @@ pub struct Config {
     pub local: Arc<dyn LocalNode>,
     /// The node pushes each `Output::Log` here.
     pub logs: Arc<LogRing>,
+    /// How many the limit on open files leaves room for.
+    pub connections: usize,
     /// Makes the API HTTPS. It must not demand a client certificate.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     /// Addresses to dial in place of those in the map.
@@ -78,6 +81,7 @@ struct Gateway {
     caught_up_at: std::sync::OnceLock<std::time::Instant>,
     latency: latency::Latency,
     errors: metrics::HttpErrors,
+    reach: reach::Reach,
     streams: streams::Streams,
     uploads: uploads::Uploads,
 }
@@ -102,13 +106,14 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     let mut options = Options { home, machine, via: config.via.clone(), ..Options::default() };
     options.grid.uplink_packets_per_s = LOCAL_PACKETS_PER_S;
     let sessions = sessions::Sessions::open(&config.cluster, &options).await.map_err(io::Error::other)?;
-    let tls = config.tls.clone();
+    let (tls, connections) = (config.tls.clone(), config.connections);
     let gateway = Gateway {
         gatherer: Default::default(),
         overview: Default::default(),
         caught_up_at: Default::default(),
         latency: Default::default(),
         errors: Default::default(),
+        reach: Default::default(),
         streams: Default::default(),
         uploads: Default::default(),
         config,
@@ -116,5 +121,6 @@ pub async fn serve(listener: std::net::TcpListener, config: Config, inquiries: R
     };
     let gateway = Arc::new(gateway);
     tokio::spawn(gather::answer_inquiries(gateway.clone(), inquiries));
-    listen::accept_for_ever(listener, tls, routes::Api::new(gateway)).await
+    tokio::spawn(reach::keep_checking(gateway.clone()));
+    listen::accept_for_ever(listener, tls, connections, routes::Api::new(gateway)).await
 }

@@ -36,11 +36,13 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn accept_for_ever(
     listener: std::net::TcpListener,
     tls: Option<Arc<rustls::ServerConfig>>,
+    connections: usize,
     api: Api,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let (listener, api) = (TcpListener::from_std(listener)?, Arc::new(api));
-    let [places, long_places] = [CONNECTIONS, LONG_HEADED_CONNECTIONS].map(|count| Arc::new(Semaphore::new(count)));
+    let [places, long_places] =
+        [connections.min(CONNECTIONS), LONG_HEADED_CONNECTIONS].map(|count| Arc::new(Semaphore::new(count)));
     loop {
         let place = places.clone().acquire_owned().await.expect("the semaphore stays open");
         let Ok((socket, _)) = listener.accept().await else {

@@ -78,6 +78,7 @@ pub async fn recent(
 
 pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     let filter = checked(&caller, filter)?;
+    caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let (backlog, cursor) = page(&caller.gateway, &filter, None).await?;
     let filter = Filter { limit: Some(limits::LIST_PAGE as u32), ..filter };

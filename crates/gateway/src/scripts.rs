@@ -151,6 +151,9 @@ pub async fn list(caller: Caller, Query(Listing { creator, after }): Query<Listi
             other => Err(other.err().unwrap_or_else(unexpected))?,
         }
     }
+    if ranges.is_empty() {
+        Err(Code::Refused.because("no shard answered this node; ask another"))?;
+    }
     ids.sort_unstable();
     ids.dedup();
     ids.truncate(limits::LIST_PAGE);

@@ -121,9 +121,10 @@ pub fn event(name: &str, data: &impl Serialize) -> Bytes {
     text.into()
 }
 
-/// Sends `events` until the caller leaves or its token is revoked.
+/// Sends `events` until the caller leaves, its token is revoked or the node is cut off.
 pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> + Send + 'static) -> Response {
-    let (tokens, token_id) = (caller.gateway.config.tokens.clone(), caller.token_id);
+    let (gateway, token_id) = (caller.gateway.clone(), caller.token_id);
+    let is_sound = move || !gateway.config.tokens.is_revoked(token_id) && gateway.reach.check().is_ok();
     let events = stream::unfold((Box::pin(events), place, None), async |(mut events, place, resume_at)| {
         let next = async {
             if let Some(at) = resume_at {
@@ -137,7 +138,7 @@ pub fn respond(caller: &Caller, place: Place, events: impl Stream<Item = Bytes> 
         };
         Some((text, (events, place, resume_at)))
     });
-    let body = events.take_while(move |_| std::future::ready(!tokens.is_revoked(token_id))).map(Ok::<_, Infallible>);
+    let body = events.take_while(move |_| std::future::ready(is_sound())).map(Ok::<_, Infallible>);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
     (headers, Body::from_stream(body)).into_response()
 }

@@ -33,6 +33,7 @@ fn start(caller: &Arc<Caller>, ids: &[Name], headers: &HeaderMap) -> Result<(Pla
     if ids.is_empty() {
         return Err(Code::Invalid.because("a watch needs at least one id"));
     }
+    caller.gateway.reach.check()?;
     let place = caller.gateway.streams.enter(&caller.holder, ids.len())?;
     Ok((place, Views::follow(caller.clone(), ids, headers.contains_key("last-event-id"))))
 }

@@ -8,6 +8,7 @@ mod admission;
 mod clock;
 mod compiler;
 pub mod credentials;
+mod descriptors;
 mod disk;
 mod door;
 mod event_loop;

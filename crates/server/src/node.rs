@@ -110,6 +110,7 @@ pub fn run(config: Config) -> Result<()> {
         tokens: tokens.clone(),
         local: Arc::new(Local { askers: start_status_desk(mailer.clone())?, door: switch.door() }),
         logs: logs.clone(),
+        connections: crate::descriptors::Shares::of_process().http,
         tls: tls.as_ref().map(|tls| tls.http.clone()),
         via: switch.via.clone().into_iter().chain([(switch.address.clone(), own_address(switch.listen))]).collect(),
     };

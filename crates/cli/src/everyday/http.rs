@@ -2,7 +2,7 @@
 //!
 //! Once a try of a change may have arrived, only its real outcome or `timeout` is told.
 
-use lanternfall_client::{ClusterFile, transport};
+use lanternfall_client::{ClusterFile, ClusterNode, transport};
 use lanternfall_model::{Code, Error};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -15,8 +15,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// Nodes send keep-alive comments on a stream, so a longer silence means a dead connection.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// When this many nodes have turned a request away, the trouble is not theirs.
-const REFUSALS_MAX: usize = 4;
+/// When this many machines have turned a request away, the trouble is not theirs.
+const DOUBTED_MAX: usize = 4;
 
 pub struct Http {
     cluster: ClusterFile,
@@ -44,7 +44,25 @@ impl Http {
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> anyhow::Result<T> {
-        self.ask(path, false, |url, bearer| self.fetch(url, bearer, query), read_json)
+        self.get_best(path, query, |_| false)
+    }
+
+    /// For what a node gathers from others. If its answer `is_poor`, it may be cut off, and other machines are asked too.
+    pub fn get_best<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, String)],
+        is_poor: impl Fn(&T) -> bool,
+    ) -> anyhow::Result<T> {
+        let read = |body| {
+            read_json(body).map(|answer| if is_poor(&answer) { Try::Poor(answer) } else { Try::Answered(answer) })
+        };
+        self.ask(path, false, |url, bearer| self.fetch(url, bearer, query), read)
+    }
+
+    /// Whether so many nodes are at least half of those in the cluster's file.
+    pub fn is_half(&self, nodes: usize) -> bool {
+        2 * nodes >= self.cluster.nodes.len()
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<T> {
@@ -61,7 +79,7 @@ impl Http {
             let request = Request::builder().method(&method).uri(url).header("Authorization", bearer);
             self.agent.run(request.header("Idempotency-Key", &key).body(body)?)
         };
-        self.ask(path, true, send, read_json)
+        self.ask(path, true, send, |body| read_json(body).map(Try::Answered))
     }
 
     /// The names and data of server-sent events, until the connection ends.
@@ -70,7 +88,8 @@ impl Http {
         path: &str,
         query: &[(&str, String)],
     ) -> anyhow::Result<impl Iterator<Item = (String, String)> + use<>> {
-        let body = self.ask(path, false, |url, bearer| self.fetch(url, bearer, query), Ok)?;
+        let body =
+            self.ask(path, false, |url, bearer| self.fetch(url, bearer, query), |body| Ok(Try::Answered(body)))?;
         let lines = BufReader::new(body.into_reader()).lines().map_while(Result::ok);
         let mut event = String::new();
         Ok(lines.filter_map(move |line| {
@@ -91,31 +110,45 @@ impl Http {
         path: &str,
         is_change: bool,
         send: impl Fn(&str, &str) -> Result<Response<Body>, ureq::Error>,
-        read: impl Fn(Body) -> serde_json::Result<T>,
+        read: impl Fn(Body) -> serde_json::Result<Try<T>>,
     ) -> anyhow::Result<T> {
         let (nodes, bearer) = (&self.cluster.nodes, format!("Bearer {}", self.cluster.token));
         let mut last_silence = "the cluster's file lists no nodes".to_owned();
-        let (mut last_refusal, mut refusals, mut may_have_applied) = (None, 0, false);
+        let (mut last_refusal, mut poor_answer, mut may_have_applied) = (None, None, false);
+        // The nodes of one machine are cut off together.
+        let mut doubted: Vec<&ClusterNode> = Vec::new();
         for at in (0..nodes.len()).map(|step| (self.preferred.get() + step) % nodes.len()) {
-            match judge(send(&format!("{}{path}", nodes[at].http), &bearer), &read) {
+            let node = &nodes[at];
+            if doubted.len() == DOUBTED_MAX
+                || doubted.iter().any(|it| !it.address.is_empty() && it.address == node.address)
+            {
+                continue;
+            }
+            match judge(send(&format!("{}{path}", node.http), &bearer), &read) {
                 Try::Answered(answer) => {
                     self.preferred.set(at);
                     return Ok(answer);
                 }
+                Try::Poor(answer) => {
+                    poor_answer.get_or_insert(answer);
+                    doubted.push(node);
+                }
                 Try::Verdict(error) => return Err(error.into()),
                 Try::TurnedAway(error) => {
                     may_have_applied |= is_change && error.code == Code::Timeout;
-                    let is_final = error.code == Code::Denied;
-                    (last_refusal, refusals) = (Some(error), refusals + 1);
-                    if is_final || refusals == REFUSALS_MAX {
+                    if last_refusal.insert(error).code == Code::Denied {
                         break;
                     }
+                    doubted.push(node);
                 }
                 Try::Silent { cause, may_have_arrived } => {
                     may_have_applied |= is_change && may_have_arrived;
-                    last_silence = format!("{}: {cause}", nodes[at].http);
+                    last_silence = format!("{}: {cause}", node.http);
                 }
             }
+        }
+        if let Some(answer) = poor_answer {
+            return Ok(answer);
         }
         let silence = || Code::Refused.because(format!("no node answers ({last_silence}); is the cluster running?"));
         Err(if may_have_applied { Error::in_doubt() } else { last_refusal.unwrap_or_else(silence) }.into())
@@ -124,6 +157,8 @@ impl Http {
 
 enum Try<T> {
     Answered(T),
+    /// It will do if no other node has a better one.
+    Poor(T),
     /// Every node would say so, of this try and of any earlier one.
     Verdict(Error),
     /// It speaks only for this try.
@@ -134,13 +169,13 @@ enum Try<T> {
     },
 }
 
-fn judge<T>(sent: Result<Response<Body>, ureq::Error>, read: impl Fn(Body) -> serde_json::Result<T>) -> Try<T> {
+fn judge<T>(sent: Result<Response<Body>, ureq::Error>, read: impl Fn(Body) -> serde_json::Result<Try<T>>) -> Try<T> {
     let (status, body) = match sent {
         Ok(response) => (response.status(), response.into_body()),
         Err(cause) => return Try::Silent { may_have_arrived: !is_unsent(&cause), cause: cause.to_string() },
     };
     let judged = match status {
-        _ if status.is_success() => read(body).map(Try::Answered),
+        _ if status.is_success() => read(body),
         StatusCode::UNAUTHORIZED
         | StatusCode::TOO_MANY_REQUESTS
         | StatusCode::SERVICE_UNAVAILABLE

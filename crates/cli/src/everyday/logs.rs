@@ -48,7 +48,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let filter: Vec<_> = filters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
     let mut query = [&filter[..], &[("limit", args.lines.to_string())]].concat();
     if !args.follow {
-        let page: Page = http.get("/v1/logs", &query)?;
+        let page = http.get_best("/v1/logs", &query, |page: &Page| http.is_half(page.unreachable.len()))?;
         page.lines.iter().for_each(|line| show(line, common));
         if !page.unreachable.is_empty() {
             eprintln!("lines are missing from nodes that did not answer: {:?}", page.unreachable);

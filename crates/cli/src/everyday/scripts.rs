@@ -60,7 +60,7 @@ pub async fn run(Args { delete, versions, creator }: Args, common: &Common) -> a
     let (mut scripts, mut after, mut is_complete) = (Vec::new(), Some(String::new()), true);
     while let Some(from) = after {
         let query = Vec::from_iter(creator.iter().map(|it| ("creator", it.clone())).chain([("after", from)]));
-        let page: Page = http.get("/v1/scripts", &query)?;
+        let page = http.get_best("/v1/scripts", &query, |page: &Page| !page.complete)?;
         scripts.extend(page.scripts);
         (after, is_complete) = (page.next, is_complete && page.complete);
     }

@@ -40,8 +40,14 @@ struct Node {
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let http = common.http()?;
     let is_operator = http.get::<Json>("/v1/whoami", &[])?["role"] == "operator";
-    let mut status: Json = if is_operator { http.get("/v1/cluster", &[])? } else { json!({ "nodes": [] }) };
-    status["scripts"] = http.get::<Json>("/v1/usage", &[])?["scripts"].take();
+    let sees_few = |status: &Json| {
+        status["nodes"]
+            .as_array()
+            .is_some_and(|all| 2 * all.iter().filter(|node| node["up"] == true).count() <= all.len())
+    };
+    let mut status = if is_operator { http.get_best("/v1/cluster", &[], sees_few)? } else { json!({ "nodes": [] }) };
+    let misses_many = |usage: &Json| usage["unreachable"].as_array().is_some_and(|nodes| http.is_half(nodes.len()));
+    status["scripts"] = http.get_best("/v1/usage", &[], misses_many)?["scripts"].take();
     let nodes = Vec::<Node>::deserialize(&status["nodes"])?;
     let down: Vec<_> = nodes.iter().filter(|node| !node.up).map(|node| node.id.to_string()).collect();
     if common.json {

@@ -1,6 +1,7 @@
 //! Clients' links. The grid closes one that leaves packets unanswered, and its library then sends again.
 
 use super::Config;
+use crate::descriptors::Shares;
 use crate::net::{Pool, Stream};
 use lanternfall_client::transport::{Welcome, encode_opening};
 use lanternfall_gateway::{Grant, Tokens};
@@ -26,11 +27,13 @@ pub struct NewClient {
 pub struct Clients {
     pub pool: Pool<Grant>,
     id_key: hmac::Key,
+    connections_max: usize,
 }
 
 impl Clients {
     pub fn new(config: &Config) -> Clients {
-        Clients { pool: Pool::default(), id_key: config.credentials.key("client ids") }
+        let connections_max = CONNECTIONS_MAX.min(Shares::of_process().clients);
+        Clients { pool: Pool::default(), connections_max, id_key: config.credentials.key("client ids") }
     }
 
     pub fn count(&self) -> usize {
@@ -39,8 +42,8 @@ impl Clients {
 
     pub fn check_room(&self, grant: &Grant) -> Result<(), Error> {
         let same_holder = || self.pool.iter().filter(|(_, member)| member.tag.holder == grant.holder).count();
-        if self.count() >= CONNECTIONS_MAX {
-            Err(Code::Overloaded.because(format!("the machine has {CONNECTIONS_MAX} clients already")))
+        if self.count() >= self.connections_max {
+            Err(Code::Overloaded.because(format!("the machine has {} clients already", self.connections_max)))
         } else if grant.holder.role == Role::Creator && same_holder() >= CONNECTIONS_PER_CREATOR {
             let limit = format!("a creator may have {CONNECTIONS_PER_CREATOR} connections to a machine");
             Err(Code::Overloaded.because(limit))

@@ -2,6 +2,7 @@
 
 use super::turns::Context;
 use super::{Listeners, clients::NewClient};
+use crate::descriptors::Shares;
 use crate::door::{Challenge, Knock, Purpose, Side};
 use crate::net::{Pool, Stream, StreamId};
 use lanternfall_client::transport::{HELLO_BYTES, Hello, Welcome, decode_opening, encode_opening};
@@ -39,6 +40,7 @@ pub struct Lobby {
     pub pool: Pool<Option<Challenge>>,
     /// Ids rise, so the first is the oldest.
     deadlines: BTreeMap<StreamId, Micros>,
+    waiting_max: usize,
     quiet_until: Micros,
 }
 
@@ -51,7 +53,8 @@ impl Lobby {
         for Entrance { listener, token, .. } in &entrances {
             registry.register(&mut SourceFd(&listener.as_raw_fd()), *token, Interest::READABLE)?;
         }
-        Ok(Lobby { entrances, pool: Pool::default(), deadlines: BTreeMap::new(), quiet_until: 0 })
+        let waiting_max = WAITING_MAX.min(Shares::of_process().strangers);
+        Ok(Lobby { entrances, pool: Pool::default(), deadlines: BTreeMap::new(), waiting_max, quiet_until: 0 })
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -64,7 +67,8 @@ impl Lobby {
     /// Accepts callers and drops overdue ones. When the lobby is full the oldest goes, so squatters lock no one out.
     pub fn tend(&mut self, now: Micros, context: &mut Context) {
         for entrance in &mut self.entrances {
-            for _ in 0..ACCEPTS_PER_TURN {
+            // Fewer than it holds, so that each newcomer has a turn in which to be heard.
+            for _ in 0..ACCEPTS_PER_TURN.min(self.waiting_max / 2) {
                 if now < entrance.accept_at {
                     break;
                 }
@@ -79,7 +83,7 @@ impl Lobby {
             }
         }
         while let Some((&id, &deadline)) = self.deadlines.first_key_value()
-            && (deadline <= now || self.deadlines.len() > WAITING_MAX)
+            && (deadline <= now || self.deadlines.len() > self.waiting_max)
         {
             self.deadlines.remove(&id);
             self.pool.remove(id);

@@ -1,0 +1,21 @@
+# Bug 48: idle connections with no token used up the log's descriptors
+
+## How it showed
+
+With a hard limit of 256 open files, idle connections to three of four nodes stopped all writes until they left.
+
+## Cause
+
+The limits on connections were fixed numbers. The HTTP port alone took 16,000.
+
+## Fix
+
+`server`'s `descriptors.rs` keeps a quarter of the limit, and at least 128. It shares the rest among HTTP, clients' links and the switch's lobby.
+
+## Tests
+
+`idle_strangers_leave_a_node_the_files_that_its_log_needs` in `crates/cli/tests/http/descriptors.rs`.
+
+## Cost
+
+Under about 57,000 open files, a process takes fewer callers than it could. Idle connections can still fill the HTTP port's share, for 120 s each.
