@@ -7,7 +7,7 @@ use crate::{
     message::Health,
     patience::Patience,
     returns::Returns,
-    timing::{DISK_SLOW, PAUSE, PROMISE},
+    timing::{DISK_SLOW, DOUBT, PAUSE, PROMISE},
 };
 use lanternfall_model::{Incidents, Micros, NodeId, ShardId};
 use std::collections::VecDeque;
@@ -18,6 +18,8 @@ const NOTES_MAX: usize = 64;
 pub struct Context {
     pub node: NodeId,
     pub now: Micros,
+    /// Until when restarted members wait for the fourth, if they do.
+    pub doubts_until: Option<Micros>,
     /// An earlier boot may have made a promise just before it ended.
     pub promised_until: Micros,
     pub snapshot_after_bytes: u64,
@@ -41,6 +43,7 @@ impl Context {
         Context {
             node: config.node,
             now,
+            doubts_until: Some(now + DOUBT),
             promised_until: now + PROMISE,
             snapshot_after_bytes: config.snapshot_after_bytes,
             is_retiring: false,

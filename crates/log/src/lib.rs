@@ -16,7 +16,8 @@
 //! 5. An owner delivers an entry only once it is on its own disk, and steps down if that disk fails.
 //!
 //! A member is a copy on one particular disk (`membership`), so a node that has lost its disk is a stranger to its
-//! groups until their owners have replaced the old member with a new one.
+//! groups until their owners have replaced the old member with a new one. Two such disks in one group cost time
+//! (`group::rescue`), and so do two old ones (`group::tally`).
 
 mod api;
 mod context;

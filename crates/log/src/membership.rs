@@ -122,12 +122,12 @@ impl Membership {
 
     /// The greatest value that a quorum has reached.
     pub fn quorum_value(&self, value: impl Fn(Replica) -> u64) -> u64 {
-        let of = |voters: &[Member]| {
-            let mut values: [u64; VOTERS] = std::array::from_fn(|at| value(voters[at].replica));
-            values.sort_unstable();
-            values[(VOTERS - 1) / 2]
-        };
-        if self.is_joint() { of(&self.voters).min(of(&self.outgoing)) } else { of(&self.voters) }
+        self.voter_sets().map(|voters| reached_by_quorum(voters, &value)).min().unwrap_or(0)
+    }
+
+    /// A decision needs a quorum of each.
+    pub fn voter_sets(&self) -> impl Iterator<Item = &[Member]> {
+        [&self.voters[..], &self.outgoing[..]].into_iter().filter(|voters| !voters.is_empty())
     }
 
     pub fn conf_state(&self) -> ConfState {
@@ -189,6 +189,12 @@ pub struct Tombstone {
     pub seat: Seat,
     /// The membership that removed it, to show to members that do not know that it was committed.
     pub removed_by: Option<Membership>,
+}
+
+pub fn reached_by_quorum(voters: &[Member], value: impl Fn(Replica) -> u64) -> u64 {
+    let mut values: [u64; VOTERS] = std::array::from_fn(|at| value(voters[at].replica));
+    values.sort_unstable();
+    values[(VOTERS - 1) / 2]
 }
 
 pub fn is_target(nodes: &[NodeId]) -> bool {

@@ -226,6 +226,8 @@ pub struct Canvass {
     pub term: u64,
     pub last: Position,
     pub commit: Position,
+    /// The candidate knows of two lost copies, so a voter that has restarted may have no one else to hear out.
+    pub is_rescue: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -234,6 +236,17 @@ pub struct Ballot {
     pub term: u64,
     pub granted: bool,
     pub commit: Position,
+    pub proof: Proof,
+}
+
+/// How sure a member can be that its disk has not gone back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Proof {
+    /// It has not caught up with an owner since its node started.
+    Restarted,
+    /// Nor has it in a long wait.
+    Overdue,
+    Current,
 }
 
 /// What a node has of a shard. It also answers anything addressed to a seat that the node does not hold.

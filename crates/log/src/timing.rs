@@ -33,6 +33,12 @@ pub const FALLEN_BEHIND: Micros = 2 * SECOND;
 /// A group that counts on a seat writes to it more often than this, with an owner or without.
 pub const SEAT_MISSED: Micros = 500 * MS;
 
+/// Two members go on alone once the other two's nodes have said for this long, and lately, that their copies are lost.
+pub const RESCUE_AFTER: Micros = 3 * SECOND;
+pub const STANDING_LIFE: Micros = 5 * SECOND;
+/// Members that have restarted wait this long for the fourth, which may have what their disks have forgotten.
+pub const DOUBT: Micros = 30 * SECOND;
+
 /// The first in line starts to load the shard after this much silence.
 pub const PRELOAD: Micros = 160 * MS;
 const _: () = assert!(TICK + FRESH_STAMP < PRELOAD);

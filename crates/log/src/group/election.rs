@@ -68,6 +68,7 @@ impl Group {
     /// For a group that has no history yet, and so none that this member could have forgotten.
     pub fn start_new(&mut self, cx: &Context, eager_for: Option<Micros>) {
         (self.election.may_vote, self.election.vacancy) = (true, Some(Vacancy::NewShard));
+        self.is_new = true;
         if let Some(span) = eager_for {
             (self.election.due_at, self.election.eager_until) = (cx.now, cx.now + span);
         }
@@ -145,6 +146,7 @@ impl Group {
 
     pub(super) fn can_campaign(&self, cx: &Context) -> bool {
         self.election.may_vote
+            && !self.is_apart
             && self.membership.is_voter(self.me)
             && !self.compaction.is_installing
             && cx.now >= self.loading.stands_aside_until
@@ -192,6 +194,7 @@ impl Group {
             return;
         }
         if self.can_campaign(cx) {
+            self.tally.begin_trial();
             drop(self.raft.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() }));
         } else {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
@@ -217,9 +220,9 @@ impl Group {
     }
 
     pub(super) fn on_canvass(&mut self, cx: &mut Context, from: Replica, canvass: Canvass) {
-        let Canvass { round, term, last, commit } = canvass;
+        let Canvass { round, term, last, commit, is_rescue } = canvass;
         if round == Round::Trial {
-            self.hear_out(cx, from, term.saturating_sub(1), false);
+            self.hear_out(cx, from, term.saturating_sub(1), false, is_rescue);
         }
         // Guard 3. A handover is exempt, as the owner has given up its lease.
         let is_promised = self.owner.is_some() || cx.now < self.promised_until(cx);
@@ -276,7 +279,7 @@ impl Group {
     }
 
     pub(super) fn on_ballot(&mut self, cx: &mut Context, from: Replica, ballot: Ballot) {
-        let Ballot { is_trial, term, granted, commit } = ballot;
+        let Ballot { is_trial, term, granted, commit, proof } = ballot;
         let was_candidate = self.raft.state == StateRole::Candidate;
         let has_asked = self.logged == (self.raft.term, self.raft.vote)
             && self.raft.raft_log.persisted == self.last_index()
@@ -292,14 +295,19 @@ impl Group {
             ..Default::default()
         };
         let kind = if is_trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
-        self.step_raft(cx, from, kind, message);
+        let campaign = if is_trial { StateRole::PreCandidate } else { StateRole::Candidate };
+        if granted && self.raft.state == campaign && (is_trial || term == self.raft.term) {
+            self.count_vote(cx, from, proof, term);
+        } else {
+            self.step_raft(cx, from, kind, message);
+        }
         if !was_candidate && self.raft.state == StateRole::Candidate {
             self.await_ballots(cx);
         }
     }
 
     pub(super) fn on_inquire(&mut self, cx: &mut Context, from: Replica, term: u64, has_owner: bool) {
-        self.hear_out(cx, from, term, has_owner);
+        self.hear_out(cx, from, term, has_owner, false);
         self.send(cx, from, Body::Report { term: self.raft.term, has_owner: self.has_owner(cx) });
     }
 
@@ -307,22 +315,23 @@ impl Group {
         if cx.health() == Health::Steady {
             self.count_towards_offer(cx, from);
         }
-        self.hear_out(cx, from, term, has_owner);
+        self.hear_out(cx, from, term, has_owner, false);
     }
 
     /// With no owner to catch up from, a restarted member hears out two others and takes their highest term. Whoever
-    /// won a term did so with three votes, so one of those two knows of it.
+    /// won a term did so with three votes, so one of those two knows of it. If two copies are lost, there is only one to hear.
     ///
     /// This member may have missed changes of members, so it also listens to those that it does not know.
-    fn hear_out(&mut self, cx: &Context, from: Replica, term: u64, has_owner: bool) {
+    fn hear_out(&mut self, cx: &Context, from: Replica, term: u64, has_owner: bool, is_rescue: bool) {
         if self.election.may_vote || has_owner || self.has_owner(cx) || term >= COUNTER_MAX {
             return;
         }
+        let enough = if is_rescue || self.needs_rescue(cx) { 1 } else { 2 };
         let reports = &mut self.election.reports;
         reports.retain(|&(earlier, _)| earlier != from);
         reports.push((from, term));
-        if let [(_, first), (_, second)] = reports[..] {
-            self.election.voted_through = first.max(second);
+        if reports.len() >= enough {
+            self.election.voted_through = reports.iter().map(|&(_, term)| term).fold(0, u64::max);
             self.election.may_vote = true;
             if self.election.voted_through > self.raft.term {
                 self.raft.become_follower(self.election.voted_through, raft::INVALID_ID);

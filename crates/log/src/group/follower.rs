@@ -21,6 +21,9 @@ impl Group {
         if !append.is_valid() {
             return;
         }
+        if self.is_contradicted_by(&append) {
+            return self.stand_apart(cx, from);
+        }
         let Append { term, stamp, after, commit, entries } = append;
         if cx.wal.backlog_bytes() < BACKLOG_BYTES_MAX && cx.disk_stall() < DISK_STUCK {
             let entries = (after.index + 1..).zip(entries).map(|(index, entry)| store::to_raft(index, entry)).collect();

@@ -54,7 +54,7 @@ impl Group {
     #[inline]
     pub fn need_for_machine(&self, cx: &Context) -> Option<Need> {
         if let Some(owner) = &self.owner {
-            return (!owner.is_reigning && owner.handover.is_none()).then_some(Need::Urgent);
+            return (!owner.is_reigning && !owner.is_rescuing && owner.handover.is_none()).then_some(Need::Urgent);
         }
         let is_asked = self.loading.asked.is_some_and(|(_, at)| cx.since(at) < PREPARED);
         let need = if is_asked || self.raft.state == StateRole::Candidate {

@@ -10,8 +10,10 @@ mod loading;
 mod owner;
 mod pieces;
 mod reconfigure;
+mod rescue;
 mod snapshots;
 mod store;
+mod tally;
 
 use crate::{
     GroupStatus,
@@ -50,6 +52,8 @@ pub struct Group {
     owner: Option<Owner>,
     lease_until: Micros,
     election: Election,
+    tally: tally::Tally,
+    losses: rescue::Losses,
     compaction: Compaction,
     transfers: Transfers,
     partial: Option<pieces::Partial>,
@@ -61,6 +65,10 @@ pub struct Group {
     /// The commit index that the first owner to be heard named.
     catch_up_to: Option<u64>,
     is_caught_up: bool,
+    /// It began with the group, since the node started.
+    is_new: bool,
+    /// Its owner has contradicted what it knows to be committed.
+    pub is_apart: bool,
     /// The commit index that the owner last named.
     heard_commit: u64,
     /// A commit index that was heard at this time, and is not yet on this disk.
@@ -109,6 +117,8 @@ impl Group {
             owner: None,
             lease_until: 0,
             election: Election::default(),
+            tally: Default::default(),
+            losses: Default::default(),
             compaction: Compaction::new(meta.position.index, snapshot_bytes),
             transfers: Transfers::default(),
             partial: None,
@@ -118,6 +128,8 @@ impl Group {
             heard_stamp: (0, 0),
             catch_up_to: None,
             is_caught_up: false,
+            is_new: false,
+            is_apart: false,
             heard_commit: 0,
             owed: None,
             logged: (0, 0),
@@ -272,11 +284,12 @@ impl Group {
         self.held.retain(|(_, to, _)| to.node != node);
         self.raft.msgs.retain(|message| Replica::from_raft_id(message.to).node != node);
         self.transfers.forget(node);
+        self.losses.forget(node);
         self.probe_afresh(node);
     }
 
     pub fn run_timers(&mut self, cx: &mut Context, is_tick: bool) {
-        if self.ending.is_some() {
+        if self.ending.is_some() || self.is_apart {
             return;
         }
         self.drop_abandoned_pieces(cx);
@@ -293,7 +306,7 @@ impl Group {
     /// The next timer that cannot wait for a tick.
     pub fn deadline(&self, now: Micros) -> Micros {
         match &self.owner {
-            _ if self.ending.is_some() => Micros::MAX,
+            _ if self.ending.is_some() || self.is_apart => Micros::MAX,
             Some(owner) => owner.handover.as_ref().map_or(Micros::MAX, |handover| handover.expires_at),
             None if now < self.loading.due_at => self.election.deadline().min(self.loading.due_at),
             None => self.election.deadline(),
@@ -316,13 +329,14 @@ impl Group {
         while let Some((_, end)) = self.unsynced.pop_front_if(|(frame, _)| *frame <= durable) {
             self.raft.on_persist_entries(end.index, end.term);
         }
+        self.commit_with_survivors(cx);
         while let Some((_, to, body)) = self.held.pop_front_if(|(frame, ..)| *frame <= durable) {
             self.send(cx, to, body);
         }
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             let to = Replica::from_raft_id(message.to);
-            match self.translate(cx.now, message) {
+            match self.translate(cx, message) {
                 Some(body) if self.last_frame > durable && vouches_for_disk(&body) => self.hold(to, body),
                 Some(body) => self.send(cx, to, body),
                 None => {}
@@ -384,16 +398,18 @@ impl Group {
         self.log(cx, GroupRecord { first: self.last_index() + 1, follows_snapshot: true, ..self.record() });
     }
 
-    fn translate(&self, now: Micros, message: eraftpb::Message) -> Option<Body> {
+    fn translate(&self, cx: &Context, message: eraftpb::Message) -> Option<Body> {
         let term = message.term;
         let position = Position { term: message.log_term, index: message.index };
         let commit = Position { term: message.commit_term, index: message.commit };
-        let canvass = |round| Body::Canvass(Canvass { round, term, last: position, commit });
-        let ballot = |is_trial| Body::Ballot(Ballot { is_trial, term, granted: !message.reject, commit });
+        let canvass =
+            |round| Body::Canvass(Canvass { round, term, last: position, commit, is_rescue: self.needs_rescue(cx) });
+        let ballot =
+            |is_trial| Body::Ballot(Ballot { is_trial, term, granted: !message.reject, commit, proof: self.proof(cx) });
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.iter().map(store::from_raft).collect();
-                pieces::body_of(Append { term, stamp: now, after: position, commit: commit.index, entries })
+                pieces::body_of(Append { term, stamp: cx.now, after: position, commit: commit.index, entries })
             }
             MessageType::MsgAppendResponse => Body::Appended(Appended {
                 term,

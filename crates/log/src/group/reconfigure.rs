@@ -26,7 +26,7 @@ impl Owner {
 }
 
 impl Standing {
-    fn has_lost(&self, member: &Member) -> bool {
+    pub(super) fn has_lost(&self, member: &Member) -> bool {
         self.disk != member.disk || self.dropped >= member.replica.seat
     }
 }
@@ -42,11 +42,14 @@ impl Group {
     }
 
     pub fn on_standing(&mut self, cx: &mut Context, node: NodeId, standing: Standing) {
+        if self.membership.newest_on(node).is_some() {
+            self.losses.note(cx.now, node, standing);
+        }
         if let Some(owner) = &mut self.owner {
             owner.standings.insert(node, standing);
         }
-        if let Some(member) = self.membership.newest_on(node)
-            && !standing.has_lost(&member)
+        let kept = self.membership.members().filter(|it| it.replica.node == node && !standing.has_lost(it));
+        if let Some(&member) = kept.max_by_key(|member| member.replica.seat)
             && standing.held < member.replica.seat
         {
             self.offer_first_copy(cx, member.replica);
@@ -85,7 +88,10 @@ impl Group {
     }
 
     pub(super) fn reconfigure(&mut self, cx: &mut Context) {
-        let Some(owner) = self.owner.as_ref().filter(|owner| owner.is_reigning && !self.raft.has_pending_conf()) else {
+        let may_propose =
+            |owner: &Owner| owner.is_reigning || (owner.is_rescuing && owner.is_opened && owner.handover.is_none());
+        let Some(owner) = self.owner.as_ref().filter(|owner| may_propose(owner) && !self.raft.has_pending_conf())
+        else {
             return;
         };
         match self.next_step(cx, owner) {

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     disk::{RecoveredLog, SnapshotMeta},
     membership::{Membership, Replica},
-    message::{Body, ChunkAck, Health, Position},
+    message::{Body, ChunkAck, Health, Position, Proof},
     transfer::Sending,
 };
 use bytes::Bytes;
@@ -221,6 +221,8 @@ impl Group {
         child.transfers.no_copies_before = cx.now + FORK_GRACE;
         if is_new {
             child.start_new(cx, self.is_reigning().then_some(FORK_GRACE));
+            // A disk that has gone back to before the split meets it again.
+            child.is_new = self.proof(cx) == Proof::Current;
         }
         child
     }

@@ -3,8 +3,13 @@
 use crate::sim::{Setup, Sim};
 use lanternfall_model::{MS, SECOND};
 
+/// The wait for a fourth member would hold these histories up before they reach the guards.
+fn trusting() -> Setup {
+    Setup { doubts_disks: false, ..Setup::default() }
+}
+
 fn idle() -> Setup {
-    Setup { proposal_gap: 0, ..Setup::default() }
+    Setup { proposal_gap: 0, ..trusting() }
 }
 
 #[test]
@@ -113,7 +118,7 @@ fn an_owner_notices_that_a_followers_log_has_gone_back() {
 #[test]
 fn what_was_acknowledged_survives_a_power_cut_and_the_owners_absence() {
     for seed in 0..10 {
-        let mut sim = Sim::settled(seed, Setup::default());
+        let mut sim = Sim::settled(seed, trusting());
         (1..4).for_each(|follower| sim.node(follower).sync_time = 100 * MS);
         sim.run_for(SECOND);
         (0..4).for_each(|id| sim.cut_power(id));

@@ -9,4 +9,5 @@ mod patience;
 mod pieces;
 mod random;
 mod sim;
+mod two_disks;
 mod worlds;

@@ -14,9 +14,8 @@ use std::{
 
 struct Storm {
     sim: Sim,
-    /// The one node whose disk may lose what it has synced, until it has been repaired.
-    victim: NodeId,
-    old_disk: MemoryDisk,
+    /// The nodes whose disks may lose what they have synced, until they have been repaired, with earlier copies of those.
+    victims: Vec<(NodeId, MemoryDisk)>,
     next_shard: u8,
 }
 
@@ -33,6 +32,7 @@ fn setup(random: &mut Random) -> Setup {
         proposal_gap: random.pick(&[5 * MS, 30 * MS, 500 * MS]),
         entry_bytes: random.pick(&[10, 700]),
         load_time: random.pick(&[MS, MS, 50 * MS, 400 * MS]),
+        doubts_disks: true,
     }
 }
 
@@ -53,6 +53,8 @@ impl Storm {
             let lateness = (until - sim.now) / 10;
             sim.node(id).process.iter_mut().for_each(|process| process.log.note_lateness(lateness));
         }
+        let at = other as usize % self.victims.len();
+        let (victim, old_disk) = &mut self.victims[at];
         match fault {
             0 => sim.kill(id),
             1 => sim.cut_power(id),
@@ -71,13 +73,13 @@ impl Storm {
             9 => drop(sim.cuts.insert((id, other))),
             10 => (0..nodes).for_each(|other| sim.cut_both_ways(id, other)),
             11 => sim.cuts.extend((0..nodes).map(|other| if any % 2 == 0 { (id, other) } else { (other, id) })),
-            12 => self.old_disk = sim.node(self.victim).disk.clone(),
-            13 => sim.replace_disk(self.victim, self.old_disk.clone()),
-            14 => sim.replace_disk(self.victim, MemoryDisk::default()),
+            12 => *old_disk = sim.node(*victim).disk.clone(),
+            13 => sim.replace_disk(*victim, old_disk.clone()),
+            14 => sim.replace_disk(*victim, MemoryDisk::default()),
             15 => {
-                sim.cut_power(self.victim);
-                sim.nodes[self.victim as usize].disk.corrupt(&mut sim.random);
-                sim.start(self.victim);
+                sim.cut_power(*victim);
+                sim.nodes[*victim as usize].disk.corrupt(&mut sim.random);
+                sim.start(*victim);
             }
             16 | 17 => {
                 let mut members: Vec<NodeId> = (0..nodes).collect();
@@ -108,21 +110,32 @@ fn heal(sim: &mut Sim) {
     sim.start_all();
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, victims: NodeId) {
     let setup = setup(&mut Random::new(!seed));
     let loss_percent = setup.loss_percent;
-    let mut storm = Storm { sim: Sim::new(seed, setup), victim: 0, old_disk: MemoryDisk::default(), next_shard: 10 };
+    let mut storm = Storm { sim: Sim::new(seed, setup), victims: Vec::new(), next_shard: 10 };
     storm.sim.say(format_args!("{:?}", storm.sim.setup));
     for _ in 0..3 {
         let sim = &mut storm.sim;
-        storm.victim = sim.random.below(sim.setup.nodes.into()) as NodeId;
-        storm.old_disk = sim.node(storm.victim).disk.clone();
+        if victims > 1 {
+            sim.settle();
+            sim.is_founded = true;
+        }
+        let (first, nodes) = (sim.random.below(sim.setup.nodes.into()) as NodeId, sim.setup.nodes);
+        let ids = (first..first + victims).map(|id| id % nodes);
+        storm.victims = ids.map(|id| (id, sim.node(id).disk.clone())).collect();
         sim.setup.loss_percent = loss_percent;
         let pace = sim.random.pick(&[30 * MS, 300 * MS, SECOND]);
         for _ in 0..20 {
             let pause = storm.sim.random.below(pace);
             storm.sim.run_for(pause);
             storm.strike();
+            if victims > 1 && storm.sim.random.chance(10) {
+                storm.victims.iter().for_each(|(id, _)| storm.sim.replace_disk(*id, MemoryDisk::default()));
+                heal(&mut storm.sim);
+                let pause = 3 * SECOND + storm.sim.random.below(SECOND);
+                storm.sim.run_for(pause);
+            }
         }
         let sim = &mut storm.sim;
         sim.say("healing");
@@ -140,7 +153,16 @@ fn run(seed: u64) {
 
 #[test]
 fn random_faults_lose_nothing_and_heal() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
+    run_seeds("0..150", 1);
+}
+
+#[test]
+fn random_faults_with_two_bad_disks_lose_nothing_and_heal() {
+    run_seeds("0..40", 2);
+}
+
+fn run_seeds(usual: &str, victims: NodeId) {
+    let seeds = std::env::var("SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS=first..end");
     let (next, end): (_, u64) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
     let failed = Mutex::new(Vec::new());
@@ -148,7 +170,7 @@ fn random_faults_lose_nothing_and_heal() {
         for _ in 0..std::thread::available_parallelism().unwrap().get().div_ceil(2) {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < end) {
-                    if catch_unwind(|| run(seed)).is_err() {
+                    if catch_unwind(|| run(seed, victims)).is_err() {
                         println!("seed {seed} failed");
                         failed.lock().unwrap().push(seed);
                     }

@@ -18,7 +18,7 @@ fn a_disk_from_another_world_with_the_same_id_ends_no_copy() {
         }
         sim.replace_disk(0, earlier.node(0).disk.clone());
         sim.start_all();
-        sim.run_for(5 * SECOND);
+        sim.run_for(35 * SECOND);
         for id in 1..4 {
             let first_seats = sim.node(id).disk.names().into_iter().filter(|name| {
                 (1..=4).any(|seat| name.starts_with("shard-") && name.ends_with(&format!("-{seat}.snapshot")))

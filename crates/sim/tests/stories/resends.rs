@@ -206,6 +206,8 @@ fn a_request_stamped_after_a_long_stall_of_the_backups_disks_is_taken_by_the_nex
     for node in &nodes[1..] {
         cluster.host_mut(*node).disk_stuck_until = 0;
         cluster.start(*node);
+        // The request would not outlast their wait for the fourth.
+        cluster.host_mut(*node).node_mut().unwrap().log().trust_disk();
     }
     cluster.wait(request).unwrap();
 }

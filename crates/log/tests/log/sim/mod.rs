@@ -51,6 +51,8 @@ pub struct Setup {
     pub proposal_gap: Micros,
     pub entry_bytes: u64,
     pub load_time: Micros,
+    /// Whether members that have restarted wait for the fourth.
+    pub doubts_disks: bool,
 }
 
 impl Default for Setup {
@@ -67,6 +69,7 @@ impl Default for Setup {
             proposal_gap: 10 * MS,
             entry_bytes: 200,
             load_time: MS,
+            doubts_disks: true,
         }
     }
 }
@@ -86,6 +89,8 @@ pub struct Sim {
     /// Loses every piece of a snapshot.
     pub is_bulk_cut: bool,
     pub loads: u64,
+    /// Nodes that start from now on found nothing.
+    pub is_founded: bool,
     /// Applied to each frame as it is sent. It turns the checks off, since a garbled message may be a believable lie.
     pub garble: Option<fn(&mut Random, &mut Vec<u8>)>,
     network: BTreeMap<(Micros, u64), (NodeId, NodeId, Vec<u8>)>,
@@ -107,6 +112,7 @@ impl Sim {
             bulk_bytes: 0,
             is_bulk_cut: false,
             loads: 0,
+            is_founded: false,
             garble: None,
             network: BTreeMap::new(),
             next_proposal: 0,
@@ -149,7 +155,10 @@ impl Sim {
         (node.clock_offset, node.clock_rate) = (self.random.below(10 * SECOND), self.random.pick(&[990, 1000, 1010]));
         let clock = node.clock(self.now);
         let mut log = Log::open(config, founding.collect(), &mut node.disk, clock)?;
-        log.enter_world(World::drawn(0));
+        log.enter_world(World { is_whole: self.is_founded, ..World::drawn(0) });
+        if !self.setup.doubts_disks {
+            log.trust_disk();
+        }
         let (chains, unsaved, inbox, lanes) = Default::default();
         (node.process, node.paused_until) = (Some(Process { log, chains, unsaved, inbox, lanes }), 0);
         Ok(())

@@ -1,0 +1,106 @@
+//! How two members bring a group back when the other two have lost their copies.
+//!
+//! Every commit and every election took three of the four, so one of the two survivors has seen it. Together they may
+//! therefore elect an owner and commit: any ordinary quorum includes one of them, so the lost disks can undo nothing if they
+//! come back. Such an owner does not reign. It only seats the new disks, in the usual steps, until three voters are left.
+//!
+//! A copy counts as lost only on the word of its own node. Silence never does.
+
+use super::Group;
+use crate::{
+    context::Context,
+    membership::{Member, Replica},
+    message::{EntryKind, Standing},
+    timing::{RESCUE_AFTER, STANDING_LIFE},
+};
+use lanternfall_model::{Micros, NodeId};
+use std::collections::BTreeMap;
+
+/// What the members' nodes have said of their disks since they last started.
+#[derive(Default)]
+pub struct Losses(BTreeMap<NodeId, Said>);
+
+struct Said {
+    standing: Standing,
+    /// Since when it has said the same of its disk, and when it last did.
+    since: Micros,
+    at: Micros,
+}
+
+impl Losses {
+    pub fn note(&mut self, now: Micros, node: NodeId, standing: Standing) {
+        let is_same = |old: &&Said| (old.standing.disk, old.standing.dropped) == (standing.disk, standing.dropped);
+        let since = self.0.get(&node).filter(is_same).map_or(now, |old| old.since);
+        self.0.insert(node, Said { standing, since, at: now });
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.0.remove(&node);
+    }
+}
+
+impl Group {
+    /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
+    /// holds a seat that this copy has never heard of, only shows that this copy is behind.
+    pub(super) fn lost_for(&self, cx: &Context, member: &Member) -> Option<Micros> {
+        let Member { replica: Replica { node, seat }, .. } = *member;
+        let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
+        let Standing { disk, held, dropped, moved_on } = *standing;
+        let is_seated = || {
+            let logged = self.raft.store().after(self.applied()).filter(|entry| entry.kind == EntryKind::Membership);
+            let mut memberships = logged.filter_map(|entry| entry.membership()).chain([self.membership.clone()]);
+            memberships.any(|membership| membership.seats(Replica { node, seat: held }, disk))
+        };
+        let has_left = moved_on && (held >= seat || dropped == seat || dropped >= self.membership.next_seat);
+        (standing.has_lost(member) && !has_left && (held < seat || is_seated())).then(|| cx.since(*since))
+    }
+
+    /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
+    pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
+        self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
+    }
+
+    fn has_two_left(&self, cx: &Context, voters: &[Member]) -> bool {
+        voters.iter().filter(|voter| self.is_given_up(cx, voter)).count() == 2
+    }
+
+    pub(super) fn needs_rescue(&self, cx: &Context) -> bool {
+        self.membership.voter_sets().any(|voters| self.has_two_left(cx, voters))
+    }
+
+    /// The greatest value that a quorum has reached, where two voters are one if the others are lost.
+    pub(super) fn survivors_value(&self, cx: &Context, value: impl Fn(Replica) -> u64) -> u64 {
+        let of = |voters: &[Member]| {
+            if self.has_two_left(cx, voters) {
+                let survivors = voters.iter().filter(|voter| !self.is_given_up(cx, voter));
+                survivors.map(|voter| value(voter.replica)).min().unwrap_or(0)
+            } else {
+                crate::membership::reached_by_quorum(voters, &value)
+            }
+        };
+        self.membership.voter_sets().map(of).min().unwrap_or(0)
+    }
+
+    pub(super) fn is_rescuing(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.is_rescuing)
+    }
+
+    pub(super) fn commit_with_survivors(&mut self, cx: &Context) {
+        if self.is_rescuing() {
+            let saved = |voter| if voter == self.me { self.raft.raft_log.persisted } else { self.matched(voter) };
+            let index = self.survivors_value(cx, saved);
+            let term = self.raft.term;
+            self.raft.raft_log.maybe_commit(index, term);
+        }
+    }
+
+    /// From then on it is an owner like any other, whose reign begins once it has loaded the shard.
+    pub(super) fn end_rescue_if_over(&mut self, cx: &Context) {
+        if self.is_rescuing()
+            && !self.needs_rescue(cx)
+            && let Some(owner) = &mut self.owner
+        {
+            (owner.is_rescuing, owner.since) = (false, cx.now);
+        }
+    }
+}
