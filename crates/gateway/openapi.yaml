@@ -51,17 +51,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, source, hash, versions]
+                required: [name, source, hash, versions, state_versions, fallback]
                 properties:
                   name: { type: string }
                   source: { type: string }
                   hash: { type: string }
                   versions: { type: array, items: { type: string }, description: "The hashes of those that are kept, last deployed first." }
+                  state_versions: { type: array, items: { type: integer }, description: Each of those versions' `state_version`. }
+                  fallback: { type: [string, "null"], description: "Of the versions that were deployed before the current one, that which ran last." }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteScript
       summary: Delete a script. Its objects keep their state and items, and answer events with `not_found`.
-      parameters: [$ref: "#/components/parameters/key"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/replaces"]
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

@@ -21,6 +21,10 @@ const RETRY_MS = 2000;
 const RESEND_MINUTES = 2;
 const TRIES = 3;
 const HIDDEN_MS = 250;
+/** How a `timeout` ends if it is the request's own outcome, and how a node begins to say that it is cut off. */
+const [KEPT, CUT_OFF] = ["that is the request's outcome, and its key keeps it", "this node is cut off"];
+/** Goes beside the answer to a resend, since the change may be long past. */
+export const EARLIER = "This answers the earlier try, whose outcome was not known. It was not a second request.";
 
 /** Who is signed in, once the node has said so. */
 export const session = { holder: /** @type {Holder | null} */ (null) };
@@ -90,7 +94,9 @@ export async function request(path, options) {
   }).catch((cause) => Promise.reject(new Error("The node did not answer", { cause })));
   if (response.ok) return response;
   if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
-  throw new ApiError((await response.json()).error);
+  const error = new ApiError((await response.json()).error);
+  if (error.code === "refused" && error.reason.startsWith(CUT_OFF)) dispatchEvent(new Event("node-cut-off"));
+  throw error;
 }
 
 /**
@@ -116,55 +122,71 @@ async function send(method, path, body, key, isResend) {
   } catch (error) {
     if (!(error instanceof ApiError)) return { doubt: "The answer was lost" };
     // A refusal may come before the key is looked up, and then says nothing of the earlier try.
-    if (hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded"] : []))) return { doubt: error.reason };
+    const mayBeOpen = hasCode(error, "timeout", ...(isResend ? ["refused", "overloaded", "stale"] : []));
+    if (mayBeOpen && !error.reason.endsWith(KEPT)) return { doubt: error.reason };
     throw error;
   }
+}
+
+/**
+ * Asks again for a lost answer, as long as the same holder is signed in.
+ * @param {number} tries
+ * @param {(isRepeat: boolean) => ReturnType<typeof send>} attempt
+ */
+async function insist(tries, attempt) {
+  const shown = token();
+  let outcome = await attempt(false);
+  for (let made = 1; made < tries && "doubt" in outcome; made += 1) {
+    await sleep(RETRY_MS / 4);
+    if (shown !== token()) break;
+    outcome = await attempt(true);
+  }
+  return outcome;
 }
 
 /**
  * Makes a change that applies once, even if its answer is lost and the user soon makes it again, after a reload too.
  * @param {string} method
  * @param {string} path
- * @param {object | string} [body]
- * @param {string} [subject] Any other change to the same subject makes this one a thing of the past.
- * @returns {Promise<any>}
+ * @param {object | string} body
+ * @param {string} subject Any other change to the same subject makes this one a thing of the past.
+ * @param {boolean} [insists] It asks again for a lost answer by itself.
+ * @returns {Promise<{ answer: any, isEarlier: boolean }>} `isEarlier` says to show `EARLIER`.
  */
-export async function change(method, path, body, subject) {
+export async function change(method, path, body, subject, insists = false) {
   const wanted = JSON.stringify([method, path, textOf(body)]);
-  const slot = `${UNSETTLED}${holder().id}/${subject ?? wanted}`;
+  const slot = `${UNSETTLED}${holder().id}/${subject}`;
   const earlier = JSON.parse(sessionStorage.getItem(slot) ?? "null");
-  const isResend = earlier?.wanted === wanted && Date.now() < earlier.until;
-  const key = isResend ? earlier.key : crypto.randomUUID();
+  const isEarlier = earlier?.wanted === wanted && Date.now() < earlier.until;
+  const key = isEarlier ? earlier.key : crypto.randomUUID();
   const forget = () => sessionStorage.removeItem(slot);
-  const until = Date.now() + ANSWER_MS + RESEND_MINUTES * 60_000;
-  sessionStorage.setItem(slot, JSON.stringify({ wanted, key, until }));
-  const outcome = await send(method, path, textOf(body), key, isResend).catch((error) => {
+  const keep = (/** @type {number} */ ms) =>
+    sessionStorage.setItem(slot, JSON.stringify({ wanted, key, until: Date.now() + ms + RESEND_MINUTES * 60_000 }));
+  const attempt = (/** @type {boolean} */ isRepeat) => {
+    keep(ANSWER_MS);
+    return send(method, path, textOf(body), key, isEarlier || isRepeat);
+  };
+  const outcome = await insist(insists ? TRIES : 1, attempt).catch((error) => {
     forget();
-    throw error;
+    throw isEarlier ? new ApiError({ code: error.code, message: `${error.reason}. ${EARLIER}` }) : error;
   });
   if ("doubt" in outcome) throw new Unsettled(outcome.doubt, forget);
   forget();
-  return outcome.answer;
+  return { answer: outcome.answer, isEarlier };
 }
 
 /**
- * Makes a change for a button whose every press is a new wish. It asks again for a lost answer by itself.
+ * Makes a change that names the version that it replaces, and so is safe to make again under a new key.
  * @param {string} method
  * @param {string} path
- * @param {object | string} [body]
+ * @param {string} [body]
  * @returns {Promise<any>}
  */
 export async function act(method, path, body) {
-  const [key, shown] = [crypto.randomUUID(), token()];
-  for (let tries = 1; ; tries += 1) {
-    const outcome = await send(method, path, textOf(body), key, tries > 1);
-    if ("answer" in outcome) return outcome.answer;
-    if (tries < TRIES) await sleep(RETRY_MS / 4);
-    if (tries === TRIES || shown !== token()) {
-      const message = `${outcome.doubt}. It may still apply. Pressing again makes a new request.`;
-      throw new ApiError({ code: "timeout", message });
-    }
-  }
+  const key = crypto.randomUUID();
+  const outcome = await insist(TRIES, (isRepeat) => send(method, path, body, key, isRepeat));
+  if ("doubt" in outcome) throw new ApiError({ code: "timeout", message: `${outcome.doubt}. It may still apply.` });
+  return outcome.answer;
 }
 
 /**

@@ -6,6 +6,8 @@ import { packDrafts } from "./drafts.js";
 
 const PULSE_MS = 1000;
 const SILENCE_MS = 2500;
+/** A node that is cut off says so to each stream or poll, and those are made more often than this. */
+const CUT_OFF_MS = 5000;
 const LINKS = 6;
 
 /** Also fires `contact-lost` on the window. */
@@ -37,7 +39,7 @@ function linkTo({ id, http }) {
 export function keepContact(notice, signal) {
   /** @type {{ id: number, http: string }[]} */
   let nodes = [];
-  let heardAt = Date.now();
+  let [heardAt, cutOffUntil] = [Date.now(), 0];
 
   /** @param {boolean} isLost */
   function mark(isLost) {
@@ -48,9 +50,10 @@ export function keepContact(notice, signal) {
   async function pulse() {
     const response = await fetch("/healthz", { signal: AbortSignal.timeout(SILENCE_MS), cache: "no-store" });
     if (!response.ok) throw new Error("the node's core is stuck");
+    if (nodes.length === 0) ({ node: contact.node, nodes } = await get("/v1/nodes"));
+    if (performance.now() < cutOffUntil) throw new Error("the node is cut off");
     heardAt = Date.now();
     mark(false);
-    if (nodes.length === 0) ({ node: contact.node, nodes } = await get("/v1/nodes"));
     return PULSE_MS;
   }
 
@@ -60,11 +63,13 @@ export function keepContact(notice, signal) {
     const others = nodes.filter(({ id, http }) => id !== contact.node && /^https?:\/\//.test(http));
     const links = others.filter((_, at) => at % Math.ceil(others.length / LINKS) === 0).map(linkTo);
     const who = contact.node ? `Node ${contact.node}, which serves this page,` : "The node that serves this page";
-    const text = `${who} is down or out of reach. What you see is from ${clock(heardAt)}.`;
+    const trouble = performance.now() < cutOffUntil ? "is cut off from the others" : "is down or out of reach";
+    const text = `${who} ${trouble}. What you see is from ${clock(heardAt)} or earlier.`;
     fill(notice, h("b", {}, text), links.length > 0 && h("span", {}, "Go on at"), ...links);
     dispatchEvent(new Event("contact-lost"));
   }
 
+  addEventListener("node-cut-off", () => (cutOffUntil = performance.now() + CUT_OFF_MS), { signal });
   signal.addEventListener("abort", () => mark(false));
   void repeat(signal, pulse, lose);
 }

@@ -135,12 +135,15 @@ export const input = (label, placeholder, attributes = {}) =>
 /** @param {string} id */
 export const objectLink = (id) => h("a", { href: `#/objects/${encodeURIComponent(id)}` }, id);
 
+export const IN_USE = "?in-use";
+
 /**
  * @param {string} name
  * @param {string} creator
+ * @param {boolean} [isInUse] The creator's objects name it, so it may be the operator's.
  */
-export const scriptLink = (name, creator) =>
-  h("a", { href: `#/scripts/${encodeURIComponent(`${creator}/${name}`)}` }, name);
+export const scriptLink = (name, creator, isInUse = false) =>
+  h("a", { href: `#/scripts/${encodeURIComponent(`${creator}/${name}`)}${isInUse ? IN_USE : ""}` }, name);
 
 /** @param {number} value */
 export const count = (value) =>

@@ -1,10 +1,11 @@
 // One script's editor. It always says how its text stands to the deployed code, and drops no edit without asking.
 
-import { act, get, hasCode, repeat, url } from "./api.js";
-import { card, fill, h, note, problem, whileBusy } from "./dom.js";
+import { act, get, hasCode, holder, repeat, url } from "./api.js";
+import { card, fill, h, note, problem, scriptLink, whileBusy } from "./dom.js";
 import { draftOf } from "./drafts.js";
 
 /** @import { Draft } from "./drafts.js" */
+/** @typedef {{ source: string, hash: string, versions: string[], fallback: string | null, state_versions: number[] }} Script */
 
 const POLL_MS = 2000;
 const TEMPLATE = `local script = {}
@@ -21,9 +22,10 @@ return script
  * @param {AbortSignal} signal
  * @param {string} name
  * @param {string} creator
- * @param {() => void} onChange Called when the script has been deployed or deleted.
+ * @param {boolean} isInUse The creator's objects are known to name this script.
+ * @param {() => void} onChange Called when the script has been deployed or deleted, or its draft discarded.
  */
-export function editor(signal, name, creator, onChange) {
+export function editor(signal, name, creator, isInUse, onChange) {
   const [path, query] = [url`/v1/scripts/${name}`, url`?creator=${creator}`];
   const text = h("textarea", { "aria-label": "Source", spellcheck: "false", wrap: "off", disabled: true });
   const gutter = h("div", { class: "gutter", "aria-hidden": "true" });
@@ -38,6 +40,10 @@ export function editor(signal, name, creator, onChange) {
   let choices = "";
   /** Counts this tab's changes, so that a read which began before one is not believed. */
   let changes = 0;
+  /** Each kept version's `state_version`. @type {Map<string, number>} */
+  let stateVersions = new Map();
+  /** This tab's last change, while its answer is lost. @type {((found: Script | null) => boolean) | null} */
+  let isOwnChange = null;
 
   function numberLines(badLine = 0) {
     const lines = text.value.split("\n");
@@ -47,9 +53,14 @@ export function editor(signal, name, creator, onChange) {
 
   const isOutdated = () => draft !== null && draft.base !== deployed;
 
-  /** @param {string[]} versions Last deployed first. Only one older than the current one is chosen unasked. */
-  function offer(versions) {
-    const wanted = [current, ...versions].join();
+  const isBorrowed = () => isInUse && deployed === null && creator !== "operator";
+
+  /**
+   * @param {string[]} versions Last deployed first.
+   * @param {string | null} fallback The only one that is chosen unasked: of the older ones, the one that ran last.
+   */
+  function offer(versions, fallback) {
+    const wanted = [current, fallback, ...versions].join();
     if (choices === wanted) return;
     choices = wanted;
     const at = versions.indexOf(current);
@@ -58,7 +69,7 @@ export function editor(signal, name, creator, onChange) {
       return h("option", { value: hash, disabled: index === at }, `${hash.slice(0, 12)} (${age})`);
     });
     fill(choice, h("option", { value: "" }, "Choose a version"), ...options);
-    choice.value = versions[at + 1] ?? "";
+    choice.value = fallback ?? "";
     choice.hidden = versions.length < 2;
   }
 
@@ -77,7 +88,10 @@ export function editor(signal, name, creator, onChange) {
           : deployed === null
             ? ["", "new", "A new script. Deploy it, then spawn an object that uses it."]
             : ["good", "live", "This is the deployed code."];
-    fill(standing, note(h("span", { class: `tag ${tone}` }, tag), ` ${meaning}`));
+    const borrowed = `${creator} has no script of this name, so its objects run the operator's, unless ${creator} deleted one. `;
+    const warning =
+      isBorrowed() && note(h("b", {}, borrowed), holder().role === "operator" && scriptLink(name, "operator"));
+    fill(standing, warning, note(h("span", { class: `tag ${tone}` }, tag), ` ${meaning}`));
   }
 
   /** @param {Draft | null} next */
@@ -95,15 +109,24 @@ export function editor(signal, name, creator, onChange) {
 
   async function refresh(isOwnDoing = false) {
     const before = changes;
+    /** @type {Script | null} */
     const found = await get(path + query).catch((error) =>
       hasCode(error, "not_found") ? null : Promise.reject(error),
     );
     if (signal.aborted || (!isOwnDoing && (before !== changes || buttons.disabled))) return POLL_MS;
     const source = found?.source.replace(/\r\n?/g, "\n") ?? null;
-    if (!isOwnDoing && !text.disabled && source !== deployed)
-      fill(outcome, note("It was changed from somewhere else."));
+    const isChanged = !isOwnDoing && !text.disabled && (found?.hash ?? "none") !== current;
+    const hasApplied = isChanged && isOwnChange?.(found);
+    if (isChanged) {
+      isOwnChange = null;
+      fill(outcome, note(hasApplied ? "Your last change has applied." : "It was changed from somewhere else."));
+      onChange();
+    }
+    stateVersions = new Map(found?.versions.map((hash, at) => [hash, found.state_versions[at]]));
     [deployed, current, text.disabled, buttons.hidden] = [source, found?.hash ?? "none", false, false];
-    offer(found?.versions ?? []);
+    offer(found?.versions ?? [], found?.fallback ?? null);
+    // The user may be about to press again for that same change.
+    if (hasApplied) choice.value = "";
     // A deploy whose answer was lost, or that another tab made, has saved the draft.
     if (draft?.text === deployed) keep(null);
     show();
@@ -131,14 +154,17 @@ export function editor(signal, name, creator, onChange) {
   /**
    * @param {string} method
    * @param {string} target
+   * @param {(found: Script | null) => boolean} isDone
    * @param {string} [body]
    * @returns {Promise<string>} The new hash.
    */
-  async function revise(method, target, body) {
+  async function revise(method, target, isDone, body) {
     const replaced = current;
+    isOwnChange = null;
     try {
       return (await act(method, target + url`&replaces=${replaced}`, body)).hash;
     } catch (error) {
+      if (hasCode(error, "timeout")) isOwnChange = isDone;
       if (!hasCode(error, "conflict")) throw error;
       await refresh(true);
       if (current === replaced) throw error;
@@ -148,8 +174,10 @@ export function editor(signal, name, creator, onChange) {
 
   async function deploy() {
     if (isOutdated() && !confirm("Someone has changed this script since you began. Replace their code?")) return null;
+    if (isBorrowed() && !confirm(`This hides the operator's ${name} from ${creator}'s objects for good. Deploy it?`))
+      return null;
     const source = text.value;
-    const hash = await revise("PUT", path + query, source);
+    const hash = await revise("PUT", path + query, (found) => found?.source === source, source);
     [deployed, current] = [source, hash];
     // The user may have left the page, and gone on editing in another.
     const newest = signal.aborted ? stored.read() : draft;
@@ -161,8 +189,13 @@ export function editor(signal, name, creator, onChange) {
 
   async function rollBack() {
     if (choice.hidden) throw new Error("This script has no earlier version.");
-    if (!choice.value) throw new Error("This is the oldest version that is kept. To go to a newer one, choose it.");
-    const hash = await revise("POST", `${path}/rollback${query}` + url`&to=${choice.value}`);
+    const to = choice.value;
+    if (!to && [...stateVersions.keys()].at(-1) !== current) throw new Error("Choose the version to go back to.");
+    if (!to) throw new Error("This is the oldest version that is kept. To go to a newer one, choose it.");
+    const [now, then] = [stateVersions.get(current) ?? 1, stateVersions.get(to) ?? 1];
+    const question = `That version's state_version is ${then}. Every object that has reached ${now} will refuse its events. Roll back?`;
+    if (then < now && !confirm(question)) return null;
+    const hash = await revise("POST", `${path}/rollback${query}` + url`&to=${to}`, (found) => found?.hash === to);
     await refresh(true);
     return `Rolled back to ${hash.slice(0, 12)}.`;
   }
@@ -170,7 +203,7 @@ export function editor(signal, name, creator, onChange) {
   async function remove() {
     if (!confirm(`Delete ${name} for good? Its objects keep their state and items, and stop answering events.`))
       return null;
-    await act("DELETE", path + query);
+    await revise("DELETE", path + query, (found) => found === null);
     await refresh(true);
     return "Deleted.";
   }
@@ -179,6 +212,7 @@ export function editor(signal, name, creator, onChange) {
     if (!draft || !confirm("Discard your changes? They cannot be brought back.")) return;
     keep(null);
     fill(outcome);
+    onChange();
   }
 
   function edited() {

@@ -1,6 +1,6 @@
 // The inspector: one object live, with its region, stores, transfers, emits and log.
 
-import { change, get, hasCode, holder, isId, repeat, url } from "./api.js";
+import { EARLIER, change, get, hasCode, holder, isId, repeat, url } from "./api.js";
 import { card, dateAndTime, fill, form, h, input, itemChips, note, objectLink } from "./dom.js";
 import { problem, scriptLink, table, whileBusy } from "./dom.js";
 import { logCard } from "./logs.js";
@@ -69,8 +69,13 @@ function eventForm(id) {
   async function send() {
     if (isCreator && (avatar.value || offer.value)) throw new Error(`Nothing was sent. ${AVATAR_RULE}`);
     const event = bodyOf({ avatar }, { args, offer });
-    const { result, version } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event);
-    return h("pre", {}, `v${version}: ${JSON.stringify(result)}`);
+    const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event, id);
+    return h(
+      "div",
+      {},
+      h("pre", {}, `v${answer.version}: ${JSON.stringify(answer.result)}`),
+      isEarlier && note(EARLIER),
+    );
   }
   return form(send, name, avatar, args, offer, h("button", {}, "Send"), isCreator && note(AVATAR_RULE));
 }
@@ -79,8 +84,8 @@ function eventForm(id) {
 function createForm(id) {
   const [script, state] = [input("Script", "script"), input("State", "state, as JSON")];
   async function create() {
-    await change("PUT", url`/v1/objects/${id}`, bodyOf({ script }, { state }));
-    return null;
+    const { isEarlier } = await change("PUT", url`/v1/objects/${id}`, bodyOf({ script }, { state }), id);
+    return isEarlier && note(`It was spawned. ${EARLIER}`);
   }
   return form(create, script, state, h("button", {}, "Spawn it"));
 }
@@ -91,10 +96,9 @@ function scriptForm(id) {
   const init = h("select", { "aria-label": "Its _init" }, h("option", {}, "keep state"), h("option", {}, "run _init"));
   async function swap() {
     const body = { script: script.value.trim(), init: init.selectedIndex === 1 };
-    await change("PUT", url`/v1/objects/${id}/script`, JSON.stringify(body), `script of ${id}`);
-    return note(
-      body.init ? "Changed. The new _init runs on its state." : "Changed. _init runs only if it had no state.",
-    );
+    const { isEarlier } = await change("PUT", url`/v1/objects/${id}/script`, body, id);
+    const start = body.init ? "The new _init runs on its state." : "_init runs only if it had no state.";
+    return note(`Changed. ${start} ${isEarlier ? EARLIER : ""}`);
   }
   return form(swap, script, init, h("button", { class: "quiet" }, "Change script"));
 }
@@ -102,7 +106,7 @@ function scriptForm(id) {
 /** @param {WorldObject} object */
 function describe({ script, creator, version, state, items }) {
   const facts = {
-    Script: script ? scriptLink(script, creator) : "none",
+    Script: script ? scriptLink(script, creator, true) : "none",
     Creator: creator,
     Version: String(version),
     Items: itemChips(items),
@@ -161,14 +165,17 @@ function absenceCard(id) {
 /**
  * @param {AbortSignal} signal
  * @param {string} id
+ * @param {() => void} onLife Called when the object has come or gone.
  */
-function inspect(signal, id) {
+function inspect(signal, id, onLife) {
   const [page, trouble, body] = [
     h("div", { class: "stack" }, note("Looking…")),
     h("div", { class: "banner" }),
     h("div"),
   ];
   const emits = h("ol", { class: "feed log" });
+  // It outlives the object, since a handler that destroys it still has a result.
+  const events = card("Send an event", null, eventForm(id), emits);
   /** @type {boolean | undefined} */
   let exists;
   let cards = new AbortController();
@@ -188,19 +195,21 @@ function inspect(signal, id) {
     fill(trouble);
     if (object) fill(body, ...describe(object));
     if (exists === (object !== null)) return;
+    if (exists !== undefined) onLife();
     exists = object !== null;
     cards.abort();
     cards = new AbortController();
-    if (!exists) return fill(page, absenceCard(id));
+    if (!exists) return fill(page, absenceCard(id), Boolean(events.querySelector("output")?.hasChildNodes()) && events);
     const [life, owner] = [AbortSignal.any([signal, cards.signal]), h("span", { class: "note" })];
     pollOwner(life, id, owner);
     const { role, name } = holder();
     const mayChange = role === "operator" || (role === "creator" && name === object?.creator);
-    const log = role !== "game" && logCard(life, { object: id });
+    const hiddenLog = card("Log", null, note("Only the object's creator and operators can see this."));
+    const log = role !== "game" && (mayChange ? logCard(life, { object: id }) : hiddenLog);
     fill(
       page,
       card(id, owner, body, mayChange && scriptForm(id)),
-      card("Send an event", null, eventForm(id), emits),
+      events,
       storesCard(life, id),
       transfersCard(life, id),
       log,
@@ -226,15 +235,13 @@ export function objectsPage(signal, id) {
     location.hash = `#/objects/${encodeURIComponent(field.value.trim())}`;
     return null;
   }
-  const finder = card(
-    "Find",
-    null,
-    form(open, field, h("button", {}, "Open")),
-    isId(id) ? regionList(id.split(":")[0]) : null,
-  );
+  const region = h("div");
+  const listRegion = () => void fill(region, isId(id) && regionList(id.split(":")[0]));
+  listRegion();
+  const finder = card("Find", null, form(open, field, h("button", {}, "Open")), region);
   const hint = note("Type an object's id, such as ", objectLink("market:stall"), ", or a region's name to list it.");
   const content = isId(id)
-    ? inspect(signal, id)
+    ? inspect(signal, id, listRegion)
     : card("Inspector", null, id ? note(`${id} is not an id. ${ID_RULE}`) : hint);
   return h("div", { class: "columns wide-right" }, finder, content);
 }

@@ -1,7 +1,7 @@
 // The script editor, beside each script's use of the cluster and its log.
 
 import { get, holder, repeat } from "./api.js";
-import { card, count, fill, form, h, input, note, problem, scriptLink } from "./dom.js";
+import { IN_USE, card, count, fill, form, h, input, note, problem, scriptLink } from "./dom.js";
 import { drafted } from "./drafts.js";
 import { editor } from "./editor.js";
 import { logCard } from "./logs.js";
@@ -12,7 +12,7 @@ const LISTED_SCRIPTS = 100;
 
 /** @param {Usage} usage */
 function showUsage({ creator, script, handlers, suspensions, errors, cpu_ns }) {
-  const link = scriptLink(script, creator);
+  const link = scriptLink(script, creator, true);
   const figures = `runs ${count(handlers)} · waits ${count(suspensions)} · CPU ${count(cpu_ns / 1e6)} ms`;
   const failures = errors > 0 && h("span", { class: "tag bad" }, errors, errors === 1 ? " error" : " errors");
   return h("li", {}, h("div", { class: "row" }, link, h("span", { class: "note" }, creator), failures), note(figures));
@@ -62,9 +62,10 @@ async function listScripts(list) {
 
 /**
  * @param {AbortSignal} signal
- * @param {string} subject `name` or `creator/name`
+ * @param {string} route `name` or `creator/name`, and perhaps `IN_USE`
  */
-export function scriptsPage(signal, subject) {
+export function scriptsPage(signal, route) {
+  const subject = route.replace(IN_USE, "");
   if (holder().role === "game") return card("Scripts", null, note("Scripts need a creator's or an operator's token."));
   const [name, creator = holder().role === "operator" ? "operator" : holder().name] = subject.split("/").toReversed();
   const list = h("ul", { class: "list scripts" });
@@ -82,7 +83,10 @@ export function scriptsPage(signal, subject) {
     usageList(signal),
   );
   const content = name
-    ? [editor(signal, name, creator, () => listScripts(list)), logCard(signal, { script: name, creator })]
+    ? [
+        editor(signal, name, creator, route !== subject, () => listScripts(list)),
+        logCard(signal, { script: name, creator }),
+      ]
     : [card("Editor", null, note("Choose a script, or type a new name.")), logCard(signal, {})];
   return h("div", { class: "columns wide-right" }, finder, h("div", { class: "stack" }, ...content));
 }

@@ -1,6 +1,6 @@
 // The world that `lanternfall demo` makes, live. Everything shown comes from the objects' views and emits.
 
-import { ApiError, act, get, repeat, url } from "./api.js";
+import { ApiError, EARLIER, Unsettled, change, get, repeat, url } from "./api.js";
 import { card, clock, count, fill, h, itemChips, note, objectLink, problem, whileBusy } from "./dom.js";
 import { drawDoor, drawStage, drawStall } from "./drawings.js";
 import { watch } from "./watch.js";
@@ -36,26 +36,32 @@ export function worldPage(signal) {
   /**
    * @param {string} tone
    * @param {string} tag
-   * @param {string} text
+   * @param {(string | Element)[]} text
    */
-  function tell(tone, tag, text) {
+  function tell(tone, tag, ...text) {
     invitation.remove();
-    const parts = [h("time", {}, clock(Date.now())), h("span", { class: `tag ${tone}` }, tag), h("span", {}, text)];
+    const parts = [h("time", {}, clock(Date.now())), h("span", { class: `tag ${tone}` }, tag), h("span", {}, ...text)];
     feed.prepend(h("li", {}, ...parts));
     feed.children[FEED_LINES]?.remove();
   }
 
   /**
    * @param {string} caption
-   * @param {() => Promise<string>} step Returns the answer to show.
+   * @param {() => { path: string, body: object, success?: string }} wish
    */
-  function action(caption, step) {
+  function action(caption, wish) {
     async function click() {
       const started = performance.now();
       try {
-        const answer = await step();
-        tell(answer === "locked" ? "warn" : "good", answer, `${caption}: ${count(performance.now() - started)} ms`);
+        const { path, body, success } = wish();
+        const { answer, isEarlier } = await change("POST", path, body, caption, true);
+        const [tag, text] = [
+          success ?? answer.result,
+          isEarlier ? EARLIER : `${count(performance.now() - started)} ms`,
+        ];
+        tell(tag === "locked" ? "warn" : "good", tag, `${caption}: ${text}`);
       } catch (error) {
+        if (error instanceof Unsettled) return tell("bad", "in doubt", `${caption}:`, problem(error));
         tell(
           "bad",
           error instanceof ApiError ? error.code : "failed",
@@ -69,18 +75,17 @@ export function worldPage(signal) {
   }
 
   /** @param {string} avatar */
-  const touch = async (avatar) => (await act("POST", url`/v1/objects/${DOOR}/events/touch`, { avatar })).result;
+  const touch = (avatar) => ({ path: url`/v1/objects/${DOOR}/events/touch`, body: { avatar } });
 
   /** @param {string} avatar */
-  async function buy(avatar) {
+  function buy(avatar) {
     const offer = { give: { coins: objects.get(STALL)?.state.price }, want: { apple: 1 } };
-    return (await act("POST", url`/v1/objects/${STALL}/events/buy`, { avatar, offer })).result;
+    return { path: url`/v1/objects/${STALL}/events/buy`, body: { avatar, offer } };
   }
 
-  async function handOverKey() {
+  function handOverKey() {
     const [from, to] = objects.get(AVATARS[0])?.items[KEY] ? AVATARS : AVATARS.toReversed();
-    await act("POST", "/v1/transfers", { from, to, give: { [KEY]: 1 } });
-    return `to ${to}`;
+    return { path: "/v1/transfers", body: { from, to, give: { [KEY]: 1 } }, success: `to ${to}` };
   }
 
   /**
@@ -88,7 +93,10 @@ export function worldPage(signal) {
    * @param {WorldObject | null} object
    */
   function view(id, object) {
+    if (id === DOOR) door.classList.toggle("gone", !object);
     if (!object) {
+      objects.delete(id);
+      fill(detail(id), h("span", { class: "tag bad" }, "gone"));
       const advice = [`There is no ${id} here. `, h("code", {}, "lanternfall demo"), " makes the demo world."];
       return fill(banner, note(...advice));
     }

@@ -1,19 +1,10 @@
 // Nothing that a user does is applied twice, lost, or shown to the next user.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { folder, inBrowser, lanternfall, openTab, press, see, signIn } from "./stage.js";
+import { apples, deploy, edition, inBrowser, lanternfall, loseAnswers, openTab } from "./stage.js";
+import { press, running, see, signIn } from "./stage.js";
 
 /** @import { Page } from "playwright-core" */
-
-const edition = (/** @type {number} */ number) => `return { edition = function() return ${number} end }`;
-
-/** @param {string} name @param {string} source */
-function deploy(name, source) {
-  writeFileSync(join(folder, `${name}.luau`), source);
-  lanternfall("deploy", join(folder, `${name}.luau`));
-}
 
 /** The first click is answered before the second comes. @param {Page} page @param {string} name @param {string} done */
 async function doubleClick(page, name, done) {
@@ -43,8 +34,6 @@ async function preparePurchase(page, go, buyer) {
   await page.getByLabel("Avatar").fill(buyer);
   await page.getByLabel("Offer").fill('{"give": {"coins": 10}, "want": {"apple": 1}}');
 }
-
-const apples = (/** @type {string} */ id) => JSON.parse(lanternfall("get", id, "--json")).items.apple;
 
 inBrowser("a double click buys once", async (page, go) => {
   lanternfall("spawn", "cy", "--item", "coins=100");
@@ -158,17 +147,7 @@ inBrowser("one creator's draft is not shown to the next", async (page, go) => {
   await see(page, "[role=status]", "not deployed");
 });
 
-/**
- * Lets each matching request apply and drops its answer, until `unroute` is called.
- * @param {Page} page
- * @param {string} pattern
- */
-const loseAnswers = (page, pattern, times = Infinity) =>
-  page.route(pattern, async (route) => (await route.fetch(), route.abort()), { times });
-
-const running = (/** @type {string} */ id) => JSON.parse(lanternfall("send", id, "edition", "--json")).result;
-
-inBrowser("in the demo world a lost answer is asked for again, and a later press is a new action", async (page) => {
+inBrowser("in the demo world a lost answer is asked for again, also by the next press", async (page) => {
   const before = apples("ada") ?? 0;
   await see(page, "main", /sold at/);
   await loseAnswers(page, "**/events/buy", 1);
@@ -179,6 +158,9 @@ inBrowser("in the demo world a lost answer is asked for again, and a later press
   await press(page, "ada buys");
   await see(page, ".feed li", "may still apply");
   await page.unroute("**/events/buy");
+  await Promise.all([page.waitForResponse("**/events/buy"), press(page, "ada buys")]);
+  assert.equal(apples("ada"), before + 2, "the press after a lost answer bought again");
+  await see(page, ".feed li", "answers the earlier try");
   await Promise.all([page.waitForResponse("**/events/buy"), press(page, "ada buys")]);
   assert.equal(apples("ada"), before + 3);
 });

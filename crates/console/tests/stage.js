@@ -1,9 +1,10 @@
 // Gives a test file its own `lanternfall demo` and a real browser. With SCREENSHOTS set to a folder, it saves each page.
+// DEMO_OPTIONS shapes the cluster.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -17,7 +18,10 @@ const PROGRAM = process.env.LANTERNFALL ?? fileURLToPath(new URL("../../../targe
 
 export const folder = mkdtempSync(join(tmpdir(), "lanternfall-console-"));
 const clusterFile = join(folder, "cluster.json");
-const demo = spawn(PROGRAM, ["demo", "--port", "0", "--dir", folder], { stdio: ["ignore", "pipe", "inherit"] });
+const options = process.env.DEMO_OPTIONS?.split(" ") ?? [];
+const demo = spawn(PROGRAM, ["demo", "--port", "0", "--dir", folder, ...options], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
 const ended = once(demo, "exit");
 let link = "";
 /** @type {Browser} */
@@ -43,6 +47,24 @@ after(async () => {
   await ended;
   rmSync(folder, { recursive: true });
 });
+
+/** @param {string} name @param {string} source */
+export function deploy(name, source) {
+  writeFileSync(join(folder, `${name}.luau`), source);
+  lanternfall("deploy", join(folder, `${name}.luau`));
+}
+
+export const edition = (/** @type {number} */ number) => `return { edition = function() return ${number} end }`;
+export const running = (/** @type {string} */ id) => JSON.parse(lanternfall("send", id, "edition", "--json")).result;
+export const apples = (/** @type {string} */ id) => JSON.parse(lanternfall("get", id, "--json")).items.apple;
+
+/**
+ * Lets each matching request apply and drops its answer, until `unroute` is called.
+ * @param {Page} page
+ * @param {string} pattern
+ */
+export const loseAnswers = (page, pattern, times = Infinity) =>
+  page.route(pattern, async (route) => (await route.fetch(), route.abort()), { times });
 
 /**
  * A test in a signed-in page. It also fails on an uncaught error, a breach of the policy or a request to another host.
@@ -118,3 +140,7 @@ export async function signIn(page, token) {
  */
 export const signalNode = (id, signal) =>
   process.kill(JSON.parse(readFileSync(clusterFile, "utf8")).nodes[id - 1].pid, signal);
+
+/** @param {number} index */
+export const killSwitch = (index) =>
+  process.kill(JSON.parse(readFileSync(clusterFile, "utf8")).machines[index].pid, "SIGKILL");

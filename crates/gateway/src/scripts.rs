@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use futures_util::future::join_all;
 use lanternfall_model::backup::shard_addresses;
-use lanternfall_model::protocol::{Op, Reply, Revision, ScriptQuery, Wanted};
-use lanternfall_model::source::{Bundler, modules, own_text, tidy};
+use lanternfall_model::protocol::{NO_SCRIPT, Op, Reply, Revision, ScriptQuery, Wanted};
+use lanternfall_model::source::{Bundler, DELETED_SOURCE, modules, own_text, tidy};
 use lanternfall_model::{Code, Error, Name, Principal, Role, check_name, limits, script_object_id};
 use lanternfall_model::{SCRIPT_PREFIX, Slot, format_name};
 use serde::Deserialize;
@@ -100,8 +100,9 @@ pub async fn rollback(
 
 pub async fn source(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer<Json<Value>> {
     let id = script_id(&mut caller, &name, whose)?;
-    let Description { source, hash, versions } = describe(&caller, &id).await?;
-    Ok(Json(json!({ "name": name, "source": own_text(&source), "hash": hash, "versions": versions })))
+    let Description { source, hash, versions, state_versions, fallback } = describe(&caller, &id).await?;
+    Ok(Json(json!({ "name": name, "source": own_text(&source), "hash": hash, "versions": versions,
+        "state_versions": state_versions, "fallback": fallback })))
 }
 
 #[derive(Deserialize)]
@@ -110,6 +111,8 @@ struct Description {
     source: String,
     hash: String,
     versions: Vec<String>,
+    state_versions: Vec<u32>,
+    fallback: Option<String>,
 }
 
 async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
@@ -117,9 +120,19 @@ async fn describe(caller: &Caller, id: &Name) -> Result<Description, Error> {
     Description::deserialize(result.to_json()).map_err(|_| unexpected())
 }
 
-pub async fn delete(mut caller: Caller, Path(name): Path<String>, Query(whose): Query<Whose>) -> Answer {
+pub async fn delete(
+    mut caller: Caller,
+    Path(name): Path<String>,
+    Query(whose): Query<Whose>,
+    Query(Versions { replaces, .. }): Query<Versions>,
+) -> Answer {
     let id = script_id(&mut caller, &name, whose)?;
-    caller.change(&id, Op::Delete, |_| Some(json!({}))).await
+    let op = match replaces.as_deref() {
+        None => Op::Delete,
+        Some(NO_SCRIPT) => Err(Code::Invalid.because("there is no version of this script to delete"))?,
+        Some(_) => Revision { to: Wanted::Source(DELETED_SOURCE.into()), replaces }.into_op(),
+    };
+    caller.change(&id, op, |_| Some(json!({}))).await
 }
 
 #[derive(Deserialize)]

@@ -152,7 +152,8 @@ fn a_deploy_names_the_version_that_it_replaces_and_a_rollback_the_one_that_it_wa
     run(&["deploy", "paper", "--rollback", "--to", &hashes[4][..12], "--replaces", &hashes[7][..12]]);
     assert!(run(&["scripts", "--versions", "paper"]).contains(&format!("{} (current)", hashes[4])));
     let versions = Vec::from_iter(hashes[3..].iter().rev());
-    let expected = json!({ "name": "paper", "source": edition(4), "hash": hashes[4], "versions": versions });
+    let expected = json!({ "name": "paper", "source": edition(4), "hash": hashes[4], "versions": versions,
+        "state_versions": vec![1; 8], "fallback": hashes[3] });
     assert_eq!(operator.get("/v1/scripts/paper"), expected);
     operator.send("PUT /v1/objects/kiosk", json!({ "script": "paper" })).ok();
     assert_eq!(operator.send("POST /v1/objects/kiosk/events/edition", "").ok()["result"], 4);
@@ -162,4 +163,10 @@ fn a_deploy_names_the_version_that_it_replaces_and_a_rollback_the_one_that_it_wa
     crate::backup::succeed(crate::backup::command("restore", &restored, &file));
     assert_eq!(restored.ok(1, "GET", "/v1/scripts/paper", ""), expected);
     assert_eq!(restored.ok(1, "POST", "/v1/scripts/paper/rollback", "")["hash"], hashes[7]);
+
+    let delete = |replaces: &str| operator.send(&format!("DELETE /v1/scripts/paper?replaces={replaces}"), "");
+    assert_eq!(delete(&hashes[7]).failure(), (409, "conflict"));
+    assert_eq!(delete("none").failure(), (400, "invalid"));
+    delete(&hashes[4]).ok();
+    assert_eq!(operator.send("GET /v1/scripts/paper", "").failure(), (404, "not_found"));
 }

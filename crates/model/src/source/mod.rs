@@ -13,6 +13,8 @@ use crate::{Code, Error, Name, check_name, limits, whole};
 const MODULE_MARK: &str = "\0module ";
 /// What a module's name follows in a call of `require`.
 pub const MODULE_PREFIX: &str = "./";
+/// Deleting a script deploys this in its place.
+pub const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
 /// A file's text as if it had been saved with no byte order mark, and with LF at the end of each line.
 pub fn tidy(text: &str) -> String {

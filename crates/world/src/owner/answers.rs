@@ -57,7 +57,7 @@ impl Owner {
         }
         let mut needs = unlogged;
         if let Some(claim) = key.filter(|claim| unlogged.is_none() || !self.keys.waive(claim, &mut outcome)) {
-            needs = None;
+            (needs, outcome) = (None, outcome.map_err(|error| error.kept()));
             let kept = self.outcome_to_keep(&claim, &outcome);
             for repeat in self.save_key(*claim, &kept, cx) {
                 if outcome_bytes(&outcome) <= SMALL_OUTCOME_BYTES {

@@ -15,6 +15,7 @@ use crate::replica::{Need, Part};
 use crate::{Output, Pace};
 use lanternfall_model::backup::Backup;
 use lanternfall_model::protocol::{Op, Wanted};
+use lanternfall_model::source::DELETED_SOURCE;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, SECOND, Set, Value};
 use lanternfall_model::{script_object_id, wire};
 use lanternfall_script::{Purpose, Script};
@@ -29,7 +30,6 @@ const DEPLOYS: usize = 256;
 pub const CURRENT: &str = "_current";
 /// Marks a deleted script's object, so that a listing need not decode it.
 pub const DELETED: &str = "_deleted";
-const DELETED_SOURCE: &str = "-- This script has been deleted.\nreturn {}\n";
 
 /// What the owner keeps beside each of the ledger's kinds.
 pub struct KindInUse {

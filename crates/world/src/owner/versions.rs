@@ -131,12 +131,20 @@ impl Owner {
     pub(super) fn source(&self, id: &Name) -> Outcome {
         let mut versions = self.live_versions(id)?;
         let (source, hash) = (text(&versions[0].script.source), Packed::text(&versions[0].hash()));
+        // Of the older ones, that which ran last. So a version that was rolled back from is passed over.
+        let fallback = versions.iter().find(|version| version.number < versions[0].number);
+        let fallback = fallback.map(|version| ("fallback", Packed::text(&version.hash())));
         versions.sort_by_key(|version| std::cmp::Reverse(version.number));
-        let hashes = Packed::build(|writer| {
-            writer.list();
-            versions.iter().for_each(|version| writer.chunk(Packed::text(&version.hash()).bytes()));
-        });
-        let result = Packed::map([("source", source), ("hash", hash), ("versions", hashes)]);
+        let list = |item: fn(&Version) -> Packed| {
+            Packed::build(|writer| {
+                writer.list();
+                versions.iter().for_each(|version| writer.chunk(item(version).bytes()));
+            })
+        };
+        let hashes = list(|version| Packed::text(&version.hash()));
+        let state_versions = list(|version| Packed::number(version.script.state_version().into()));
+        let fields = [("source", source), ("hash", hash), ("versions", hashes), ("state_versions", state_versions)];
+        let result = Packed::map(fields.into_iter().chain(fallback));
         Ok(Reply::Result { result, version: self.store.objects.get(id).map_or(0, |object| object.version) })
     }
 }
