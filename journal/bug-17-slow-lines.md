@@ -1,0 +1,34 @@
+# Bug 17: on a slow line a rebuild drowned in its resends, and a large answer never arrived
+
+## A rebuild
+
+A node on an empty folder, behind 30 Mbit/s that lost nothing, had 10 of its 16 copies of a 20 MB world after 7 minutes and 1.6 GB.
+
+**Cause.** Sixteen transfers each queued 1 MB. One that waited for 200 ms sent its window again, behind its own first copies, and after
+1.5 s it started afresh.
+
+**Fix.** In `log`'s `transfer.rs`. After a stall the sender asks where the receiver is, and only the answer to that question rewinds it. A
+window starts at one chunk, grows by each chunk that is acknowledged within 200 ms, and shrinks by each that is not. Silence ends a transfer after 5 s.
+The same rebuild now takes 7 s and 20 MB.
+
+**A failed try.** The first version took any acknowledgement without progress for the answer. A stall asks many times, and a late answer to
+an earlier stall then rewound each new chunk. Sixteen chunks every 200 ms are more than the line, so nothing arrived. Questions now have numbers.
+
+## A large frame
+
+`get` of an object of 450 KB over 4 Mbit/s timed out after 30 s, 55 connections and 15 MB.
+
+**Cause.** Only a whole packet showed that a link lived, and a link was closed after a second without one. Meanwhile the channel put another copy of
+the frame behind the first every 100 ms.
+
+**Fix.** Any bytes of a packet count as life, and are answered (`grid`'s `link.rs`). A client's link takes no repeat of a large bundle
+while the peer has yet to echo an earlier large packet (`router.rs`). A client's packet is forwarded until it is 5 s old, which is when
+its channel gives up. The same `get` takes 1.8 s and 0.9 MB.
+
+Cutting frames into bundles was considered and not needed. A client's frames still travel on both of its ways, so it gets half of its line, and
+what it has asked for must cross that within 5 s.
+
+**Tests.** `transfer::tests` in `log`, and `slow_lines.rs` in `grid`'s tests.
+
+**Cost.** A snapshot takes four more round trips to reach its full window. If its sender dies half-way, another may have to wait 5 s to take its place,
+and not 1.5 s. The log's wire has one more field.
