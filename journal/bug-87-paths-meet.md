@@ -14,4 +14,4 @@ The test found a third case that the old rule allowed. Past 32 rows, two ways in
 **Tests.** `topology::tests` in `grid` walks every size from 33 to 1,000 and 98 ragged grids, from three machines and two pairs of ways to all
 others. `ways::a_clients_two_paths_stay_apart_when_the_rows_are_dealt_again` is in the simulator's stories.
 
-**Cost.** None. No path has more than three hops now, where some had five.
+**Cost.** None. No path has more than three hops.
