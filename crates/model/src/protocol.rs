@@ -15,7 +15,7 @@
 use crate::deliveries::{FailedOp, Failures};
 use crate::directory::MapNews;
 use crate::stores::{Found, StoreQuery};
-use crate::{Error, Items, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, Slot, backup};
+use crate::{Error, Items, MS, Micros, Name, NodeId, NodeInfo, Offer, Packed, Principal, Reign, ShardId, Slot, backup};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -167,7 +167,32 @@ pub struct Batch {
     pub after: u64,
     /// How often the client has begun again from its oldest request. A `Gap` from an earlier round is mended already.
     pub round: u64,
+    pub also_heard: Option<Box<AlsoHeard>>,
     pub requests: Vec<Request>,
+}
+
+/// What a sender has heard behind its oldest open request, so that one slow request pins no other outcomes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AlsoHeard {
+    pub below: u64,
+    /// In order.
+    pub except: Vec<u64>,
+}
+
+impl AlsoHeard {
+    pub fn covers(&self, seq: u64) -> bool {
+        seq < self.below && self.except.binary_search(&seq).is_err()
+    }
+
+    /// How long to wait before saying it again. A long list is sent less often.
+    pub fn interval(&self) -> Micros {
+        100 * MS + 5 * self.except.len() as u64
+    }
+
+    /// Of two from one sender, whether this is the later.
+    pub fn says_more_than(&self, other: &AlsoHeard) -> bool {
+        (self.below, other.except.len()) > (other.below, self.except.len())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

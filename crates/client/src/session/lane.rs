@@ -10,7 +10,7 @@ use super::queue::{Pending, Queue};
 use super::reports::Report;
 use super::restraint::Restraint;
 use super::{Event, UNSTAMPED};
-use lanternfall_model::protocol::{Batch, Key, OFFER_SEQ_BITS, Op, SentOffer, ToNode};
+use lanternfall_model::protocol::{AlsoHeard, Batch, Key, OFFER_SEQ_BITS, Op, SentOffer, ToNode};
 use lanternfall_model::{MS, Micros, Name, Reign, Route, Routes, SECOND, ShardId};
 use std::collections::VecDeque;
 
@@ -43,7 +43,7 @@ pub struct Context<'a> {
     /// No fewer than the shards in which the session follows something.
     pub followed_shards: u64,
     pub silence: Micros,
-    pub heard: u64,
+    pub next_seq: u64,
     pub routes: &'a mut Routes,
     pub outbox: &'a mut Outbox,
     pub events: &'a mut VecDeque<Event>,
@@ -79,6 +79,7 @@ pub struct Lane {
     round: u64,
     next_restart: Micros,
     next_expiry: Micros,
+    next_also_heard: Micros,
 }
 
 impl Lane {
@@ -198,6 +199,7 @@ impl Lane {
             }
             (self.round, self.next_restart) = (self.round + 1, now + RESTART_INTERVAL);
             self.send_from = self.queue.first_seq().unwrap_or(self.send_from);
+            self.next_also_heard = 0;
             self.follows.ask_again();
         }
         self.wants_restart = false;
@@ -259,10 +261,18 @@ impl Lane {
         }
     }
 
-    fn batch(&self, context: &Context, after: u64) -> Batch {
+    fn batch(&mut self, context: &Context, after: u64) -> Batch {
         let (shard, &Route { reign, last_slot, .. }) = (self.shard, context.routes.route(self.shard));
-        let (session, heard, round) = (context.session, context.heard, self.round);
-        Batch { session, shard, reign, last_slot, heard, after, round, requests: Vec::new() }
+        let (session, heard, round) = (context.session, self.queue.first_seq().unwrap_or(context.next_seq), self.round);
+        let also_heard = self.also_heard(context);
+        Batch { session, shard, reign, last_slot, heard, after, round, also_heard, requests: Vec::new() }
+    }
+
+    fn also_heard(&mut self, context: &Context) -> Option<Box<AlsoHeard>> {
+        self.queue.iter().next()?.first_sent.filter(|_| context.now >= self.next_also_heard)?;
+        let heard = AlsoHeard { below: context.next_seq, except: self.queue.iter().map(|it| it.request.seq).collect() };
+        self.next_also_heard = context.now + heard.interval();
+        Some(Box::new(heard))
     }
 
     fn locate(&mut self, context: &mut Context) -> Micros {
@@ -310,6 +320,7 @@ impl Lane {
     /// Tells the owner what has been heard, or else looks for the owner. Says whether it could tell.
     pub fn send_report(&mut self, context: &mut Context) -> bool {
         if self.confirmed {
+            self.next_also_heard = 0;
             let batch = ToNode::Batch(self.batch(context, 0));
             context.outbox.put(context.routes.route(self.shard).node, &batch);
         } else {

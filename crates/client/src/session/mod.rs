@@ -365,10 +365,19 @@ impl Session {
         let followed_shards = self.follow_count.min(self.lanes.len()) as u64;
         let Session { id, lanes, routes, outbox, events, .. } = self;
         let lane = &mut lanes[shard as usize];
-        let heard = lane.queue.first_seq().unwrap_or(self.next_seq);
+        let next_seq = self.next_seq;
         act(
             lane,
-            &mut Context { now, session: *id, followed_shards, silence: self.silence, heard, routes, outbox, events },
+            &mut Context {
+                now,
+                session: *id,
+                followed_shards,
+                silence: self.silence,
+                next_seq,
+                routes,
+                outbox,
+                events,
+            },
         )
     }
 

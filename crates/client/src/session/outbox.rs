@@ -39,7 +39,7 @@ impl Outbox {
                 frame.pop();
                 wire::put(frame, &std::mem::take(&mut count));
                 frame.append(&mut body);
-                head.after = request.seq;
+                (head.after, head.also_heard) = (request.seq, None);
             }
         }
         self.scratch = body;

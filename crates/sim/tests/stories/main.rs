@@ -23,6 +23,7 @@ mod offers;
 mod order;
 mod overload;
 mod peeks;
+mod pins;
 mod quiet;
 mod quotas;
 mod redelivery;

@@ -236,7 +236,7 @@ fn a_request_stamped_by_a_restarted_owner_after_a_long_outage_is_taken_by_its_he
     cluster.get(&counter).unwrap();
 }
 
-/// An owner on node 2 has no room behind a request that takes 4 s, and its words take `LAG` to reach the sender. More
+/// An owner on node 2 is full of requests that take 4 s, and its words take `LAG` to reach the sender. More
 /// requests keep coming, and each batch draws a gap. Counts how often the sender begins again.
 fn rounds_behind_a_slow_request(is_client: bool) -> u64 {
     const LAG: Micros = 250 * MS;
@@ -263,7 +263,7 @@ fn rounds_behind_a_slow_request(is_client: bool) -> u64 {
         counted.set(counted.get() + u64::from(begins_again(packet)));
         Fate::Pass
     });
-    for nap_ms in [4_000].into_iter().chain([1; 100]) {
+    for nap_ms in [4_000; 101] {
         let asker = if is_client { client } else { cluster.add_client(Principal::operator(), false) };
         let (id, name) = if is_client { (&far, "nap") } else { (&near, "call") };
         cluster.submit(asker, Call::new(id.clone(), event_op(name, json!(nap_ms), None, None)).timeout_ms(20_000));

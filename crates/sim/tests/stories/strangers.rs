@@ -72,7 +72,17 @@ impl Plaza {
         let frame = heard.borrow_mut().pop().unwrap();
         let Ok(ToClient::Owner { reign, clock_ms, .. }) = wire::decode(&frame) else { panic!("node 1 is no owner") };
         (
-            Batch { session: 7, shard, reign, last_slot: u32::MAX, heard: 0, after: 0, round: 0, requests: Vec::new() },
+            Batch {
+                session: 7,
+                shard,
+                reign,
+                last_slot: u32::MAX,
+                heard: 0,
+                after: 0,
+                round: 0,
+                also_heard: None,
+                requests: Vec::new(),
+            },
             clock_ms,
         )
     }

@@ -17,13 +17,14 @@ impl Ledger {
         parts.find(|(own, other)| own != other).map(|((name, _), _)| name)
     }
 
-    fn parts(&self) -> [(&'static str, Vec<Vec<u8>>); 20] {
+    fn parts(&self) -> [(&'static str, Vec<Vec<u8>>); 21] {
         // With no `..`, a new field cannot be forgotten here.
         #[rustfmt::skip]
         let Ledger {
             shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
             plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, state_versions, sizes,
             stores, store_sizes, undelivered, undelivered_sizes, totals, told, is_restoring,
+            also_heard,
         } = self;
         let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, totals);
         [
@@ -42,6 +43,7 @@ impl Ledger {
             ("history", vec![wire::encode(history)]),
             ("state_versions", sorted(state_versions.iter())),
             ("stores", sorted(stores.iter())),
+            ("also_heard", sorted(also_heard.iter())),
             ("told", sorted(told.iter())),
             ("store_sizes", sorted(store_sizes.iter().filter(|(_, size)| **size > 0))),
             ("undelivered", sorted(undelivered.iter())),

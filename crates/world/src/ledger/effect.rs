@@ -3,10 +3,10 @@
 use super::inventory_bytes;
 use super::*;
 use bytes::Bytes;
-use lanternfall_model::Packed;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::deliveries::Delivery;
 use lanternfall_model::protocol::{Outcome, Reply};
+use lanternfall_model::{Code, Packed};
 
 /// An entry's first byte. Followers look inside only the first kind, which 0.1.0 wrote for every entry.
 const MAY_SPLIT: u8 = 1;
@@ -189,6 +189,10 @@ pub enum Effect {
     },
     /// A restore begins, or has finished.
     Restoring(bool),
+    AlsoHeard {
+        session: u64,
+        heard: Box<AlsoHeard>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -413,7 +417,20 @@ impl Ledger {
             }
             Effect::Confirmed(trade) => drop(self.verdicts.remove(&trade)),
 
+            Effect::AlsoHeard { session, heard } => {
+                let saved = self.sessions.get_mut(&session)?;
+                // A new owner learns from the last refusal how far requests were shed.
+                let is_refusal = |outcome: &Outcome| outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+                let last = saved.outcomes.iter().filter(|(_, outcome)| is_refusal(outcome)).map(|(seq, _)| *seq).max();
+                saved.outcomes.retain(|(seq, _)| !heard.covers(*seq) || last == Some(*seq));
+                if saved.sender.is_some() {
+                    self.also_heard.insert(session, *heard);
+                }
+            }
             Effect::Session { session, heard, expires_ms, sender } => {
+                if !self.also_heard.is_empty() && self.also_heard.get(&session).is_some_and(|it| it.below <= heard) {
+                    self.also_heard.remove(&session);
+                }
                 let session = self.sessions.get_or_insert_with(&session, SavedSession::default);
                 (session.heard, session.expires_ms, session.sender) = (heard, expires_ms, sender);
                 while session.outcomes.pop_front_if(|(seq, _)| *seq < heard).is_some() {}

@@ -11,7 +11,7 @@ use crate::context::{Context, Link};
 use crate::ledger::{Awaited, Effect, Receipt, SPENT, Wait};
 use crate::resends::Sent;
 use crate::{Letter, Letters, LogLine, Output, PeerMessage};
-use lanternfall_model::protocol::{Outcome, Reply};
+use lanternfall_model::protocol::{AlsoHeard, Outcome, Reply};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, Packed, ShardId, Slot, wire};
 use lanternfall_script::Answered;
 use std::collections::BTreeSet;
@@ -38,6 +38,7 @@ struct Channel {
     is_refused: bool,
     rewound: Micros,
     round: u64,
+    next_also_heard: Micros,
     owes_report: bool,
     /// Whether a letter has ended since the last check for reports.
     is_active: bool,
@@ -115,7 +116,7 @@ impl Outbox {
                 || (channel.is_refused && link.now >= channel.rewound + REWIND_INTERVAL)
             {
                 channel.unsent.append(&mut channel.sent);
-                (channel.on_the_way, channel.taken_up_to) = (0, 0);
+                (channel.on_the_way, channel.taken_up_to, channel.next_also_heard) = (0, 0, 0);
                 (channel.is_refused, channel.rewound, channel.round) = (false, link.now, channel.round + 1);
                 if !std::mem::replace(&mut channel.is_listed, true) {
                     self.listed.push(*key);
@@ -337,6 +338,7 @@ impl Owner {
             heard: first,
             after: 0,
             round: channel.round,
+            also_heard: None,
             letters: Vec::new(),
             shortcuts: Vec::new(),
             fills_window: false,
@@ -370,7 +372,15 @@ impl Owner {
             batch.shortcuts.extend(self.shortcuts.send(number));
         }
         batch.fills_window = channel.on_the_way >= self.capacities.letter_window;
-        (!batch.letters.is_empty()).then_some(batch)
+        if batch.letters.is_empty() {
+            return None;
+        }
+        if link.now >= channel.next_also_heard {
+            let except = channel.sent.union(&channel.unsent).copied().collect();
+            let heard = batch.also_heard.insert(Box::new(AlsoHeard { below: self.store.revision + 1, except }));
+            channel.next_also_heard = link.now + heard.interval();
+        }
+        Some(batch)
     }
 
     fn close_idle_channels(&mut self, cx: &mut Context) {
@@ -393,6 +403,7 @@ impl Owner {
                 heard,
                 after: 0,
                 round: 0,
+                also_heard: None,
                 letters: Vec::new(),
                 shortcuts: Vec::new(),
                 fills_window: false,

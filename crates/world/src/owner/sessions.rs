@@ -6,13 +6,16 @@ use crate::context::Context;
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, PeerMessage};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Outcome, Relay};
+use lanternfall_model::protocol::{AlsoHeard, Outcome, Relay};
 use lanternfall_model::{Code, Error, Map, Name, NodeId, ShardId, Slot};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The expiry of a session of letters.
 pub const NEVER: u64 = u64::MAX;
+
+/// Outcomes that take less than this part of a session's room are freed only in order, which costs no record.
+const SHARE_KEPT: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub enum Address {
@@ -49,6 +52,8 @@ pub struct Mark {
 pub struct Session {
     pub address: Address,
     pub heard: u64,
+    /// Only for letters. A client's late copy names its reign, in which it is known to have been overtaken.
+    also_heard: Option<Box<AlsoHeard>>,
     pub expires_ms: u64,
     /// What the log has of those two, if it knows the session.
     pub logged: Option<(u64, u64)>,
@@ -164,6 +169,32 @@ impl Session {
         self.full_at.take_if(|heard| *heard < self.heard).is_some()
     }
 
+    #[inline]
+    pub fn has_heard(&self, seq: u64) -> bool {
+        seq < self.heard || self.also_heard.as_ref().is_some_and(|also| also.covers(seq))
+    }
+
+    /// Forgets requests from anywhere in the session, and says whether there were any.
+    fn forget(&mut self, heard: &AlsoHeard) -> bool {
+        self.link_all();
+        // Each that goes hands its place in its object's chain to the one before it.
+        let mut heirs: Map<u64, Mark> = Map::default();
+        self.outcomes.retain_mut(|taken| {
+            taken.earlier = heirs.get(&taken.earlier.seq).copied().unwrap_or(taken.earlier);
+            let goes = heard.covers(taken.seq);
+            if goes {
+                heirs.insert(taken.seq, taken.earlier);
+                self.outcome_bytes -= taken.outcome.as_ref().map_or(0, outcome_bytes);
+            }
+            !goes
+        });
+        self.latest.retain(|_, latest| {
+            *latest = heirs.get(&latest.seq).copied().unwrap_or(*latest);
+            latest.seq >= self.heard.max(1)
+        });
+        !heirs.is_empty()
+    }
+
     /// Brings its creator's account up to date.
     #[inline]
     pub fn settle(&mut self, accounts: &mut Accounts) {
@@ -174,6 +205,7 @@ impl Session {
 
     pub fn hear(&mut self, heard: u64) {
         self.heard = self.heard.max(heard);
+        self.also_heard.take_if(|also| also.below <= self.heard);
         while let Some(Taken { seq, outcome, object, .. }) = self.outcomes.pop_front_if(|it| it.seq < self.heard) {
             if self.unlinked > self.outcomes.len() {
                 self.unlinked -= 1;
@@ -228,6 +260,7 @@ impl Sessions {
             let session = Session {
                 shed_up_to: outcomes.iter().rfind(is_refusal).map_or(0, |taken| taken.seq),
                 heard: saved.heard,
+                also_heard: ledger.also_heard.get(id).cloned().map(Box::new),
                 expires_ms: saved.expires_ms,
                 sender: saved.sender,
                 logged: Some((saved.heard, saved.expires_ms)),
@@ -304,9 +337,34 @@ impl Owner {
         }
     }
 
+    /// Frees the outcomes that were heard behind an open request, once they take a share of the session's room.
+    #[inline]
+    pub(super) fn hear_also(&mut self, id: u64, heard: Option<Box<AlsoHeard>>, cx: &Context) {
+        let Some(mut heard) = heard else { return };
+        let (session, most) = (self.sessions.by_id.get_mut(&id).expect("the batch opened it"), &self.capacities);
+        let is_worth_it = session.outcomes.len() > most.unheard_requests / SHARE_KEPT
+            || session.outcome_bytes > most.unheard_bytes / SHARE_KEPT;
+        let is_news = session.also_heard.as_ref().is_none_or(|known| heard.says_more_than(known));
+        if !is_worth_it || !is_news || !session.forget(&heard) {
+            return;
+        }
+        session.settle(&mut self.sessions.accounts);
+        // There is room now for what was dropped.
+        session.full_at = session.full_at.map(|_| 0);
+        if session.expires_ms == NEVER {
+            session.also_heard = Some(heard.clone());
+        } else if session.logged.is_some() {
+            heard.except = session.outcomes.iter().map(|taken| taken.seq).collect();
+        } else {
+            return;
+        }
+        session.update(id).into_iter().for_each(|update| self.record(update, cx));
+        self.record(Effect::AlsoHeard { session: id, heard }, cx);
+    }
+
     /// At a takeover: the log says that this request is still running.
     pub(super) fn restore_origin(&mut self, origin: &Origin) {
-        if let Some(session) = self.sessions.by_id.get_mut(&origin.session).filter(|it| origin.seq >= it.heard)
+        if let Some(session) = self.sessions.by_id.get_mut(&origin.session).filter(|it| !it.has_heard(origin.seq))
             && let Err(at) = session.position(origin.seq)
         {
             session.take(at, origin.seq, None);

@@ -6,7 +6,7 @@
 //! it is about to get faster.
 
 use super::course::{Course, Span, joined};
-use super::{shops, unheard};
+use super::shops;
 use crate::check::errors::LONGEST_WAIT;
 use crate::history::{Attempt, History, Party, SCRIPT_TICK};
 use crate::workload::{Action, CLIENT_TIMEOUT_MS, Step, Tag};
@@ -26,15 +26,12 @@ struct Line {
     served: Vec<Micros>,
 }
 
-/// Whether the request was held up from when it was overdue until its end: by a full session or, if it is an event, by
+/// Whether the request was held up from when it was overdue until its end, by
 /// an object that was at work and kept to the order of its line.
 pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
     let Step { host, action, .. } = &history.plan.steps[request.tag];
-    let mut spans = unheard::spans_behind_full_session(history, request);
-    // A handler that has begun is past that.
-    let began_at = course.began_at(request.tag).unwrap_or(Micros::MAX);
-    spans.iter_mut().for_each(|span| span.1 = span.1.min(began_at));
+    let mut spans = Vec::new();
     if matches!(action, Action::Handler(_) | Action::Visit(_)) {
         spans.extend(course.steps_of(request.tag).skip(1).filter_map(|step| course.waited(step)));
         let trails = shops::trails(history, host);

@@ -7,7 +7,6 @@ pub mod contests;
 mod course;
 pub mod lines;
 mod shops;
-mod unheard;
 
 use crate::history::{Attempt, History, SCRIPT_TICK};
 use crate::workload::{Action, Tag};
