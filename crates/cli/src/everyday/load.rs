@@ -14,8 +14,13 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 const IN_FLIGHT: usize = 2_000;
+const BYTES_IN_FLIGHT: usize = 2 << 20;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
+/// How long a load waits for a cluster that takes none of its lines.
+const PATIENCE: Duration = Duration::from_secs(60);
 const LINE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
@@ -169,26 +174,40 @@ pub async fn create_all(
     let progress = ProgressBar::new(total as u64).with_style(style.expect("the template is valid"));
     let (mut pipeline, mut outcomes) = (client.pipeline(), Vec::new());
     let (mut loaded, mut failures) = (Loaded::default(), Vec::new());
+    let (mut sent, mut bytes, mut last_progress) = (Map::<u64, Call>::default(), 0, Instant::now());
     loop {
-        let room = if failures.is_empty() { IN_FLIGHT - pipeline.in_flight() } else { 0 };
-        for line in lines.by_ref().take(room) {
+        while failures.is_empty() && sent.len() < IN_FLIGHT && bytes < BYTES_IN_FLIGHT {
             // The file may have changed since it was checked.
-            let Ok(Line { number, id, create }) = line.map_err(|error| failures.push((usize::MAX, error))) else {
-                break;
-            };
-            pipeline.submit(number as u64, Call::new(id, Op::Create(Box::new(create))).timeout_ms(timeout_ms as u32));
+            let line = lines.next().and_then(|line| line.map_err(|error| failures.push((usize::MAX, error))).ok());
+            let Some(Line { number, id, create }) = line else { break };
+            let call = Call::new(id, Op::Create(Box::new(create))).timeout_ms(timeout_ms as u32);
+            bytes += call.op.payload_bytes();
+            pipeline.submit(number as u64, call.clone());
+            sent.insert(number as u64, call);
         }
-        if pipeline.in_flight() == 0 {
+        if sent.is_empty() {
             break;
         }
         pipeline.drain(&mut outcomes).await;
-        progress.inc(outcomes.len() as u64);
+        let is_patient = failures.is_empty() && last_progress.elapsed() < PATIENCE;
+        let mut again = Vec::new();
         for (number, outcome) in outcomes.drain(..) {
             match outcome {
+                Err(error) if error.code == Code::Overloaded && is_patient => {
+                    again.push(number);
+                    continue;
+                }
                 Ok(_) => loaded.created += 1,
                 Err(error) if error.code == Code::Exists && skip_existing => loaded.skipped += 1,
                 Err(error) => failures.push((number as usize, on_line(number as usize, error))),
             }
+            bytes -= sent.remove(&number).expect("each line has one outcome").op.payload_bytes();
+            last_progress = Instant::now();
+            progress.inc(1);
+        }
+        if !again.is_empty() {
+            tokio::time::sleep(OVERLOAD_PAUSE).await;
+            again.into_iter().for_each(|number| pipeline.submit(number, sent[&number].clone()));
         }
     }
     progress.finish_and_clear();
