@@ -111,8 +111,6 @@ pub struct Capacities {
     pub suspended_handlers: usize,
     /// Requests in a shard that wait for undecided trades with one other, and half of those with all.
     pub settling_requests: usize,
-    /// Messages that a backup's freeze puts off. Further ones are dropped, and their senders repeat them.
-    pub deferred_messages: usize,
     /// Remembered idempotency keys of one token holder, for one creator's objects in one shard.
     pub keys_per_holder: usize,
     pub made_keys_per_holder: usize,
@@ -145,7 +143,6 @@ impl Default for Capacities {
             holds_per_object: 1_024,
             suspended_handlers: 100_000,
             settling_requests: 100_000,
-            deferred_messages: 200_000,
             keys_per_holder: 1_000_000,
             made_keys_per_holder: 2_000_000,
             key_outcome_bytes: 128 << 20,

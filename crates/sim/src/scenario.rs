@@ -84,7 +84,6 @@ fn small_capacities(rng: &mut Rng) -> Capacities {
         (&mut it.letter_window, 1, 4),
         (&mut it.holds_per_object, 2, 4),
         (&mut it.settling_requests, 1, 4),
-        (&mut it.deferred_messages, 1, 8),
         (&mut it.keys_per_holder, 1, 16),
         (&mut it.unheard_requests, 4, 64),
         (&mut it.unheard_bytes, 500, 32_000),

@@ -1,8 +1,11 @@
 //! Taking a running world's backup, with no transfer in half and no send lost or repeated, and restoring it.
 //!
-//! The taker *freezes* every shard, which then puts off the messages of trades and letters that would change its ledger.
-//! Once all are frozen it *captures* each one's ledger, which also thaws it. So each step that a capture holds
-//! was caused before all were frozen, and the other side's capture holds its cause.
+//! The taker *freezes* every shard, which copies its ledger. The shard works on, but treats all later entries as unsaved,
+//! so no one learns of them. Once all are frozen the taker *captures* each copy, which also thaws its shard. So whatever
+//! a capture holds was done before anyone could know of a change that the captures lack: they are one moment of the world.
+//!
+//! A freeze lapses by itself, soon after healthy shards would have answered. A failed node therefore costs the taker
+//! another try, and the others little.
 //!
 //! A trade goes: hold (participant), `Vote`, verdict (coordinator), `Commit`, release (participant), `Settled`, and
 //! the verdict is dropped. A hold therefore counts exactly if some capture has its verdict. A send goes: outbox,
@@ -73,6 +76,19 @@ pub enum Backup {
     BeginRestore { slots: (Slot, Slot), clock_ms: u64, revision: u64 },
     /// Starts the clock again, and allows backups.
     FinishRestore { slots: (Slot, Slot) },
+}
+
+impl Backup {
+    /// Whether it begins or ends a freeze, or measures how long one must be.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Backup::Count | Backup::Freeze { .. } | Backup::Capture { .. } | Backup::Abandon { .. })
+    }
+}
+
+/// How long to freeze, if asking every shard takes `round_ms`, and so many freezes have lapsed.
+pub fn freeze_ms(round_ms: u32, lapses: u32) -> u32 {
+    const MARGIN_MS: u64 = 20;
+    ((2 * u64::from(round_ms) + MARGIN_MS) << (lapses / 2).min(10)).min(FREEZE_MS.into()) as u32
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

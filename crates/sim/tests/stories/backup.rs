@@ -1,8 +1,9 @@
 //! Backups taken while items change hands.
 
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, shard_addresses};
-use lanternfall_model::protocol::{Op, Outcome, Reply, Transfer};
-use lanternfall_model::{Code, Items, MS, Name, SECOND};
+use lanternfall_client::{Call, Peek};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, freeze_ms, shard_addresses};
+use lanternfall_model::protocol::{Op, Outcome, Reply, Supply, Transfer, Write};
+use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup};
 use serde_json::json;
 
@@ -87,4 +88,65 @@ fn a_freeze_ends_by_itself_or_with_its_owner_and_then_gives_no_capture() {
     cluster.crash(cluster.owner_of(&shard).unwrap(), Crash::Kill);
     assert_eq!(ask(&mut cluster, &shard, Backup::Capture { take: 2 }).unwrap_err().code, Code::Conflict);
     assert!(cluster.now() - started < SECOND, "the freeze would have lapsed anyway");
+}
+
+#[test]
+fn a_backup_that_holds_a_change_holds_all_that_was_acknowledged_before_it() {
+    let mut cluster = market(1);
+    let (purse, vault) = (cluster.id_on(1, "purse"), cluster.id_on(2, "vault"));
+    cluster.create(&purse, None, json!({}), &[("coins", 1)]).unwrap();
+    cluster.create(&vault, None, json!({}), &[]).unwrap();
+    let (coin, player) = (Items::of([("coins", 1)]), cluster.add_client(Principal::operator(), false));
+    for shard in [&purse, &vault] {
+        ask(&mut cluster, shard, Backup::Freeze { take: 1, ms: FREEZE_MS }).unwrap();
+    }
+    ask(&mut cluster, &purse, Backup::Capture { take: 1 }).unwrap();
+    // The coin is burned in one shard, and only then minted in another.
+    cluster.call(&purse, Op::Supply(Box::new(Supply { burn: coin.clone(), ..Supply::default() }))).unwrap();
+    let mint = Op::Supply(Box::new(Supply { mint: coin, ..Supply::default() }));
+    let mint = cluster.submit(player, Call::new(vault.clone(), mint));
+    cluster.run_for(100 * MS);
+    ask(&mut cluster, &vault, Backup::Capture { take: 1 }).unwrap();
+    cluster.wait(mint).unwrap();
+    let coins = [&purse, &vault].map(|id| {
+        let Ok(Reply::Page(page)) = ask(&mut cluster, id, Backup::Page { take: 1, at: 0 }) else { panic!() };
+        page.rows.iter().find(|row| row.id == *id).unwrap().object.items.count(b"coins")
+    });
+    assert_eq!(coins, [1, 0]);
+}
+
+#[test]
+fn no_one_sees_a_change_that_a_frozen_shards_capture_will_lack() {
+    let (mut cluster, id) = (market(1), Name::from("t0"));
+    let [writer, reader] = [(); 2].map(|()| cluster.add_client(Principal::operator(), false));
+    ask(&mut cluster, &id, Backup::Freeze { take: 1, ms: FREEZE_MS }).unwrap();
+    let set = Packed::from_json(&json!({ "n": 1 }));
+    let write = cluster.submit(writer, Call::new(id.clone(), Op::Write(Write { set, ..Write::default() })));
+    cluster.run_for(100 * MS);
+    let peek = cluster.peek(reader, Peek::new(id.clone(), 10));
+    cluster.run_for(100 * MS);
+    assert!(cluster.outcome(write).is_none());
+    assert!(matches!(cluster.outcome(peek), Some(Ok(Reply::Object(view))) if !view.state.has_fields()));
+    ask(&mut cluster, &id, Backup::Capture { take: 1 }).unwrap();
+    cluster.run_for(10 * MS);
+    assert!(matches!(cluster.outcome(write), Some(Ok(_))));
+}
+
+#[test]
+fn a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_would_have_taken_to_answer() {
+    let mut cluster = market(1);
+    let (from, to) = (cluster.id_on(1, "from"), cluster.id_on(2, "to"));
+    [&from, &to].iter().for_each(|id| _ = cluster.create(id, None, json!({}), &[("coins", 1)]).unwrap());
+    let (shards, taker) = (shard_addresses(cluster.map()), cluster.add_client(Principal::operator(), false));
+    let ask_all = |cluster: &mut Cluster, request: Backup| -> Vec<_> {
+        let call = |shard: &Name| Call::new(shard.clone(), Op::Backup(Box::new(request.clone())));
+        shards.iter().map(|shard| cluster.submit(taker, call(shard))).collect()
+    };
+    ask_all(&mut cluster, Backup::Count).into_iter().for_each(|count| _ = cluster.wait(count).unwrap());
+    cluster.pause(3, 200 * MS);
+    ask_all(&mut cluster, Backup::Freeze { take: 1, ms: freeze_ms(5, 0) });
+    cluster.run_for(5 * MS);
+    let (started, give) = (cluster.now(), Items::of([("coins", 1)]));
+    cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take: Items::NONE }))).unwrap();
+    assert!(cluster.now() - started < 50 * MS, "the transfer took {} µs", cluster.now() - started);
 }

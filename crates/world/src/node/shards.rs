@@ -58,6 +58,13 @@ impl Shards {
         }
     }
 
+    /// Shows what was saved during backups' freezes that have now ended.
+    pub fn show_withheld(&mut self, feeds: &mut Feeds) {
+        self.changed.clear();
+        self.owners.iter_mut().for_each(|owner| owner.show_withheld(&mut self.changed));
+        feeds.mark_all(&self.changed);
+    }
+
     /// One of this node's proposals is saved. If that is a split, gives both halves.
     pub fn handle_saved(&mut self, shard: ShardId, entry: &[u8], feeds: &mut Feeds) -> Option<(Ledger, Ledger)> {
         if let Some(owner) = self.owners.iter_mut().find(|owner| owner.shard == shard) {

@@ -19,13 +19,20 @@ const CAPTURE_IDLE: Micros = 60 * SECOND;
 /// One that has not been read for this long gives way to a new backup, if there is no room for both.
 const GIVES_WAY: Micros = 3 * SECOND;
 
-type Deferred = Box<dyn FnOnce(&mut Owner, &mut Context)>;
+struct Freeze {
+    take: u64,
+    lapses_at: Micros,
+    /// As it was when the freeze began.
+    ledger: Ledger,
+    /// How many of its entries were still unsaved.
+    unsaved_entries: usize,
+}
 
 #[derive(Default)]
 pub struct Backups {
-    /// Whose freeze it is, and when it lapses.
-    freeze: Option<(u64, Micros)>,
-    deferred: Vec<Deferred>,
+    freeze: Option<Box<Freeze>>,
+    /// Later entries that the log has saved. Until the freeze ends they count as unsaved, so no one sees them.
+    withheld: usize,
     /// Each with when it was last read.
     captures: Map<u64, (Ledger, Bookmarks, Micros)>,
     /// The handlers of the objects that a restore has not started yet.
@@ -41,11 +48,21 @@ impl Backups {
         if let Some((_, take)) = idlest.filter(|(at, _)| self.captures.len() >= CAPTURES && now >= at + GIVES_WAY) {
             self.captures.remove(&take);
         }
-        self.freeze.is_none() && self.captures.len() < CAPTURES
+        self.freeze.is_none() && self.withheld == 0 && self.captures.len() < CAPTURES
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.freeze.map(|(_, until)| until).or((!self.deferred.is_empty()).then_some(0))
+        self.freeze.as_ref().map(|freeze| freeze.lapses_at).or((self.withheld > 0).then_some(0))
+    }
+
+    /// The log has saved the oldest unsaved entry. Says whether that must wait for the end of a freeze.
+    #[inline]
+    pub fn withholds_saved(&mut self) -> bool {
+        let Some(freeze) = &mut self.freeze else { return false };
+        let is_later = freeze.unsaved_entries == 0;
+        freeze.unsaved_entries -= usize::from(!is_later);
+        self.withheld += usize::from(is_later);
+        is_later
     }
 }
 
@@ -54,27 +71,19 @@ fn count(ledger: &Ledger) -> u64 {
 }
 
 impl Owner {
-    /// Takes a trade's or a letter's next step now, or after the freeze.
+    /// Once a freeze has ended, adds the objects whose saved views have changed during it.
     #[inline]
-    pub fn unless_frozen(&mut self, cx: &mut Context, step: impl FnOnce(&mut Owner, &mut Context) + 'static) {
+    pub fn show_withheld(&mut self, changed: &mut Vec<Name>) {
         if self.backups.freeze.is_none() {
-            step(self, cx);
-        } else if self.backups.deferred.len() < self.capacities.deferred_messages {
-            self.backups.deferred.push(Box::new(step));
+            (0..std::mem::take(&mut self.backups.withheld)).for_each(|_| self.show_saved(changed));
         }
     }
 
     pub(super) fn check_backups(&mut self, cx: &mut Context) {
         let now = cx.link.now;
-        self.backups.freeze.take_if(|(_, until)| now >= *until);
+        self.backups.freeze.take_if(|freeze| now >= freeze.lapses_at);
         self.backups.captures.retain(|_, (.., read_at)| now < *read_at + CAPTURE_IDLE);
         self.backups.pieces.retain(|_, (_, came_at)| now < *came_at + CAPTURE_IDLE);
-        if self.backups.freeze.is_none() {
-            for step in std::mem::take(&mut self.backups.deferred) {
-                step(self, cx);
-                self.store.close_entry(self.capacities.entry_bytes);
-            }
-        }
     }
 
     pub(super) fn perform_backup(&mut self, job: Job, cx: &mut Context) {
@@ -89,13 +98,14 @@ impl Owner {
                 Err(Code::Conflict.because("another backup is being taken"))
             }
             Backup::Freeze { take, ms } => {
-                self.backups.freeze = Some((take, now + u64::from(FREEZE_MS.min(ms)) * MS));
-                Ok(Reply::Version(0))
+                self.freeze(take, now + u64::from(FREEZE_MS.min(ms)) * MS);
+                // The answer says nothing of the ledger, and every shard stays frozen until it has come.
+                return self.answer(job.origin, Ok(Reply::Version(0)), Some(0), cx);
             }
             Backup::Capture { take } => self.capture(take, now),
             Backup::Page { take, at } => self.page(take, at, now),
             Backup::Abandon { take } => {
-                self.backups.freeze.take_if(|(frozen, _)| *frozen == take);
+                self.backups.freeze.take_if(|freeze| freeze.take == take);
                 self.backups.captures.remove(&take);
                 Ok(Reply::Version(0))
             }
@@ -104,13 +114,20 @@ impl Owner {
         self.answer(job.origin, outcome, Some(self.store.revision), cx);
     }
 
-    /// A capture is what a new owner would start from, once it is saved. The answer waits for that.
-    fn capture(&mut self, take: u64, now: Micros) -> Outcome {
-        if self.backups.freeze.take_if(|(frozen, _)| *frozen == take).is_none() {
-            return Err(Code::Conflict.because("a shard's freeze ended before its capture"));
-        }
+    fn freeze(&mut self, take: u64, lapses_at: Micros) {
+        self.store.close_entry(1);
         let mut ledger = Ledger::clone(&self.store);
         ledger.clock_ms = self.clock_ms;
+        let unsaved_entries = self.store.unsaved_entries();
+        self.backups.freeze = Some(Box::new(Freeze { take, lapses_at, ledger, unsaved_entries }));
+    }
+
+    /// A capture is what a new owner would start from, once it is saved. The answer waits for that.
+    fn capture(&mut self, take: u64, now: Micros) -> Outcome {
+        let Some(freeze) = self.backups.freeze.take_if(|freeze| freeze.take == take) else {
+            return Err(Code::Conflict.because("a shard's freeze ended before its capture"));
+        };
+        let ledger = freeze.ledger;
         let of_letters = ledger.sessions.iter().filter(|(_, session)| session.sender.is_some());
         let captured = Captured {
             first_slot: ledger.first_slot,

@@ -240,8 +240,16 @@ impl Owner {
     /// The oldest of this reign's unsaved entries is saved. Gives the objects whose saved views that changes.
     pub fn handle_saved(&mut self, changed: &mut Vec<Name>) {
         changed.clear();
+        if !self.backups.withholds_saved() {
+            self.show_withheld(changed);
+            self.show_saved(changed);
+        }
+    }
+
+    fn show_saved(&mut self, changed: &mut Vec<Name>) {
+        let earlier = changed.len();
         self.store.entry_saved(changed);
-        changed.iter().for_each(|id| self.readers.mark(id));
+        changed[earlier..].iter().for_each(|id| self.readers.mark(id));
     }
 
     /// Says whether this node's map is as new as any that the shard has followed, and logs that it is followed.

@@ -404,6 +404,8 @@ impl Owner {
             }
             // Adding a node or revoking a token may be the cure for the overload.
             (Op::Admin(_), _) => None,
+            // Every shard's changes wait for the slowest of these.
+            (Op::Backup(request), _) if request.is_urgent() => None,
             (_, Caller::Client(..)) => self
                 .queue_of(&job.object)
                 .or_else(|| self.queue_of_orphans(job, now))

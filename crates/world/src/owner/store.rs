@@ -127,6 +127,10 @@ impl Store {
         !self.entry.is_empty()
     }
 
+    pub fn unsaved_entries(&self) -> usize {
+        self.unsaved.len()
+    }
+
     pub fn unsaved_bytes(&self) -> usize {
         self.unsaved_bytes + self.entry.len()
     }

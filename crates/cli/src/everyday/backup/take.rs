@@ -7,10 +7,11 @@ use anyhow::Context;
 use lanternfall_client::Client;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement};
-use lanternfall_model::backup::{cover_the_world, shard_addresses};
+use lanternfall_model::backup::{cover_the_world, freeze_ms, shard_addresses};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name};
 use std::collections::VecDeque;
+use std::fmt;
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -18,8 +19,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 const TRIES: u32 = 8;
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
-/// The longest that trades and letters wait in the first try. Each further try allows this much more.
-const FREEZE_STEP_MS: u32 = 250;
 const PAGES_IN_FLIGHT: usize = 16;
 
 #[derive(clap::Args)]
@@ -44,17 +43,19 @@ struct Attempt<'a> {
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
     let taken_with = Some(super::tokens::fingerprint(&common.cluster_file()?.token));
-    let signer = Some(super::tokens::signer(&common.http()?)?);
+    // A restore is more cautious without it, so a gateway that is down stops no backup.
+    let signer = common.http().and_then(|http| super::tokens::signer(&http)).ok();
     let header = &Header { taken_with, signer, ..Header::default() };
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let mut tries = 0;
+    let (mut tries, mut lapses) = (0, 0);
     let summary = loop {
-        tries += 1;
-        count(&client, timeout_ms).await?;
+        // The first round also finds the owners, and waits for any that is away.
+        let round_ms = time_round(&client, timeout_ms).await?.min(time_round(&client, timeout_ms).await?);
+        let freeze_ms = freeze_ms(round_ms, lapses);
         let take = getrandom::u64().expect("the system has randomness");
         let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, header };
         let saved = tokio::select! {
-            saved = attempt.save(&args.file, FREEZE_MS.min(tries * FREEZE_STEP_MS)) => saved,
+            saved = attempt.save(&args.file, freeze_ms) => saved,
             _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
         };
@@ -64,25 +65,53 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         };
         // What this does not reach lapses by itself.
         _ = ask_all(&client, &attempt.shards, Backup::Abandon { take }, FREEZE_MS).await;
+        if failure.is::<Lapsed>() && freeze_ms < FREEZE_MS {
+            lapses += 1;
+            tokio::time::sleep(Duration::from_millis(freeze_ms.into())).await;
+            continue;
+        }
+        tries += 1;
         let may_pass =
             |error: &Error| matches!(error.code, Code::Conflict | Code::Overloaded | Code::Refused | Code::Timeout);
         if tries == TRIES || !failure.downcast_ref().is_some_and(may_pass) {
             return Err(failure.context("no backup was written"));
         }
-        eprintln!("{failure}; starting again");
+        eprintln!("{failure:#}; starting again");
         tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
     };
     common.answer(&summary, format!("saved {summary}"));
     Ok(())
 }
 
+async fn time_round(client: &Client, timeout_ms: u32) -> Result<u32, Error> {
+    let started = Instant::now();
+    count(client, timeout_ms).await.map(|_| started.elapsed().as_millis() as u32)
+}
+
+/// A longer freeze may succeed.
+#[derive(Debug)]
+struct Lapsed;
+
+impl fmt::Display for Lapsed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the shards were not all frozen at once")
+    }
+}
+
+fn lapsed_if(codes: &[Code], error: Error) -> anyhow::Error {
+    if codes.contains(&error.code) { anyhow::Error::from(error).context(Lapsed) } else { error.into() }
+}
+
 impl Attempt<'_> {
-    async fn capture(&self, ms: u32) -> Result<Vec<Captured>, Error> {
-        ask_all(self.client, &self.shards, Backup::Freeze { take: self.take, ms }, ms).await?;
-        let replies = ask_all(self.client, &self.shards, Backup::Capture { take: self.take }, self.timeout_ms).await?;
+    async fn capture(&self, ms: u32) -> anyhow::Result<Vec<Captured>> {
+        let frozen = ask_all(self.client, &self.shards, Backup::Freeze { take: self.take, ms }, ms).await;
+        frozen.map_err(|error| lapsed_if(&[Code::Timeout, Code::Refused], error))?;
+        let replies = ask_all(self.client, &self.shards, Backup::Capture { take: self.take }, self.timeout_ms).await;
+        let replies = replies.map_err(|error| lapsed_if(&[Code::Conflict], error))?;
         let captured = |reply| if let Reply::Captured(captured) = reply { Ok(*captured) } else { Err(unexpected()) };
         let captures = replies.into_iter().map(captured).collect::<Result<Vec<_>, _>>()?;
-        if cover_the_world(&captures) { Ok(captures) } else { Err(Code::Conflict.because("a shard was being split")) }
+        anyhow::ensure!(cover_the_world(&captures), Code::Conflict.because("a shard was being split"));
+        Ok(captures)
     }
 
     async fn save(&self, path: &Path, freeze_ms: u32) -> anyhow::Result<Summary> {
