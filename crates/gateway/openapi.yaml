@@ -272,14 +272,15 @@ paths:
       parameters: [$ref: "#/components/parameters/id", $ref: "#/components/parameters/timeout"]
       responses:
         "200":
-          description: Those that have failed for good, oldest first, and the first of those that will be tried again.
+          description: The latest 1,000 that have failed for good, oldest first, and the first of those that will be tried again.
           content:
             application/json:
               schema:
                 type: object
-                required: [failed, retrying, waiting]
+                required: [failed, earlier, retrying, waiting]
                 properties:
                   failed: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
+                  earlier: { type: integer, description: "How many failed before those, and are kept too." }
                   retrying: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
                   waiting: { type: integer, description: How many are retried or queued behind those. }
         default: { $ref: "#/components/responses/Error" }

@@ -140,7 +140,8 @@ impl Load {
         let mut new: NewObject = parse_object(text).map_err(invalid)?;
         let id = new.id.take().ok_or_else(|| Code::Invalid.because("the object has no id"))?;
         check_id(&id)?;
-        let call = self.caller.call(&id, new.into_op());
+        let mut call = self.caller.call(&id, new.into_op());
+        call.extra.get_or_insert_default().retries_creation = true;
         Ok(Some(match &self.caller.key {
             // With the line in the key, an id that is listed twice gets `exists`, as it does without a key.
             Some(key) => call.key(keys::parse(format!("{}#{}", keys::format(key), self.lines).as_bytes())?),

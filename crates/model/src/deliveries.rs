@@ -80,8 +80,10 @@ pub enum FailedOp {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Failures {
-    /// Oldest first.
+    /// The latest, oldest first.
     pub failed: Vec<Delivery>,
+    /// How many failed before those, and are kept too.
+    pub earlier: u64,
     /// The first of those that will be tried again.
     pub retrying: Vec<Delivery>,
     /// How many are retried or queued in all.

@@ -41,8 +41,14 @@ pub const CREATOR_BYTES: usize = 64 << 20;
 pub const CREATOR_STORE_BYTES: usize = 256 << 20;
 /// And its objects' sends, timers and watches that wait for another try, or have failed.
 pub const CREATOR_UNDELIVERED_BYTES: usize = 64 << 20;
-pub const FAILED_PER_OBJECT: usize = 1_000;
-pub const FAILED_BYTES_PER_OBJECT: usize = 1 << 20;
+/// Once the failed ones take this much, it can start no more.
+pub const FAILED_BYTES: usize = 32 << 20;
+pub const OPERATORS_FAILED_BYTES: usize = 256 << 20;
+/// The same for each other creator's sends to its objects.
+pub const STRANGERS_FAILED_BYTES: usize = 2 << 20;
+/// How many of an object's failures one answer shows. One request retries or clears ten times as many.
+pub const FAILED_PAGE: usize = 1_000;
+pub const FAILED_PAGE_BYTES: usize = 1 << 20;
 pub const STORES_PER_OBJECT: usize = 64;
 /// How many entries a page of a store has unless asked, and the most that they may take.
 pub const STORE_PAGE: usize = 100;

@@ -223,6 +223,8 @@ pub struct Extra {
     /// leaves no key and waits for no commit, and is answered with `Reply::Unchanged`.
     pub is_first_try: bool,
     pub relay: Relay,
+    /// If its key's outcome is a refusal to create the object, it is tried afresh.
+    pub retries_creation: bool,
 }
 
 /// A caller may hand a keyed request on to another session, whose copy can overtake the first. Both bear one number.

@@ -41,12 +41,15 @@ pub async fn run(Args { id, retry, clear }: Args, common: &Common) -> anyhow::Re
     Ok(())
 }
 
-fn show(id: &str, Failures { failed, retrying, waiting }: &Failures) {
+fn show(id: &str, Failures { failed, earlier, retrying, waiting }: &Failures) {
     if failed.is_empty() && retrying.is_empty() {
         say(format_args!("{id} has no failed sends, timers or watches"));
     } else {
         let heads = ["NUMBER", "TIME", "STATE", "TRIES", "WHAT", "HANDLER", "ARGS", "ERROR"];
         say_table(heads, failed.iter().chain(retrying).map(row));
+    }
+    if *earlier > 0 {
+        say(format_args!("{earlier} more failed before these"));
     }
     if let more @ 1.. = waiting - retrying.len() as u64 {
         say(format_args!("{more} more are waiting"));

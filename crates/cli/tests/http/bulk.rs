@@ -1,3 +1,4 @@
+use crate::backup::{command, succeed};
 use crate::world::{self, Visitor};
 use serde_json::{Value, json};
 
@@ -33,4 +34,23 @@ fn a_bulk_load_names_its_bad_lines_and_can_be_resent() {
         (unkeyed.failure(), &unkeyed.body["created"], &unkeyed.body["failed"]),
         ((409, "exists"), &json!(1), &json!(19_999))
     );
+}
+
+#[test]
+fn a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone() {
+    let cluster = world::start();
+    let operator = Visitor::operator(&cluster, 1);
+    let lines = format!("{}\n{}\n", json!({ "id": "hall:rug" }), json!({ "id": "hall:gate", "script": "gate" }));
+    assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).failure(), (404, "not_found"));
+    operator.send("PUT /v1/scripts/gate", "return {}").ok();
+    assert_eq!(operator.keyed("load").send("POST /v1/objects", &lines).ok(), json!({ "created": 2 }));
+}
+
+#[test]
+fn the_load_command_finishes_a_file_of_large_objects() {
+    let cluster = world::start();
+    let (file, text) = (cluster.dir().join("objects.jsonl"), "x".repeat(30_000));
+    let lines = (0..1_500).map(|n| format!("{}\n", json!({ "id": format!("hall:o{n}"), "state": { "text": text } })));
+    std::fs::write(&file, lines.collect::<String>()).unwrap();
+    assert_eq!(succeed(command("load", &cluster, &file))["created"], 1_500);
 }

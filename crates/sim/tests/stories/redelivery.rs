@@ -60,7 +60,7 @@ fn goods_that_were_paid_for_arrive_once_their_buyers_shard_is_back() {
     ship(&mut cluster, &near, &depot, "take", json!(["other"]));
     cluster.event(&shop, "ask", json!(depot)).unwrap();
     cluster.run_for(10 * SECOND);
-    let Failures { failed, retrying, waiting } = failures(&mut cluster, &depot);
+    let Failures { failed, retrying, waiting, .. } = failures(&mut cluster, &depot);
     assert_eq!((failed.len(), retrying[0].error.as_ref().unwrap().code, waiting), (0, Code::Timeout, 2));
 
     [7, 8].into_iter().for_each(|node| cluster.start(node));
@@ -258,32 +258,59 @@ fn sends_past_the_room_behind_a_retry_are_listed_by_their_sender() {
 }
 
 #[test]
-fn a_list_keeps_its_newest_and_a_stranger_pushes_out_none_of_its_creators() {
+fn a_list_keeps_every_send_and_shows_the_latest() {
     let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
     cluster.call("far:rogue", Op::Create(Box::new(made_by("mallory", "depot", json!({}))))).unwrap();
     for (from, first) in [("far:rogue", 0), (&*shop, 600), (&*shop, 1_200), ("far:rogue", 1_800)] {
         ship(&mut cluster, from, &depot, "missing", (first..first + 600).collect());
         cluster.run_for(SECOND);
     }
-    let kept: Vec<_> = failures(&mut cluster, &depot).failed.iter().map(|it| it.args.to_json()).collect();
-    assert_eq!(kept, (800..1_800).map(Json::from).collect::<Vec<_>>());
-    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Clear(None)), Ok(1_000));
+    cluster.fail_over(&depot);
+    let Failures { failed, earlier, .. } = failures(&mut cluster, &depot);
+    let shown: Vec<_> = failed.iter().map(|it| it.args.to_json()).collect();
+    assert_eq!((shown, earlier), ((1_400..2_400).map(Json::from).collect::<Vec<_>>(), 1_400));
+    assert_eq!(change_list(&mut cluster, &depot, FailedOp::Clear(None)), Ok(2_400));
+}
+
+fn failure_count(cluster: &mut Cluster, id: &str) -> usize {
+    let Failures { failed, earlier, .. } = failures(cluster, id);
+    failed.len() + earlier as usize
 }
 
 #[test]
-fn lists_stop_at_half_of_their_creators_quota_and_go_with_their_object() {
-    let (mut cluster, shop, _) = stage(Setup::new(5, 1));
-    let ids: Vec<_> = (0..38).map(|number| format!("yard:{number}")).collect();
-    let fill = |cluster: &mut Cluster, id: &str| {
-        (0..15).for_each(|_| ship(cluster, &shop, id, "missing", json!(["x".repeat(60_000)])));
-        failures(cluster, id).failed.iter().map(|it| it.bytes()).sum::<usize>()
+fn a_strangers_failed_sends_stop_at_their_own_bound_and_the_rest_stay_with_their_sender() {
+    let (mut cluster, shop, depot) = stage(Setup::new(5, 1));
+    let rogue = cluster.id_on(3, "rogue");
+    cluster.call(&rogue, Op::Create(Box::new(made_by("mallory", "depot", json!({}))))).unwrap();
+    (0..50).for_each(|_| ship(&mut cluster, &rogue, &depot, "missing", json!(["x".repeat(60_000)])));
+    let taken = limits::STRANGERS_FAILED_BYTES.div_ceil(60_400);
+    assert_eq!([&depot, &rogue].map(|id| failure_count(&mut cluster, id)), [taken, 50 - taken]);
+    ship(&mut cluster, &shop, &depot, "missing", json!([1]));
+    assert_eq!([&depot, &shop].map(|id| failure_count(&mut cluster, id)), [taken + 1, 0]);
+}
+
+#[test]
+fn full_lists_drop_nothing_and_refuse_new_sends_until_room_is_made() {
+    let (mut cluster, _, _) = stage(Setup::new(5, 1));
+    let [shop, yard, shed] = [(2, "shop"), (1, "yard"), (1, "shed")].map(|(node, name)| {
+        let id = format!("{}:a", cluster.id_on(node, name));
+        cluster.call(&id, Op::Create(Box::new(made_by("cleo", "depot", json!({}))))).unwrap();
+        id
+    });
+    let ship_to = |cluster: &mut Cluster, to: &str| {
+        let shipped =
+            cluster.event(&shop, "ship", json!({ "to": to, "name": "missing", "notes": ["x".repeat(60_000)] }));
+        cluster.run_for(10 * MS);
+        shipped.map_err(|error| error.code)
     };
-    let mut kept = 0;
-    for id in &ids {
-        cluster.call(id, Op::Create(Box::new(made_by("cleo", "depot", json!({}))))).unwrap();
-        kept += fill(&mut cluster, id);
-    }
-    assert!((0..61_000).contains(&(limits::CREATOR_UNDELIVERED_BYTES / 2 - kept)), "{kept}");
-    cluster.call(&ids[0], Op::Delete).unwrap();
-    assert!(fill(&mut cluster, &ids[37]) > 900_000);
+    let most = limits::FAILED_BYTES / 60_000;
+    let saved = (0..3 * most).take_while(|_| ship_to(&mut cluster, &yard).is_ok()).count();
+    assert_eq!(ship_to(&mut cluster, &shed), Err(Code::Overloaded));
+    let kept = [&yard, &shop].map(|id| failure_count(&mut cluster, id));
+    assert!(kept[0] + kept[1] == saved && kept.iter().all(|count| (most - 10..=most).contains(count)), "{kept:?}");
+
+    cluster.call(&yard, Op::Delete).unwrap();
+    assert!(change_list(&mut cluster, &shop, FailedOp::Clear(None)).unwrap() > 100);
+    ship_to(&mut cluster, &shed).unwrap();
+    assert_eq!(failure_count(&mut cluster, &shed), 1);
 }

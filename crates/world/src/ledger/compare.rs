@@ -17,13 +17,13 @@ impl Ledger {
         parts.find(|(own, other)| own != other).map(|((name, _), _)| name)
     }
 
-    fn parts(&self) -> [(&'static str, Vec<Vec<u8>>); 21] {
+    fn parts(&self) -> [(&'static str, Vec<Vec<u8>>); 22] {
         // With no `..`, a new field cannot be forgotten here.
         #[rustfmt::skip]
         let Ledger {
             shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, objects, kinds, scripts,
             plans, handlers, outbox, holds, verdicts, sessions, keys, key_use, history, state_versions, sizes,
-            stores, store_sizes, undelivered, undelivered_sizes, totals, told, is_restoring,
+            stores, store_sizes, undelivered, undelivered_sizes, failed_sizes, totals, told, is_restoring,
             also_heard,
         } = self;
         let counters = (shard, first_slot, last_slot, splits, map_version, revision, clock_ms, unix_ms, totals);
@@ -47,6 +47,7 @@ impl Ledger {
             ("told", sorted(told.iter())),
             ("store_sizes", sorted(store_sizes.iter().filter(|(_, size)| **size > 0))),
             ("undelivered", sorted(undelivered.iter())),
+            ("failed_sizes", sorted(failed_sizes.iter().flat_map(|(own, all)| all.iter().map(move |it| (own, it))))),
             ("undelivered_sizes", sorted(undelivered_sizes.iter().filter(|(_, size)| **size > 0))),
             ("sizes", sorted(sizes.iter().filter(|(_, size)| **size > 0))),
         ]

@@ -86,13 +86,40 @@ impl Ledger {
         if self.undelivered.is_empty() { None } else { self.undelivered.get(id) }
     }
 
+    /// Without other creators' failed sends, which have a bound of their own.
     pub(crate) fn undelivered_bytes_of(&self, creator: &Name) -> usize {
-        self.undelivered_sizes.get(creator).copied().unwrap_or(0)
+        let failed = self.failed_sizes.get(creator).into_iter().flatten();
+        let of_strangers: usize = failed.filter(|(sender, _)| *sender != creator).map(|(_, bytes)| bytes).sum();
+        self.undelivered_sizes.get(creator).copied().unwrap_or(0) - of_strangers
+    }
+
+    /// What `sender`'s failures take on the lists of `creator`'s objects.
+    #[inline]
+    pub(crate) fn failed_bytes_of(&self, creator: &Name, sender: &Name) -> usize {
+        let all = if self.failed_sizes.is_empty() { None } else { self.failed_sizes.get(creator) };
+        all.and_then(|all| all.get(sender)).copied().unwrap_or(0)
+    }
+
+    fn count_failed(
+        &mut self,
+        kind: u32,
+        delivery: &Delivery,
+        change: fn(usize, usize) -> Option<usize>,
+    ) -> Option<()> {
+        if delivery.stage == Stage::Failed {
+            let all = self.failed_sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
+            match change(all.get(&delivery.creator).copied().unwrap_or(0), delivery.bytes())? {
+                0 => all.remove(&delivery.creator),
+                bytes => all.insert(delivery.creator.clone(), bytes),
+            };
+        }
+        Some(())
     }
 
     pub(super) fn add_undelivered(&mut self, id: &Name, delivery: Delivery) -> Option<()> {
         let (kind, bytes) = (self.objects.get(id)?.kind, delivery.bytes());
         *self.count_of(delivery.stage) += 1;
+        self.count_failed(kind, &delivery, usize::checked_add)?;
         let kept = self.undelivered.get_or_insert_with(id, Undelivered::default);
         let total = kept.total_of(delivery.stage);
         *total = Total { count: total.count + 1, bytes: total.bytes + bytes };
@@ -109,7 +136,9 @@ impl Ledger {
             self.undelivered.remove(id);
         }
         *self.count_of(delivery.stage) -= 1;
-        self.resize_undelivered(self.objects.get(id)?.kind, delivery.bytes(), 0)
+        let kind = self.objects.get(id)?.kind;
+        self.count_failed(kind, &delivery, usize::checked_sub)?;
+        self.resize_undelivered(kind, delivery.bytes(), 0)
     }
 
     pub(super) fn remove_all_undelivered(&mut self, id: &Name, kind: u32) -> Option<()> {
@@ -117,6 +146,7 @@ impl Ledger {
         let Some(kept) = removed else { return Some(()) };
         self.totals.waiting_deliveries -= kept.waiting.count;
         self.totals.failed_deliveries -= kept.failed.count;
+        kept.failed().try_for_each(|delivery| self.count_failed(kind, delivery, usize::checked_sub))?;
         self.resize_undelivered(kind, kept.bytes(), 0)
     }
 
@@ -133,9 +163,14 @@ impl Ledger {
 
     pub(super) fn count_undelivered_sizes(&mut self) -> Option<()> {
         self.undelivered_sizes.clear();
+        self.failed_sizes.clear();
         let all = self.undelivered.clone();
         self.totals.waiting_deliveries = all.iter().map(|(_, kept)| kept.waiting.count).sum();
         self.totals.failed_deliveries = all.iter().map(|(_, kept)| kept.failed.count).sum();
-        all.iter().try_for_each(|(id, kept)| self.resize_undelivered(self.objects.get(id)?.kind, 0, kept.bytes()))
+        all.iter().try_for_each(|(id, kept)| {
+            let kind = self.objects.get(id)?.kind;
+            kept.failed().try_for_each(|delivery| self.count_failed(kind, delivery, usize::checked_add))?;
+            self.resize_undelivered(kind, 0, kept.bytes())
+        })
     }
 }

@@ -68,12 +68,18 @@ impl TurnHost<'_> {
                 args.bytes().len() + offer.as_ref().map_or(0, wire::size)
             }
             Call::Send { id, args, .. } => {
+                self.owner.check_room_to_fail(creator, creator)?;
                 self.owner.outbox.check_room(creator, id, &self.cx.link).map(|()| args.bytes().len())?
             }
             Call::Trade { with, give, take, .. } => {
                 self.check_trade(with, give, take).map(|()| wire::size(&(give, take)))?
             }
-            Call::Timer { args, .. } => self.check_timer(call).map(|()| args.bytes().len())?,
+            Call::Timer { args, repeats, .. } => {
+                if !repeats && !args.is_nil() {
+                    self.owner.check_room_to_fail(creator, creator)?;
+                }
+                self.check_timer(call).map(|()| args.bytes().len())?
+            }
             Call::Watch { id, max_age_ms, .. } => {
                 self.owner.check_watch(self.start.kind, id, *max_age_ms)?;
                 self.check_room_to_watch(id)?;

@@ -1,4 +1,7 @@
 //! Each object's list of the sends, timers and watches that have failed for good, and what its creator can do with it.
+//!
+//! No send, and no timer's arguments, are ever dropped. The lists stay bounded because, once they are full, no more of
+//! those are taken on.
 
 use super::Owner;
 use super::redelivery::untried;
@@ -8,40 +11,71 @@ use crate::{Letter, Sender};
 use lanternfall_model::backup::require;
 use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
-use lanternfall_model::{Code, Error, Name, limits};
+use lanternfall_model::{Code, Error, Name, OPERATOR, limits};
+
+/// How many pages of a list one request may retry or clear, so that it takes little time and a small log entry.
+const PAGES_PER_CHANGE: usize = 10;
+
+/// How much `sender`'s failures may take on the lists of `creator`'s objects.
+fn room_to_fail(creator: &Name, sender: &Name) -> usize {
+    match sender {
+        _ if sender != creator => limits::STRANGERS_FAILED_BYTES,
+        _ if sender == OPERATOR => limits::OPERATORS_FAILED_BYTES,
+        _ => limits::FAILED_BYTES,
+    }
+}
+
+/// As many as fit in so many pages.
+fn within<'a>(pages: usize, all: impl Iterator<Item = &'a Delivery>) -> Vec<&'a Delivery> {
+    let mut bytes = 0;
+    let fitting = all.take(pages * limits::FAILED_PAGE).take_while(|it| {
+        let has_room = bytes < pages * limits::FAILED_PAGE_BYTES;
+        bytes += it.bytes();
+        has_room
+    });
+    fitting.collect()
+}
 
 impl Owner {
-    /// Makes room by dropping the oldest. Another creator's sends go first, and push out none but their like.
+    /// Checks that the lists of `creator`'s objects could keep another of `sender`'s sends or timers, if it failed.
+    #[inline]
+    pub(super) fn check_room_to_fail(&self, creator: &Name, sender: &Name) -> Result<(), Error> {
+        if self.store.failed_bytes_of(creator, sender) >= room_to_fail(creator, sender) {
+            return Err(Code::Overloaded.because(format!(
+                "too many of {sender}'s sends and timers have failed at {creator}'s objects in this shard; retry or \
+                 clear them with `lanternfall failed`"
+            )));
+        }
+        Ok(())
+    }
+
     pub(super) fn add_failed(&mut self, id: &Name, delivery: Delivery, cx: &mut Context) {
         let mut delivery = Delivery { number: 0, stage: Stage::Failed, gives_up_ms: 0, ..delivery };
         let (kind, lane) = (self.store.objects.get(id).expect("the caller found it").kind, lane_of(&delivery));
-        let own = self.store.kinds[kind as usize].creator.clone();
-        let none = Undelivered::default();
-        let kept = self.store.undelivered_of(id).unwrap_or(&none);
-        self.queues.charge(10 * kept.failed.count);
+        let is_recurring = self.is_recurring(id, &lane);
         // A tick that fails a hundred times a second is one entry.
-        let is_same = |it: &&Delivery| (it.kind, &it.source) == (lane.0, &lane.1);
-        let earlier = self.is_recurring(id, &lane).then(|| kept.failed().rfind(is_same)).flatten();
-        if let Some(earlier) = earlier {
-            delivery.tries = delivery.tries.saturating_add(earlier.tries);
-            self.forget_undelivered(id, Place::of(earlier), cx);
-        }
-        loop {
-            let kept = self.store.undelivered_of(id).unwrap_or(&none);
-            if kept.failed.count < limits::FAILED_PER_OBJECT
-                && kept.failed.bytes + delivery.bytes() <= limits::FAILED_BYTES_PER_OBJECT
-                && self.has_quota_for(id, &delivery)
-            {
-                return self.keep_undelivered(id, delivery, cx);
+        if let Some(kept) = self.store.undelivered_of(id).filter(|_| is_recurring) {
+            self.queues.charge(10 * kept.failed.count);
+            let earlier = kept.failed().rfind(|it| (it.kind, &it.source) == (lane.0, &lane.1));
+            if let Some(earlier) = earlier {
+                delivery.tries = delivery.tries.saturating_add(earlier.tries);
+                self.forget_undelivered(id, Place::of(earlier), cx);
             }
-            let foreign = kept.failed().find(|it| it.creator != own);
-            let oldest = foreign.or_else(|| kept.failed().next().filter(|_| delivery.creator == own));
-            let Delivery { handler, source, .. } = oldest.unwrap_or(&delivery);
-            let text = format!("the list of failed deliveries is full, and has dropped `{handler}` of {source}");
-            self.log_line(kind, id, true, text, cx);
-            let Some(oldest) = oldest else { return };
-            self.forget_undelivered(id, Place::of(oldest), cx);
         }
+        // Nothing refuses these when the lists are full, and they hold nothing that the object lacks.
+        let is_notice = is_recurring || (delivery.kind == Kind::Timer && delivery.args.is_nil());
+        let own = &self.store.kinds[kind as usize].creator;
+        if is_notice && self.store.failed_bytes_of(own, own) >= room_to_fail(own, own) / 2 {
+            let Delivery { handler, source, .. } = delivery;
+            return self.log_line(
+                kind,
+                id,
+                true,
+                format!("too many failures are kept to list `{handler}` of {source}"),
+                cx,
+            );
+        }
+        self.keep_undelivered(id, delivery, cx);
     }
 
     /// Lists the first of a lane, with its last failure or this one, and lets the next run.
@@ -75,8 +109,8 @@ impl Owner {
                 self.queues.charge(outcome_bytes(&outcome));
                 return outcome;
             }
-            FailedOp::Retry(None) => kept.failed().filter(|it| !it.had_effect).collect(),
-            FailedOp::Clear(None) => kept.failed().collect(),
+            FailedOp::Retry(None) => within(PAGES_PER_CHANGE, kept.failed().filter(|it| !it.had_effect)),
+            FailedOp::Clear(None) => within(PAGES_PER_CHANGE, kept.failed()),
             FailedOp::Retry(Some(number)) | FailedOp::Clear(Some(number)) => {
                 let found = kept.all().find(|it| it.number == number && it.stage != Stage::Queued);
                 vec![found.ok_or_else(|| Code::NotFound.because(format!("{id} has no failed delivery {number}")))?]
@@ -156,10 +190,12 @@ fn list(kept: &Undelivered, clock_ms: u64) -> Failures {
     let mut bytes = 0;
     let retrying = kept.waiting().filter(|it| it.stage == Stage::Retrying).take_while(|it| {
         bytes += it.bytes();
-        bytes <= limits::FAILED_BYTES_PER_OBJECT / 4
+        bytes <= limits::FAILED_PAGE_BYTES / 4
     });
+    let failed = Vec::from_iter(within(1, kept.failed().rev()).into_iter().rev().cloned());
     Failures {
-        failed: kept.failed().cloned().collect(),
+        earlier: (kept.failed.count - failed.len()) as u64,
+        failed,
         retrying: retrying.map(|it| it.as_of(clock_ms)).collect(),
         waiting: kept.waiting.count as u64,
     }

@@ -8,7 +8,7 @@ use super::queue::{Caller, Job};
 use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, Origin, SavedKey, outcome_bytes};
 use lanternfall_model::backup::is_restored_key;
-use lanternfall_model::protocol::{Key, Outcome, Relay, Reply};
+use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
 use lanternfall_model::{Code, Error, Map, Packed, Role, limits, slot_of, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -89,16 +89,30 @@ fn reused() -> Error {
     Code::Invalid.because("this idempotency key was already used with a different request")
 }
 
+/// Of the key, its holder and its request.
+fn hashes_of(job: &Job, key: &Key) -> (u128, u64, u64) {
+    let (holder, scope) = match &job.caller {
+        Caller::Client(holder, _) => (wire::encode(holder), ""),
+        Caller::Script { sender, .. } => (wire::encode(&(u8::MAX, &sender.creator)), sender.object.as_str()),
+    };
+    let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, key)));
+    let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op.as_asked())));
+    // A key can be crafted to have any hash, so a part that only the holder decides keeps it from others' keys.
+    (hash << 32 | u128::from(holder as u32), holder, fingerprint)
+}
+
 impl Owner {
+    /// Frees the key, if its outcome says that this very creation made nothing.
+    pub(super) fn forget_refused_creation(&mut self, job: &Job, key: &Key, cx: &Context) {
+        let (hash, _, fingerprint) = hashes_of(job, key);
+        let is_refusal = |known: &SavedKey| known.fingerprint == fingerprint && known.outcome.is_err();
+        if matches!(job.op, Op::Create(_)) && self.store.keys.get(&hash).is_some_and(is_refusal) {
+            self.record(Effect::ForgetKeys(vec![hash]), cx);
+        }
+    }
+
     pub(super) fn claim_key(&mut self, job: &Job, key: Key, relay: Relay) -> Result<Claim, Error> {
-        let (holder, scope) = match &job.caller {
-            Caller::Client(holder, _) => (wire::encode(holder), ""),
-            Caller::Script { sender, .. } => (wire::encode(&(u8::MAX, &sender.creator)), sender.object.as_str()),
-        };
-        let hash = xxh3_128(&wire::encode(&(&holder, scope, &job.object, &key)));
-        let (holder, fingerprint) = (xxh3_64(&holder), xxh3_64(&wire::encode(&job.op.as_asked())));
-        // A key can be crafted to have any hash, so a part that only the holder decides keeps it from others' keys.
-        let hash = hash << 32 | u128::from(holder as u32);
+        let (hash, holder, fingerprint) = hashes_of(job, &key);
         if let Some(known) = self.store.keys.get(&hash) {
             return if known.fingerprint == fingerprint {
                 Ok(Claim::Known(known.outcome.clone()))
@@ -122,7 +136,8 @@ impl Owner {
             None => {}
         }
         let is_made = matches!(key, Key::Made { .. });
-        let is_restored = !scope.is_empty() && matches!(&key, Key::Caller(text) if is_restored_key(text));
+        let is_restored =
+            matches!(job.caller, Caller::Script { .. }) && matches!(&key, Key::Caller(text) if is_restored_key(text));
         let life_ms = match key {
             Key::Caller(text) if text.len() > limits::KEY_BYTES && !is_restored => {
                 return Err(Code::Limit.because(format!("an idempotency key may have {} bytes", limits::KEY_BYTES)));

@@ -118,10 +118,10 @@ impl Owner {
         }
     }
 
-    /// Only the creator's own work that is still to run may use the second half of its quota.
-    pub(super) fn has_quota_for(&self, id: &Name, delivery: &Delivery) -> bool {
+    /// Only the creator's own work may use the second half of its quota.
+    fn has_quota_for(&self, id: &Name, delivery: &Delivery) -> bool {
         let creator = &self.store.kind_of(self.store.objects.get(id).expect("the caller found it")).creator;
-        let is_own_work = delivery.creator == *creator && delivery.stage != Stage::Failed;
+        let is_own_work = delivery.creator == *creator;
         let most = limits::CREATOR_UNDELIVERED_BYTES / if is_own_work { 1 } else { 2 };
         creator == OPERATOR || self.store.undelivered_bytes_of(creator) + delivery.bytes() <= most
     }
@@ -136,6 +136,9 @@ impl Owner {
     /// Logs a send behind its pair's earlier ones, if any wait. Says whether it did, or why it could not.
     #[inline]
     pub(super) fn queue_behind_retry(&mut self, event: &Invocation, cx: &Context) -> Result<bool, Error> {
+        if let Some(from) = event.from.as_ref().filter(|_| !self.store.undelivered.is_empty()) {
+            self.check_room_to_fail(&self.creator_of(&event.object), &from.1)?;
+        }
         let (Some(kept), Some(from)) = (self.store.undelivered_of(&event.object), &event.from) else {
             return Ok(false);
         };
@@ -159,7 +162,9 @@ impl Owner {
             unreachable!("it is a send")
         };
         let (id, lane) = (job.object.clone(), (Kind::Send, sender.object.clone()));
-        if let Err(error) = access::check_object(&job.caller, &id, &job.op, &self.creator_of(&id)) {
+        let creator = self.creator_of(&id);
+        let allowed = access::check_object(&job.caller, &id, &job.op, &creator);
+        if let Err(error) = allowed.and_then(|()| self.check_room_to_fail(&creator, &sender.creator)) {
             return self.refuse(job, error, self.store.revision, cx);
         }
         let delivery = untried(lane.clone(), sender.creator.clone(), name, args.clone(), cx.link.unix_ms);

@@ -1,0 +1,15 @@
+# Bug 93: a backup spread one node's pause to all trades and calls
+
+**How it showed.** With backups running and one node paused for 200 ms at a time, calls between healthy nodes took 250 ms, against 100.
+
+**Cause.** Every shard stayed frozen until all had answered, for 250 ms on the first try and up to 1 s on later ones.
+
+**Fix.** The taker times two rounds of requests, and freezes for 20 ms and twice the shorter one. If a node is late, the freeze lapses, and the
+taker waits for that node alone before it tries again. The freeze doubles with every second lapse, so a slow cluster still gets its backup.
+
+A cut with no freeze was considered, whose number rides every trade message and letter. It cannot order what clients do: one that burns in one
+shard and then mints in another carries no number between them. That is bug 110, which needs every shard to wait briefly.
+
+**Test.** `a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_would_have_taken_to_answer` in `crates/sim/tests/stories/backup.rs`.
+
+**Cost.** A failed node still adds up to one round and 20 ms to the wait that any backup causes, and more if it spoils try after try.
