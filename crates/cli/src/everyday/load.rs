@@ -3,6 +3,7 @@
 //! The file is read twice, a line at a time. Only a hash of each id is kept, to find those that are there twice.
 
 use super::Common;
+use super::window::{Place, Window};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternfall_client::{Call, Client};
@@ -16,7 +17,6 @@ use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const IN_FLIGHT: usize = 2_000;
 const BYTES_IN_FLIGHT: usize = 2 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 /// How long a load waits for a cluster that takes none of its lines.
@@ -174,16 +174,17 @@ pub async fn create_all(
     let progress = ProgressBar::new(total as u64).with_style(style.expect("the template is valid"));
     let (mut pipeline, mut outcomes) = (client.pipeline(), Vec::new());
     let (mut loaded, mut failures) = (Loaded::default(), Vec::new());
-    let (mut sent, mut bytes, mut last_progress) = (Map::<u64, Call>::default(), 0, Instant::now());
+    let (mut sent, mut window) = (Map::<u64, (Call, Place)>::default(), Window::up_to(BYTES_IN_FLIGHT));
+    let mut last_progress = Instant::now();
     loop {
-        while failures.is_empty() && sent.len() < IN_FLIGHT && bytes < BYTES_IN_FLIGHT {
+        while failures.is_empty() && window.has_room() {
             // The file may have changed since it was checked.
             let line = lines.next().and_then(|line| line.map_err(|error| failures.push((usize::MAX, error))).ok());
             let Some(Line { number, id, create }) = line else { break };
             let call = Call::new(id, Op::Create(Box::new(create))).timeout_ms(timeout_ms as u32);
-            bytes += call.op.payload_bytes();
+            let place = window.enter(call.op.payload_bytes(), Instant::now());
             pipeline.submit(number as u64, call.clone());
-            sent.insert(number as u64, call);
+            sent.insert(number as u64, (call, place));
         }
         if sent.is_empty() {
             break;
@@ -201,13 +202,13 @@ pub async fn create_all(
                 Err(error) if error.code == Code::Exists && skip_existing => loaded.skipped += 1,
                 Err(error) => failures.push((number as usize, on_line(number as usize, error))),
             }
-            bytes -= sent.remove(&number).expect("each line has one outcome").op.payload_bytes();
             last_progress = Instant::now();
+            window.leave(sent.remove(&number).expect("each line has one outcome").1, last_progress);
             progress.inc(1);
         }
         if !again.is_empty() {
             tokio::time::sleep(OVERLOAD_PAUSE).await;
-            again.into_iter().for_each(|number| pipeline.submit(number, sent[&number].clone()));
+            again.into_iter().for_each(|number| pipeline.submit(number, sent[&number].0.clone()));
         }
     }
     progress.finish_and_clear();

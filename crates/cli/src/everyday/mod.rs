@@ -14,6 +14,7 @@ pub mod objects;
 mod scripts;
 mod status;
 mod tokens;
+mod window;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
 use anyhow::Context;

@@ -36,6 +36,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const FREEZE_MS: u32 = 1_000;
+/// A page ends with the record that takes it past this.
+pub const PAGE_BYTES: usize = 256 << 10;
 
 /// Only operators may ask. `take` is a random number that names one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +102,8 @@ pub struct Captured {
     /// The letters that have been taken here. A send that was refused goes again, so that its sender learns of that.
     pub received: Vec<LetterId>,
     pub objects: u64,
+    /// About how much its pages will hold.
+    pub bytes: usize,
     /// From the directory's shard, for its revocations.
     pub directory: Option<Directory>,
 }

@@ -2,9 +2,10 @@
 
 use lanternfall_client::{Call, Peek};
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, freeze_ms, shard_addresses};
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Supply, Transfer, Write};
 use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, SECOND};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup};
+use lanternfall_sim::cluster::{Cluster, Crash, Setup, create_op};
 use serde_json::json;
 
 const TRADERS: usize = 12;
@@ -149,4 +150,15 @@ fn a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_woul
     let (started, give) = (cluster.now(), Items::of([("coins", 1)]));
     cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take: Items::NONE }))).unwrap();
     assert!(cluster.now() - started < 50 * MS, "the transfer took {} µs", cluster.now() - started);
+}
+
+#[test]
+fn a_freeze_that_has_filled_the_logs_room_can_still_be_ended() {
+    let capacities = Capacities { unsaved_bytes: 1_000, ..Capacities::default() };
+    let (mut cluster, id) = (Cluster::ready(Setup { capacities, ..Setup::new(5, 1) }), Name::from("t0"));
+    let writer = cluster.add_client(Principal::operator(), false);
+    ask(&mut cluster, &id, Backup::Freeze { take: 1, ms: FREEZE_MS }).unwrap();
+    cluster.submit(writer, Call::new(id.clone(), create_op(None, json!({ "text": "x".repeat(2_000) }), &[])));
+    cluster.run_for(50 * MS);
+    ask(&mut cluster, &id, Backup::Capture { take: 1 }).unwrap();
 }

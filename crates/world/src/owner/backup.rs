@@ -143,6 +143,7 @@ impl Owner {
                 })
                 .collect(),
             objects: count(&ledger),
+            bytes: ledger.totals.bytes,
             directory: ledger.objects.get(&MAP_ID).map(|map| directory::decode(&map.state)),
         };
         self.backups.captures.insert(take, (ledger, Bookmarks::default(), now));

@@ -8,12 +8,11 @@ use crate::directory::MAP_ID;
 use crate::ledger::{Hold, INIT_TIMER, KeyClaim, Ledger, Object, SavedHandler, SavedKey};
 use crate::ledger::{Timer, Verdict, Watch, is_start_timer, outcome_bytes};
 use crate::table::{Key, PARTS, Table};
-use lanternfall_model::backup::{self, Answer, Body, LetterId, Page, Row};
+use lanternfall_model::backup::{self, Answer, Body, LetterId, PAGE_BYTES, Page, Row};
 use lanternfall_model::protocol::{Op, Outcome, Reply};
 use lanternfall_model::{Code, Error, Name, format_name, slot_of, wire};
 use std::sync::Arc;
 
-const PAGE_BYTES: usize = 256 << 10;
 const TABLES: u64 = 8;
 
 pub fn blank_page(&Ledger { unix_ms, clock_ms, revision, .. }: &Ledger) -> Page {

@@ -40,7 +40,8 @@ impl Owner {
     /// Checks that the lists of `creator`'s objects could keep another of `sender`'s sends or timers, if it failed.
     #[inline]
     pub(super) fn check_room_to_fail(&self, creator: &Name, sender: &Name) -> Result<(), Error> {
-        if self.store.failed_bytes_of(creator, sender) >= room_to_fail(creator, sender) {
+        let failed = self.store.failed_bytes_of(creator, sender);
+        if failed >= room_to_fail(creator, sender) || (failed > 0 && !self.has_memory_for(creator, 1, true)) {
             return Err(Code::Overloaded.because(format!(
                 "too many of {sender}'s sends and timers have failed at {creator}'s objects in this shard; retry or \
                  clear them with `lanternfall failed`"

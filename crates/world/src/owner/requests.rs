@@ -80,7 +80,9 @@ impl Owner {
         let load = if matches!(job.caller, Caller::Client(..)) { job.op.load() } else { 0 };
         let room = if load > 0 { self.throttle.check_room(cx.link.now) } else { Ok(()) };
         let room = room.and_then(|()| self.check_room(queue, job.caller.creator(), cx.link.now));
-        let is_cure = room.is_err() && self.may_cure(&job, queue);
+        // A freeze can itself fill the log's room, and must still be ended.
+        let is_urgent = matches!(&job.op, Op::Backup(request) if request.is_urgent());
+        let is_cure = room.is_err() && (is_urgent || self.may_cure(&job, queue));
         if let Some(error) = room.err().filter(|_| !is_cure) {
             self.count_refusal(&error, cx);
             return self.refuse(job, error, 0, cx);

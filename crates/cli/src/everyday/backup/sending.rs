@@ -1,6 +1,7 @@
 //! Sends one stage of a restore, as fast as the cluster takes it.
 
 use super::call;
+use crate::everyday::window::Window;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanternfall_client::{Call, Client, Pipeline};
@@ -10,9 +11,9 @@ use lanternfall_model::{Code, Error, Map, limits};
 use std::io;
 use std::time::{Duration, Instant};
 
-/// In requests, of which a piece or a script counts as many.
-const IN_FLIGHT: usize = 4_000;
-const PIECE_WEIGHT: usize = 50;
+const BYTES_IN_FLIGHT: usize = 8 << 20;
+/// A script waits for a compiler, so it counts as at least this much.
+const SCRIPT_BYTES: usize = 32 << 10;
 /// For the pieces before a request's last. If one fails, so does the last.
 const UNHEEDED: u64 = u64::MAX;
 /// A restore cannot be resumed, so it waits out a failover whatever the deadline that was asked for.
@@ -40,8 +41,8 @@ impl Pieces {
         matches!(self.whole.op, Op::RestoreScript { .. })
     }
 
-    fn weight(&self) -> usize {
-        1 + (self.pieces.len() + usize::from(self.is_script())) * PIECE_WEIGHT
+    fn bytes(&self) -> usize {
+        self.whole.op.payload_bytes().max(if self.is_script() { SCRIPT_BYTES } else { 0 })
     }
 
     fn submit(&self, tag: u64, pipeline: &mut Pipeline) {
@@ -59,14 +60,14 @@ pub async fn send_all(
     progress: &ProgressBar,
 ) -> anyhow::Result<Vec<(Call, Error)>> {
     let (mut calls, mut pipeline) = ((0..).zip(calls), client.pipeline());
-    let (mut sent, mut weight, mut outcomes, mut refused) = (Map::default(), 0, Vec::new(), Vec::new());
-    let mut last_progress = Instant::now();
+    let (mut sent, mut outcomes, mut refused) = (Map::default(), Vec::new(), Vec::new());
+    let (mut window, mut last_progress) = (Window::up_to(BYTES_IN_FLIGHT), Instant::now());
     loop {
-        while let Some((tag, call)) = (weight < IN_FLIGHT).then(|| calls.next()).flatten() {
+        while let Some((tag, call)) = window.has_room().then(|| calls.next()).flatten() {
             let pieces = Pieces::of(call?);
             pieces.submit(tag, &mut pipeline);
-            weight += pieces.weight();
-            sent.insert(tag, pieces);
+            let place = window.enter(pieces.bytes(), Instant::now());
+            sent.insert(tag, (pieces, place));
         }
         if sent.is_empty() {
             return Ok(refused);
@@ -79,16 +80,16 @@ pub async fn send_all(
             // A script may have waited behind slow ones, and is safe to deploy twice.
             let may_repeat = |error: &Error| match error.code {
                 Code::Overloaded | Code::Refused => true,
-                code => code == Code::Timeout && sent[&tag].is_script(),
+                code => code == Code::Timeout && sent[&tag].0.is_script(),
             };
             match outcome {
-                Err(error) if is_patient && may_repeat(&error) => sent[&tag].submit(tag, &mut pipeline),
+                Err(error) if is_patient && may_repeat(&error) => sent[&tag].0.submit(tag, &mut pipeline),
                 Err(error) if !is_for_its_record(&error) => {
-                    return Err(error).with_context(|| sent[&tag].whole.object.clone());
+                    return Err(error).with_context(|| sent[&tag].0.whole.object.clone());
                 }
                 outcome => {
-                    let done = sent.remove(&tag).expect("it was sent");
-                    weight -= done.weight();
+                    let (done, place) = sent.remove(&tag).expect("it was sent");
+                    window.leave(place, Instant::now());
                     refused.extend(outcome.err().map(|error| (done.whole, error)));
                 }
             }

@@ -3,10 +3,11 @@
 use super::partial::Partial;
 use super::{ask_all, call, count, progress, register, unexpected};
 use crate::everyday::Common;
+use crate::everyday::window::Window;
 use anyhow::Context;
 use lanternfall_client::Client;
 use lanternfall_model::backup::file::{Header, Summary, Writer};
-use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement};
+use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, PAGE_BYTES, Settlement};
 use lanternfall_model::backup::{cover_the_world, freeze_ms, shard_addresses};
 use lanternfall_model::protocol::Reply;
 use lanternfall_model::{Code, Error, Name};
@@ -19,7 +20,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 const TRIES: u32 = 8;
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_secs(1);
-const PAGES_IN_FLIGHT: usize = 16;
+const BYTES_IN_FLIGHT: usize = 4 << 20;
+/// One object's timers can make a page of megabytes, which takes this long on a slow line.
+const PAGE_TIMEOUT_MS: u32 = 20_000;
 
 #[derive(clap::Args)]
 #[command(
@@ -126,19 +129,21 @@ impl Attempt<'_> {
         let mut writer = Writer::begin(BufWriter::new(partial.file()), header).with_context(unwritable)?;
         writer.summary.trades_paused_ms = paused_ms;
         let total = captures.iter().map(|it| it.objects).sum();
+        let sizes = Vec::from_iter(captures.iter().map(|it| it.bytes.min(PAGE_BYTES)));
         let settlement = Settlement::of(captures);
 
         // The shards take turns, so that no capture lies unread for long enough to be freed.
-        let mut waiting: VecDeque<_> = self.shards.iter().map(|shard| (shard, 0)).collect();
-        let (mut asked, progress) = (VecDeque::new(), progress(total));
+        let mut waiting: VecDeque<_> = self.shards.iter().zip(sizes).map(|(shard, bytes)| (shard, 0, bytes)).collect();
+        let (mut asked, mut window, progress) = (VecDeque::new(), Window::up_to(BYTES_IN_FLIGHT), progress(total));
         loop {
-            for (shard, at) in waiting.drain(..waiting.len().min(PAGES_IN_FLIGHT - asked.len())) {
-                let page = call(shard, Backup::Page { take: self.take, at }, self.timeout_ms);
-                asked.push_back((shard, self.client.request(page)));
+            while let Some((shard, at, bytes)) = waiting.pop_front_if(|_| window.has_room()) {
+                let page = call(shard, Backup::Page { take: self.take, at }, self.timeout_ms.max(PAGE_TIMEOUT_MS));
+                asked.push_back((shard, self.client.request(page), window.enter(bytes, Instant::now())));
             }
-            let Some((shard, answer)) = asked.pop_front() else { break };
+            let Some((shard, answer, place)) = asked.pop_front() else { break };
             let Reply::Page(mut page) = answer.await? else { return Err(unexpected().into()) };
-            waiting.extend(page.next.map(|at| (shard, at)));
+            window.leave(place, Instant::now());
+            waiting.extend(page.next.map(|at| (shard, at, page.bytes)));
             settlement.settle(&mut page);
             writer.write_page(*page).with_context(unwritable)?;
             progress.set_position(writer.summary.objects + writer.summary.scripts);
