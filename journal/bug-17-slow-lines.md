@@ -28,7 +28,13 @@ its channel gives up. The same `get` takes 1.8 s and 0.9 MB.
 Cutting frames into bundles was considered and not needed. A client's frames still travel on both of its ways, so it gets half of its line, and
 what it has asked for must cross that within 5 s.
 
-**Tests.** `transfer::tests` in `log`, and `slow_lines.rs` in `grid`'s tests.
+## A backup
+
+`backup` kept 4 MB of pages under way, and `restore` and `load` as much or more, so on a slow line every answer passed its deadline. They now share
+a window (`cli`'s `everyday/window.rs`). It starts at 64 KiB, doubles while answers take under 400 ms, and halves when they take over a second.
+At 5 Mbit/s, with the default timeouts, a world of 9 MB loads in 23 s, is backed up in 24 s, and is restored in 22 s.
+
+**Tests.** `window::tests` in `cli`, `transfer::tests` in `log`, and `slow_lines.rs` in `grid`'s tests.
 
 **Cost.** A snapshot takes four more round trips to reach its full window. If its sender dies half-way, another may have to wait 5 s to take its place,
 and not 1.5 s. The log's wire has one more field.
