@@ -26,3 +26,5 @@ may still offer from an id with a region.
 ## Cost
 
 Nine bytes in each `Prepare` of a purchase. A game that kept its avatars in regions must give them bare names.
+
+An independent review went through the table of roles by HTTP and the binary protocol. No offer got through. It found that a game server could still name a creator's bare object as `event.avatar` with no offer.

@@ -35,3 +35,5 @@ caller's own token would lose its answer.
 |---|---|
 | Protocol | Two messages between nodes, and about 22 bytes in each request from a gateway |
 | Availability | A node takes tokens one round trip later. After a restart of all nodes with the directory down, 10 s later. A node that starts and reaches too few machines serves no token at all, so `status` and `/metrics` do not work there. |
+
+An independent review tried a blackout in which the node that had missed the revocation ran alone, and that held. It found that a node which was paused during the revocation served the token from its replicas and logs as it resumed.

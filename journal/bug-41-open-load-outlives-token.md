@@ -20,3 +20,5 @@ The token is checked again after each chunk of a load, and after any other body 
 ## Cost
 
 One look in the list of revocations for each body or chunk.
+
+An independent review revoked a token under an open bulk load, deploy, request for a token and three kinds of stream. All ended.

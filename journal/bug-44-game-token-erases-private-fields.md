@@ -20,3 +20,5 @@ elements have no names by which to match them.
 ## Cost
 
 A game server's write walks the avatar's fields once more. It cannot write such a value at all, and the refusal tells it that a private field is there.
+
+An independent review tried to replace, remove and add to values with private fields in maps and lists, by HTTP and the binary protocol. All were refused.

@@ -24,3 +24,5 @@ A saved handler does not record its client's role. So after a takeover, even its
 ## Cost
 
 Game servers no longer see why a trade was `denied`, or a handler met `limit`.
+
+An independent review failed handlers in 25 ways, for a game server and for another creator, and across a failover. One leaked: an error that the owner raises as it commits a preempted turn.

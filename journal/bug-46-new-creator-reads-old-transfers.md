@@ -24,3 +24,5 @@ restored history.
 
 Marks share a shard's 2 MiB of history, so many deletions shorten it. A deletion that is already in a snapshot or backup of 62b93f0 has no mark, and its
 rows can be read until the ring drops them.
+
+An independent review found that it held for a delete, a `world.destroy` and a restore after either, but not for an object that was restored and then deleted, nor for deletions in a backup of 62b93f0.

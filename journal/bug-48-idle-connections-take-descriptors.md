@@ -19,3 +19,5 @@ The limits on connections were fixed numbers. The HTTP port alone took 16,000.
 ## Cost
 
 Under about 57,000 open files, a process takes fewer callers than it could. Idle connections can still fill the HTTP port's share, for 120 s each.
+
+An independent review opened 1,800 idle connections to a node with 1,024 open files. Writes went on. It found that those callers kept all others out of that node's HTTP port.

@@ -21,3 +21,5 @@ Code 1 was rejected for that, since a script would take it for a refusal and rep
 ## Cost
 
 A new exit code.
+
+An independent review ran twelve commands into a full device and a closed pipe. None that changes anything exited with 0.
