@@ -22,8 +22,6 @@ use std::borrow::Cow;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
     Batch(Batch),
-    /// To an avatar's owner, beside the event. There is no answer.
-    Offer(Box<SentOffer>),
     /// Asks who owns a shard. The answer is `Owner` or `NotOwner`.
     Locate {
         shard: ShardId,
@@ -81,12 +79,6 @@ pub enum ToClient {
         result: Packed,
         version: u64,
     },
-    /// Asks for a `ToNode::Offer` beside each event of this name, numbered from here by its `seq`. Or for no more.
-    WantOffers {
-        shard: ShardId,
-        reign: Reign,
-        wanted: Option<(Name, u64)>,
-    },
     /// The sender owns the shard. Also the answer to a batch for another reign, of which nothing was run.
     Owner {
         shard: ShardId,
@@ -138,19 +130,6 @@ pub enum ToClient {
         reign: Reign,
         map_version: u64,
     },
-}
-
-/// A later request's offer is not sent beside it.
-pub const OFFER_SEQ_BITS: u32 = 40;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SentOffer {
-    pub shard: ShardId,
-    pub reign: Reign,
-    pub number: u64,
-    pub object: Name,
-    pub avatar: Name,
-    pub offer: Offer,
 }
 
 /// Requests of one session to one shard, in order. An empty batch only reports `heard`.

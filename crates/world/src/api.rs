@@ -166,7 +166,6 @@ pub struct Counters {
     /// Views streamed to subscribers.
     pub updates_sent: u64,
     pub trades_committed: u64,
-    pub offers_held: u64,
     pub trades_foreseen: u64,
     pub shortcuts_sent: u64,
     pub takeovers: u64,

@@ -10,8 +10,8 @@ use super::queue::{Pending, Queue};
 use super::reports::Report;
 use super::restraint::Restraint;
 use super::{Event, UNSTAMPED};
-use lanternfall_model::protocol::{AlsoHeard, Batch, Key, OFFER_SEQ_BITS, Op, SentOffer, ToNode};
-use lanternfall_model::{MS, Micros, Name, Reign, Route, Routes, SECOND, ShardId};
+use lanternfall_model::protocol::{AlsoHeard, Batch, Key, ToNode};
+use lanternfall_model::{MS, Micros, Reign, Route, Routes, SECOND, ShardId};
 use std::collections::VecDeque;
 
 const NEVER: Micros = Micros::MAX;
@@ -28,7 +28,6 @@ const FOLLOW_SILENCE_PER_SHARD: Micros = MS;
 const CLOCK_LIFE: Micros = 30 * SECOND;
 /// An owner with no room answers each round with a `Gap`, so rounds are at least this far apart.
 const RESTART_INTERVAL: Micros = 100 * MS;
-const OFFERED_EVENTS: usize = 8;
 
 /// What a lane needs from its session.
 /// How long the owner may be silent, with something waiting, before every member is asked who owns the shard. If it ignores
@@ -59,9 +58,6 @@ pub struct Lane {
     pub timer: Option<Micros>,
     pub report: Report,
     pub restraint: Restraint,
-    /// The events whose offers go beside them, and their first number.
-    offered_events: Vec<Name>,
-    first_offer: u64,
     heard_at: Micros,
     /// The reign that last confirmed itself, and whether that still stands.
     reign: Reign,
@@ -138,17 +134,8 @@ impl Lane {
         if std::mem::take(&mut self.confirmed) {
             (self.asked_at, self.quiet_since) = (None, now);
         }
-        self.offered_events.clear();
         self.follows.interrupt(events);
         self.send_from > 0
-    }
-
-    pub fn want_offers(&mut self, wanted: Option<(Name, u64)>) {
-        let Some((event, first)) = wanted else { return self.offered_events.clear() };
-        self.offered_events.retain(|other| *other != event);
-        self.offered_events.insert(0, event);
-        self.offered_events.truncate(OFFERED_EVENTS);
-        self.first_offer = first;
     }
 
     pub fn restart(&mut self) {
@@ -214,7 +201,6 @@ impl Lane {
         let next = self.queue.last_seq().map_or(self.send_from, |last| last + 1);
         let first = std::mem::replace(&mut self.send_from, next);
         let head = self.batch(context, self.queue.before(first));
-        self.send_offers(first, context);
         let (now, clock_ms, events) = (context.now, self.clock_ms, &mut *context.events);
         let requests = self.queue.iter_mut_from(first).map(|pending| {
             // A new owner's clock lacks whatever the last did not log. An earlier stamp can only expire sooner.
@@ -233,32 +219,6 @@ impl Lane {
             &pending.request
         });
         context.outbox.put_requests(context.routes.route(self.shard).node, head, requests);
-    }
-
-    /// Only to an owner that has just been heard, since one that has failed would leave their items held.
-    fn send_offers(&mut self, from: u64, context: &mut Context) {
-        if self.offered_events.is_empty() || context.now >= self.heard_at + context.silence {
-            return;
-        }
-        for Pending { request, .. } in self.queue.iter_mut_from(from).filter(|it| it.first_sent.is_none()) {
-            if let Op::Event { name, avatar: Some(avatar), offer: Some(offer), .. } = &request.op
-                && self.offered_events.contains(name)
-                && request.extra.is_none()
-                && request.seq >> OFFER_SEQ_BITS == 0
-            {
-                let (object, avatar, offer) = (request.object.clone(), avatar.clone(), offer.clone());
-                let to = context.routes.route(context.routes.shard_of(&avatar)).node;
-                let sent = SentOffer {
-                    shard: self.shard,
-                    reign: self.reign,
-                    number: self.first_offer | request.seq,
-                    object,
-                    avatar,
-                    offer,
-                };
-                context.outbox.put(to, &ToNode::Offer(Box::new(sent)));
-            }
-        }
     }
 
     fn batch(&mut self, context: &Context, after: u64) -> Batch {

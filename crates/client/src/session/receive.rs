@@ -70,11 +70,6 @@ impl Session {
             ToClient::Gap { shard, reign, round } if self.is_current(shard, reign) => {
                 self.touch(shard).handle_gap(round)
             }
-            ToClient::WantOffers { shard, reign, wanted } => {
-                if self.is_current(shard, reign) {
-                    self.lanes[shard as usize].want_offers(wanted);
-                }
-            }
             ToClient::Map(news) => self.handle_map(now, news),
             ToClient::Busy { shard, reign, per_second } if self.is_current(shard, reign) => {
                 self.lanes[shard as usize].restraint.set_rate(per_second.into(), now);

@@ -1,10 +1,10 @@
-//! Revoked tokens at nodes that have been away, and what a game server may name as an avatar.
+//! Revoked tokens at nodes that have been away.
 
 use lanternfall_client::Call;
 use lanternfall_model::directory::Bulletin;
-use lanternfall_model::protocol::{Admin, Create, Op, SentOffer, Supply, ToNode};
+use lanternfall_model::protocol::{Admin, Op, Supply};
 use lanternfall_model::tokens::{Bearer, TokenId, revoked_error};
-use lanternfall_model::{Items, MAP_OBJECT, MS, NodeId, Offer, Principal, Role, SECOND, wire};
+use lanternfall_model::{Items, MAP_OBJECT, MS, NodeId, Principal};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup};
 use serde_json::json;
 
@@ -83,27 +83,4 @@ fn an_owner_does_not_take_a_gateways_word_for_a_token() {
     });
     assert_eq!((revoked, live), (Err(revoked_error()), Ok(())));
     assert_eq!(cluster.get("loot").unwrap().items.count(b"coins"), 1);
-}
-
-#[test]
-fn a_game_servers_early_offer_holds_only_an_avatars_items() {
-    let mut cluster = Cluster::ready(Setup::new(5, 1));
-    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
-    for (id, creator, holds) in [("bank:vault", None, 0), ("mascot", Some("mia"), 0), ("ann", None, 1)] {
-        let items = Items::of([("coins", 500)]);
-        let create = Create { items: items.clone(), creator: creator.map(Into::into), ..Create::default() };
-        cluster.call(id, Op::Create(Box::new(create))).unwrap();
-        let (owner, offer) = (cluster.owner_of(id).unwrap(), Offer { give: items, want: Items::NONE });
-        let sent = SentOffer {
-            shard: 0,
-            reign: Default::default(),
-            number: 1,
-            object: "pub:jar".into(),
-            avatar: id.into(),
-            offer,
-        };
-        cluster.send_raw(game, owner, wire::encode(&ToNode::Offer(Box::new(sent))));
-        cluster.run_for(SECOND);
-        assert_eq!(cluster.host(owner).status().unwrap().counters.offers_held, holds, "{id}");
-    }
 }

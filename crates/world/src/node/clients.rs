@@ -1,7 +1,7 @@
 //! Clients' connections, and the requests that any node can serve.
 
 use super::Node;
-use crate::owner::{is_bare, no_such_object};
+use crate::owner::no_such_object;
 use crate::replica::{Miss, Need, Part, Waiter};
 use crate::{ClientId, Pace};
 use lanternfall_model::protocol::{Outcome, Reply, ToClient, ToNode};
@@ -109,20 +109,6 @@ impl Node {
                         owner.handle_batch(client, holder, batch, &self.bulletins.revoked, &mut self.cx)?;
                     }
                     Some(_) => self.redirect_client(client, shard),
-                }
-            }
-            // Its event is told what is wrong with it.
-            ToNode::Offer(sent) => {
-                let checks = [
-                    check_id(&sent.object),
-                    check_id(&sent.avatar),
-                    sent.offer.give.check("give"),
-                    sent.offer.want.check("want"),
-                ];
-                let may_offer = holder.role == Role::Operator || (holder.role == Role::Game && is_bare(&sent.avatar));
-                let is_sound = may_offer && sent.object != sent.avatar && checks.iter().all(Result::is_ok);
-                if let Some(owner) = self.shards.owner_of(&sent.avatar).filter(|_| is_sound) {
-                    owner.handle_offer(*sent, &mut self.cx);
                 }
             }
             ToNode::Locate { shard } => self.locate(client, shard),

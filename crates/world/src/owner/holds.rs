@@ -20,11 +20,8 @@ fn totals<'a>(held: impl Iterator<Item = &'a Items>, reserved: Option<&'a Items>
     move |item| held.iter_mut().chain(&mut reserved).map(|counter| counter.count(item)).sum()
 }
 
-fn vote_for(id: &Name, Hold { number, trade, coordinator, debit, credit }: &Hold) -> PeerMessage {
-    let vote = match trade.is_offered() {
-        true => Vote::Held(Box::new((*number, coordinator.clone(), debit.clone(), credit.clone()))),
-        false => Vote::Yes { hold: *number },
-    };
+fn vote_for(id: &Name, Hold { number, trade, coordinator, .. }: &Hold) -> PeerMessage {
+    let vote = Vote::Yes { hold: *number };
     PeerMessage::Vote { trade: *trade, coordinator: coordinator.clone(), participant: id.clone(), vote }
 }
 
@@ -77,12 +74,8 @@ impl Owner {
     pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, cx: &mut Context) {
         let id = &prepare.participant;
         if let Some(hold) = self.store.holds_on(id).iter().find(|hold| hold.trade == prepare.trade) {
-            // The vote for a client's offer has gone by the route, and goes again if it is lost.
-            let route = cx.link.routes.route(cx.link.routes.shard_of(&hold.coordinator));
-            if !prepare.trade.is_offered() || route.node != from {
-                let (number, vote) = (hold.number, vote_for(id, hold));
-                self.store.emit_after(number, Gated::ToNode(from, vote));
-            }
+            let (number, vote) = (hold.number, vote_for(id, hold));
+            self.store.emit_after(number, Gated::ToNode(from, vote));
         } else if let Err(refused) = self.try_hold(from, prepare, cx) {
             let (Prepare { trade, coordinator, participant, .. }, vote) = *refused;
             let needs = self.store.revision_of(&participant);
@@ -92,12 +85,7 @@ impl Owner {
     }
 
     /// Makes a hold and sends its vote to this node, or else gives the trade back with the vote against it.
-    pub(super) fn try_hold(
-        &mut self,
-        node: NodeId,
-        prepare: Prepare,
-        cx: &mut Context,
-    ) -> Result<(), Box<(Prepare, Vote)>> {
+    fn try_hold(&mut self, node: NodeId, prepare: Prepare, cx: &mut Context) -> Result<(), Box<(Prepare, Vote)>> {
         let Prepare { participant: id, debit, credit, wanted, .. } = &prepare;
         let holds = self.store.holds_on(id);
         let weight =

@@ -37,7 +37,6 @@ mod keyed;
 mod keyed_backup;
 mod keys;
 mod listing;
-mod offers;
 mod order;
 mod outbox;
 mod pace;
@@ -75,7 +74,6 @@ mod waits;
 mod warming;
 mod watches;
 
-pub use access::is_bare;
 pub use reads::ReadAttempt;
 pub use requests::no_such_object;
 pub use suspensions::Heaps;
@@ -141,7 +139,6 @@ pub struct Owner {
     outbox: outbox::Outbox,
     shortcuts: shortcuts::Shortcuts,
     trades: trades::Trades,
-    offers: offers::Offers,
     readers: readers::Readers,
     backups: backup::Backups,
 }
@@ -188,7 +185,6 @@ impl Owner {
             outbox: Default::default(),
             shortcuts: Default::default(),
             trades: Default::default(),
-            offers: Default::default(),
             readers: Default::default(),
             backups: Default::default(),
         };
@@ -287,7 +283,6 @@ impl Owner {
             self.expire_sessions(cx);
             self.remind_senders(cx);
             self.shortcuts.expire(cx.link.now);
-            self.forget_old_ranges();
             self.expire_keys(cx);
             self.forget_old_scripts(cx);
             self.waiting.forget_old_code();

@@ -231,12 +231,11 @@ impl Owner {
             Some(from) => (!take.is_empty()).then(|| from.1.clone()),
             None => super::access::creator_of_avatar(&with).filter(|_| wanted),
         };
-        let offered_as = self.number_of_offer(handler, (&with, &give, &take), cx);
         self.open_trade(
             (own, handler.start.life),
             with,
             (give, take),
-            (wanted, offered_by, offered_as),
+            (wanted, offered_by),
             Asker::Handler(handler.id, ticket),
             cx,
         )
@@ -256,7 +255,7 @@ impl Owner {
         let asker = Asker::Transfer { origin: job.origin, deadline };
         let (sides, wanted) = ((transfer.give.clone(), transfer.take.clone()), holder.role == Role::Operator);
         let life = self.life_of(&job.object).expect("the request found it");
-        self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None, None), asker, cx);
+        self.open_trade((job.object, life), transfer.to.clone(), sides, (wanted, None), asker, cx);
     }
 
     fn open_trade(
@@ -264,18 +263,14 @@ impl Owner {
         (own, life): (Name, u32),
         with: Name,
         (give, take): (Items, Items),
-        (wanted, offered_by, offered_as): (bool, Option<Name>, Option<u64>),
+        (wanted, offered_by): (bool, Option<Name>),
         asker: Asker,
         cx: &mut Context,
     ) -> u64 {
         self.trades.last_number += 1;
         let number = self.trades.last_number;
-        // The vote for a trade that has yet to reserve its own side is aborted, so that one needs a number of its own.
-        let offered_as = offered_as
-            .filter(|_| self.life_of(&own) == Some(life) && self.can_exchange(&own, &give, &take, true) == Ok(true));
-        self.trades.renumbered.extend(offered_as.map(|offered_as| (offered_as, number)));
         let prepare = Prepare {
-            trade: TradeId { shard: self.shard, reign: self.reign, number: offered_as.unwrap_or(number) },
+            trade: TradeId { shard: self.shard, reign: self.reign, number },
             coordinator: own,
             participant: with,
             debit: without_zeros(take),
@@ -363,21 +358,6 @@ impl Owner {
 
     pub fn handle_vote(&mut self, from: NodeId, id: TradeId, participant: Name, vote: Vote, cx: &mut Context) {
         let number = self.trades.first_number(id.number);
-        let vote = match vote {
-            Vote::Held(held) => {
-                let (hold, coordinator, debit, credit) = *held;
-                let terms = self.trades.live.get(&number).map(|trade| &trade.prepare).filter(|it| it.trade == id);
-                let given = (&coordinator, &participant, &debit, &credit);
-                if terms.is_some_and(|it| (&it.coordinator, &it.participant, &it.debit, &it.credit) != given) {
-                    let abort = PeerMessage::Abort { trade: id, participant: participant.clone(), hold: Some(hold) };
-                    self.store.emit(Gated::ToNode(from, abort));
-                    Vote::Busy { release: true }
-                } else {
-                    Vote::Yes { hold }
-                }
-            }
-            vote => vote,
-        };
         let live =
             self.trades.live.get_mut(&number).filter(|trade| trade.prepare.trade == id && trade.stage != Stage::Paused);
         let Some(trade) = live else {
@@ -385,7 +365,6 @@ impl Owner {
             if let Vote::Yes { hold } = vote
                 && self.store.verdicts.get(&id).is_none_or(|verdict| verdict.hold != hold)
             {
-                self.spurn(id, cx);
                 self.store.emit(Gated::ToNode(from, PeerMessage::Abort { trade: id, participant, hold: Some(hold) }));
             }
             return;
@@ -406,7 +385,6 @@ impl Owner {
                     Asker::Transfer { .. } => _ = self.commit_trade(number, cx),
                 }
             }
-            Vote::Held(_) => unreachable!("its terms have been compared"),
             Vote::No(error) => {
                 let trade = self.trades.remove(number).expect("just seen");
                 self.fail_trade(trade, error, cx);
