@@ -117,6 +117,8 @@ pub struct Capacities {
     pub suspended_handlers: usize,
     /// Requests in a shard that wait for undecided trades with one other, and half of those with all.
     pub settling_requests: usize,
+    /// How long a client's requests stand behind its burn or delete that waits for a verdict.
+    pub line_patience: crate::Micros,
     /// Remembered idempotency keys of one token holder, for one creator's objects in one shard.
     pub keys_per_holder: usize,
     pub made_keys_per_holder: usize,
@@ -149,6 +151,7 @@ impl Default for Capacities {
             holds_per_object: 1_024,
             suspended_handlers: 100_000,
             settling_requests: 100_000,
+            line_patience: 50 * crate::MS,
             keys_per_holder: 1_000_000,
             made_keys_per_holder: 2_000_000,
             key_outcome_bytes: 128 << 20,

@@ -21,8 +21,7 @@ pub fn check(history: &History) -> Verdict {
         let host_failed = is_victims(history, victim, &step.host);
         if by_client && host_failed && never_queues(&step.action) {
             let waited = attempt.ended.saturating_sub(attempt.began.max(victim.since));
-            let is_in_time = waited <= SECOND || only_stood_in_line(history, victim, attempt, unhindered);
-            require!(is_in_time, "{} waited {} ms for the failover", name(), waited / MS);
+            require!(waited <= SECOND, "{} waited {} ms for the failover", name(), waited / MS);
         }
         if host_failed {
             continue;
@@ -54,22 +53,7 @@ pub fn check(history: &History) -> Verdict {
     lanternfall_serial::check_waits(market, &serial::visits(history), &history.ending.market, &has_failed, unhindered)
 }
 
-/// Whether the request's object did answer within a second, and the request then waited only for its client's line.
-fn only_stood_in_line(history: &History, victim: &Victim, attempt: &Attempt, unhindered: Micros) -> bool {
-    let host_of = |attempt: &Attempt| &history.plan.steps[attempt.tag].host;
-    let in_time = victim.since + unhindered..=attempt.began.max(victim.since) + SECOND;
-    let shows_failover = |other: &Attempt| {
-        matches!(other.by, Party::Client(_))
-            && host_of(other) == host_of(attempt)
-            && !matches!(history.plan.action(other.tag), Action::Read { .. } | Action::Announce { .. })
-            && !other.is_in_doubt()
-            && other.code() != Some(Code::Refused)
-            && in_time.contains(&other.ended)
-    };
-    attempt.ended <= first_in_line_at(history, attempt) + unhindered && history.all_attempts().any(shows_failover)
-}
-
-/// A client's request keeps its place behind that client's earlier burns and deletes, which may wait for verdicts.
+/// A client's request keeps its place behind that client's earlier burns and deletes, but only briefly.
 /// A keyed request is answered with its earlier copies, so it shares their places.
 pub fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
     let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
@@ -85,14 +69,10 @@ fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
             && earlier.began <= attempt.began
             && matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
     };
-    // One that its client gave up on still waits, until the failover at the latest.
-    let ends_at = |earlier: &Attempt| {
-        let action = history.plan.action(earlier.tag);
-        let victim =
-            history.victim.as_ref().filter(|it| earlier.is_in_doubt() && needs_victim(history, it, action, host));
-        victim.map_or(earlier.ended, |victim| earlier.ended.max(victim.since + SECOND))
-    };
-    history.all_attempts().filter(is_ahead).map(ends_at).max()
+    // One that its client gave up on still waits.
+    let patience = history.scenario.capacities.line_patience;
+    let ends_at = |earlier: &Attempt| if earlier.is_in_doubt() { Micros::MAX } else { earlier.ended };
+    history.all_attempts().filter(is_ahead).map(|earlier| ends_at(earlier).min(attempt.began + patience)).max()
 }
 
 /// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as

@@ -36,7 +36,8 @@ fn buy(handler: &str, buyer: &str, lock: Option<&str>) -> Op {
 
 impl Hall {
     fn new() -> Hall {
-        Hall::with(Capacities::default())
+        // A burn waits for as long as these stories hold its verdict back.
+        Hall::with(Capacities { line_patience: SECOND, ..Capacities::default() })
     }
 
     fn with(capacities: Capacities) -> Hall {

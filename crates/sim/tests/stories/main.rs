@@ -19,6 +19,7 @@ mod grid;
 mod growth;
 mod keys;
 mod lines;
+mod needs;
 mod offers;
 mod order;
 mod overload;

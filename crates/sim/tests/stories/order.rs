@@ -1,12 +1,13 @@
 //! One client's requests to an object, where a later one could pass an earlier one that has to wait.
 
 use crate::strangers::{Plaza, code, made_by};
-use crate::world::{World, buy, world};
+use crate::world::{World, buy, world, world_of};
 use lanternfall_client::Call;
+use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Supply, Write};
-use lanternfall_model::{Code, Items, MS, Name, Packed, Principal};
-use lanternfall_sim::Cluster;
+use lanternfall_model::{Code, Items, MS, Name, Packed, Principal, SECOND};
 use lanternfall_sim::cluster::create_op;
+use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -14,9 +15,14 @@ fn set_n(n: u64) -> Write {
     Write { set: Packed::from_json(&json!({ "n": n })), ..Write::default() }
 }
 
+/// Its burns and deletes wait for as long as these stories hold their verdicts back.
+fn patient_world() -> Cluster {
+    world_of(Setup { capacities: Capacities { line_patience: SECOND, ..Capacities::default() }, ..Setup::new(5, 1) })
+}
+
 /// A buyer with 10 coins has been told that it has bought an apple, and its owner has not.
 fn with_a_hold() -> (Cluster, Name) {
-    let mut cluster = world();
+    let mut cluster = patient_world();
     let (stall, buyer) =
         (cluster.object_on(1, "stall", &[("apple", 1)]), cluster.object_on(3, "buyer", &[("coins", 10)]));
     cluster.hold(|message| matches!(message, PeerMessage::Commit { .. }));
@@ -122,7 +128,7 @@ fn a_write_that_has_passed_a_start_does_not_fall_behind_its_clients_later_reques
             "return {{ state_version = {version}, _upgrade = function() world.sleep(500) end, poke = function() end }}"
         )
     };
-    let mut cluster = world();
+    let mut cluster = patient_world();
     cluster.deploy("purse", &source(1)).unwrap();
     let (stall, buyer) = (cluster.object_on(1, "stall", &[("apple", 1)]), cluster.id_on(3, "buyer"));
     cluster.create(&buyer, Some("purse"), json!({}), &[("coins", 10)]).unwrap();

@@ -2,8 +2,9 @@
 
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::{MS, Name, SECOND, format_name};
-use lanternfall_sim::cluster::Crash;
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{MS, Micros, Name, OPERATOR, SECOND, format_name, script_object_id};
+use lanternfall_sim::cluster::{Crash, create_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::Gauges;
 use serde_json::json;
@@ -71,4 +72,50 @@ fn a_takeover_that_is_cut_short_leaves_nothing_behind() {
     cluster.audit_owners();
     assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
     cluster.run_for(SECOND);
+}
+
+/// Makes 2,000 objects in a region of node 1, which is an object too.
+fn crowd(cluster: &mut Cluster, script: Option<&str>) -> (Name, Vec<Name>) {
+    let region = cluster.object_on(1, "crowd", &[]);
+    let ids = Vec::from_iter((0..2_000).map(|number| format_name!("{region}:{number:04}")));
+    for some in ids.chunks(100) {
+        let made = Vec::from_iter(some.iter().map(|id| cluster.begin(id, create_op(script, json!({}), &[]))));
+        made.into_iter().for_each(|request| _ = cluster.wait(request).unwrap());
+    }
+    (region, ids)
+}
+
+fn time_to_write(cluster: &mut Cluster, id: &str) -> Micros {
+    let began = cluster.now();
+    cluster.set_n(id, 1);
+    cluster.now() - began
+}
+
+#[test]
+fn a_listing_holds_up_no_one_and_is_exact_when_it_ends() {
+    let mut cluster = slow_world();
+    let (region, ids) = crowd(&mut cluster, None);
+    let listing = cluster.begin(&region, Op::List { after: region.clone(), limit: 100 });
+    assert!((0..2).all(|_| time_to_write(&mut cluster, &region) < 50 * MS), "a write waited for the listing");
+    let newcomer = format_name!("{region}:0000a");
+    cluster.create(&newcomer, None, json!({}), &[]).unwrap();
+    let deletes = Vec::from_iter(ids[..20].iter().map(|id| cluster.begin(id, Op::Delete)));
+    deletes.into_iter().for_each(|request| _ = cluster.wait(request).unwrap());
+    assert_eq!(cluster.outcome(listing), None);
+    assert_eq!(cluster.wait(listing), Ok(Reply::Ids([&[newcomer], &ids[20..119]].concat())));
+}
+
+#[test]
+fn deleting_a_script_whose_starts_all_fail_holds_up_no_one() {
+    let mut cluster = slow_world();
+    cluster.deploy("broken", "return { _init = function() error('no') end }").unwrap();
+    let (region, _) = crowd(&mut cluster, Some("broken"));
+    cluster.run_for(8 * SECOND);
+    cluster.begin(&script_object_id(OPERATOR, "broken"), Op::Delete);
+    let end = cluster.now() + 2 * SECOND;
+    while cluster.now() < end {
+        assert!(time_to_write(&mut cluster, &region) < 100 * MS, "a write waited for the script's objects");
+        cluster.run_for(10 * MS);
+    }
+    assert_eq!(gauges(&cluster, &region).timers, 0, "some starts were not tried again");
 }

@@ -82,14 +82,6 @@ impl Owner {
         }
     }
 
-    /// The kind has new code, which may mend its objects' starts.
-    pub(super) fn hurry_starts_of(&mut self, kind: u32, cx: &Context) {
-        let is_of_kind = |id: &&Name| self.store.objects.get(*id).is_some_and(|object| object.kind == kind);
-        for id in self.queues.parked.keys().filter(is_of_kind).cloned().collect::<Vec<_>>() {
-            self.hurry_start(&id, cx);
-        }
-    }
-
     /// A start's timer has fired. Returns the handler to run and its arguments, if one is to begin.
     pub(super) fn begin_start(
         &mut self,

@@ -1,46 +1,52 @@
 //! A region's ids, or a shard's scripts, in order, a page at a time.
 //!
-//! A shard keeps no index of ids, since every object would pay for it. So a listing scans the shard. One that is past
-//! its first page sorts many pages in that scan, and keeps them up to date for the requests that will follow.
+//! A shard keeps no index of ids, since every object would pay for it. So a listing scans the shard, a slice in each
+//! step, and its askers take turns. One that is past its first page sorts many pages in that scan, and keeps them up to
+//! date for the requests that will follow.
 
+use super::Owner;
+use super::queue::Job;
 use super::scripts::is_live;
+use crate::context::Context;
 use crate::ledger::{Effect, Ledger};
-use lanternfall_model::protocol::ScriptQuery;
+use crate::table::PARTS;
+use lanternfall_model::protocol::{Op, Reply, ScriptQuery};
 use lanternfall_model::{Name, SCRIPT_PREFIX, limits, region_of, script_object_id};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 /// Sorting this many takes about as long as scanning a large shard.
 const WINDOW_IDS: usize = 16 * limits::LIST_PAGE;
+/// How many listings of one asker may wait for a shard.
+const LISTINGS: usize = 1_024;
 
 #[derive(Default)]
 pub struct Listing {
+    askers: VecDeque<Asker>,
     window: Option<Window>,
     /// Every script's id, once anyone has asked.
     scripts: Option<BTreeSet<Name>>,
 }
 
-/// All of a region's ids past `after`, up to `last` or the region's end.
+/// One token holder's listings, in order.
+struct Asker {
+    queue: Option<usize>,
+    jobs: VecDeque<Job>,
+    /// The first one's.
+    scan: Option<Window>,
+}
+
+/// All of a region's ids past `after`, up to `last` or the region's end, that lie in the first `parts` of the table.
 struct Window {
     region: Name,
     after: Name,
     last: Option<Name>,
     ids: BTreeSet<Name>,
+    parts: usize,
 }
 
 fn is_in(id: &str, region: &str) -> bool {
     id.starts_with(region) && region_of(id) == region
-}
-
-fn scan(ledger: &Ledger, region: &str, after: &Name, limit: usize) -> Vec<Name> {
-    let ids = ledger.objects.iter().map(|(id, _)| id);
-    let mut ids: Vec<_> = ids.filter(|id| is_in(id, region) && *id > after).collect();
-    if ids.len() > limit {
-        ids.select_nth_unstable(limit);
-        ids.truncate(limit);
-    }
-    ids.sort_unstable();
-    ids.into_iter().cloned().collect()
 }
 
 impl Window {
@@ -52,29 +58,50 @@ impl Window {
         (page.len() == limit || self.last.is_none()).then_some(page)
     }
 
-    fn covers(&self, id: &Name) -> bool {
-        is_in(id, &self.region) && *id > self.after && self.last.as_ref().is_none_or(|last| id <= last)
+    fn add(&mut self, id: &Name) {
+        if is_in(id, &self.region) && *id > self.after && self.last.as_ref().is_none_or(|last| id <= last) {
+            self.ids.insert(id.clone());
+            // A first page is often the only one. It has spare ids, for those that are deleted during the scan.
+            if self.ids.len() > if self.after.is_empty() { 2 * limits::LIST_PAGE } else { WINDOW_IDS } {
+                self.ids.pop_last();
+                self.last = self.ids.last().cloned();
+            }
+        }
     }
 }
 
 impl Listing {
-    pub fn page(&mut self, ledger: &Ledger, region: &str, after: &Name, limit: usize) -> Vec<Name> {
+    pub fn has_work(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    /// The page, if it is at hand or if the scan ends before `rows_left` do.
+    fn page(
+        &mut self,
+        ledger: &Ledger,
+        (region, after, limit): (&str, &Name, usize),
+        scan: &mut Option<Window>,
+        rows_left: &mut usize,
+    ) -> Option<Vec<Name>> {
         let limit = limit.min(limits::LIST_PAGE);
-        let page = match self.window.as_ref().and_then(|window| window.page(region, after, limit)) {
-            Some(page) => page,
-            None if after.is_empty() => return scan(ledger, region, after, limit),
-            None => {
-                let ids = scan(ledger, region, after, WINDOW_IDS);
-                let (page, last) = (ids.iter().take(limit).cloned().collect(), ids.get(WINDOW_IDS - 1).cloned());
-                self.window =
-                    Some(Window { region: region.into(), after: after.clone(), last, ids: BTreeSet::from_iter(ids) });
-                page
-            }
-        };
-        if page.len() < limit {
-            self.window = None;
+        if let Some(page) = self.window.as_ref().and_then(|window| window.page(region, after, limit)) {
+            *rows_left = rows_left.saturating_sub(1 + page.len());
+            self.window.take_if(|_| page.len() < limit);
+            return Some(page);
         }
-        page
+        let new = || Window { region: region.into(), after: after.clone(), last: None, ids: BTreeSet::new(), parts: 0 };
+        let window = scan.get_or_insert_with(new);
+        while window.parts < PARTS && *rows_left > 0 {
+            let rows = ledger.objects.iter_part(window.parts).inspect(|(id, _)| window.add(id)).count();
+            (window.parts, *rows_left) = (window.parts + 1, rows_left.saturating_sub(rows));
+        }
+        // If too many have been deleted meanwhile, the scan begins again.
+        let window = scan.take_if(|window| window.parts == PARTS)?;
+        let page = window.page(region, after, limit)?;
+        if !after.is_empty() && page.len() == limit {
+            self.window = Some(window);
+        }
+        Some(page)
     }
 
     pub fn scripts(&mut self, ledger: &Ledger, ScriptQuery { creator, after }: &ScriptQuery) -> Vec<Name> {
@@ -93,12 +120,46 @@ impl Listing {
         {
             scripts.insert(id.clone());
         }
-        let Some(window) = &mut self.window else { return };
+        let scans = self.askers.iter_mut().filter_map(|asker| asker.scan.as_mut());
         match effect {
-            Effect::Create { .. } if window.ids.len() >= 2 * WINDOW_IDS => self.window = None,
-            Effect::Create { id, .. } if window.covers(id) => _ = window.ids.insert(id.clone()),
-            Effect::Delete { id } => _ = window.ids.remove(id),
+            Effect::Create { id, .. } => scans.chain(&mut self.window).for_each(|window| window.add(id)),
+            Effect::Delete { id } => scans.chain(&mut self.window).for_each(|window| _ = window.ids.remove(id)),
             _ => {}
+        }
+    }
+}
+
+impl Owner {
+    pub(super) fn begin_listing(&mut self, job: Job, cx: &mut Context) {
+        let queue = self.queues.serving;
+        match self.listing.askers.iter_mut().find(|asker| asker.queue == queue) {
+            Some(asker) if asker.jobs.len() >= LISTINGS => {
+                self.refuse_for_load(job, "too many listings are waiting", cx)
+            }
+            Some(asker) => asker.jobs.push_back(job),
+            None => self.listing.askers.push_back(Asker { queue, jobs: [job].into(), scan: None }),
+        }
+    }
+
+    /// Does one step's share of the listings.
+    pub(super) fn continue_listings(&mut self, cx: &mut Context) {
+        let mut rows_left = self.capacities.due_per_step;
+        while let Some(mut asker) = self.listing.askers.pop_front_if(|_| rows_left > 0) {
+            let (job, mut scan) = (asker.jobs.pop_front().expect("an asker has a listing"), asker.scan.take());
+            if let Some(job) = self.unless_overdue(job, cx) {
+                let Op::List { after, limit } = &job.op else { unreachable!("only listings wait here") };
+                let (before, wanted) = (rows_left, (region_of(&job.object), after, *limit as usize));
+                match self.listing.page(&self.store, wanted, &mut scan, &mut rows_left) {
+                    Some(ids) => self.answer(job.origin, Ok(Reply::Ids(ids)), Some(self.store.revision), cx),
+                    None => {
+                        asker.scan = scan;
+                        asker.jobs.push_front(job);
+                    }
+                }
+                cx.rows_walked += (before - rows_left) as u64;
+            }
+            rows_left = rows_left.saturating_sub(PARTS);
+            self.listing.askers.extend((!asker.jobs.is_empty()).then_some(asker));
         }
     }
 }
@@ -108,6 +169,15 @@ mod tests {
     use super::*;
     use crate::ledger::Kind;
     use lanternfall_model::{Items, Packed, Slot, format_name};
+
+    fn scan(ledger: &Ledger, region: &str, after: &Name, limit: usize) -> Vec<Name> {
+        let ids = ledger.objects.iter().map(|(id, _)| id).filter(|id| is_in(id, region) && *id > after);
+        BTreeSet::from_iter(ids).into_iter().take(limit).cloned().collect()
+    }
+
+    fn whole_page(listing: &mut Listing, ledger: &Ledger, region: &str, after: &Name, limit: usize) -> Vec<Name> {
+        listing.page(ledger, (region, after, limit), &mut None, &mut { usize::MAX }).unwrap()
+    }
 
     #[test]
     fn pages_are_exact_while_objects_come_and_go() {
@@ -131,9 +201,9 @@ mod tests {
             // Other listings cut in: of another region, and from earlier in this one.
             let (region, from) = [("r2", after.clone()), ("r", "r:1".into())][round % 2].clone();
             if round % 37 == 0 {
-                assert_eq!(listing.page(&ledger, region, &from, 10), scan(&ledger, region, &from, 10));
+                assert_eq!(whole_page(&mut listing, &ledger, region, &from, 10), scan(&ledger, region, &from, 10));
             }
-            let page = listing.page(&ledger, "r", &after, 700);
+            let page = whole_page(&mut listing, &ledger, "r", &after, 700);
             assert_eq!(page, scan(&ledger, "r", &after, 700));
             ends += usize::from(page.len() < 700);
             after = page.get(699).cloned().unwrap_or_default();

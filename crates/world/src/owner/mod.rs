@@ -32,6 +32,7 @@ mod gate;
 mod guests;
 mod handlers;
 mod holds;
+mod hurrying;
 mod init;
 mod keyed;
 mod keyed_backup;
@@ -272,11 +273,14 @@ impl Owner {
         self.fire_retries(cx);
         self.expire_waits(cx);
         self.wake_ended(cx);
+        self.continue_hurrying(cx);
+        self.continue_listings(cx);
         self.check_watches(cx);
         self.check_scripts(cx);
         self.check_backups(cx);
         self.retry_trades(cx);
         self.wake_settled(cx);
+        self.end_long_lines(cx);
         self.answer_repeats(cx);
         if cx.link.now >= self.next_housekeeping {
             self.next_housekeeping = (cx.link.now + 1).next_multiple_of(HOUSEKEEPING_INTERVAL);
@@ -313,6 +317,8 @@ impl Owner {
     pub fn deadline(&self) -> Micros {
         if self.has_work()
             || !self.ended.is_empty()
+            || self.listing.has_work()
+            || self.timers.hurrying.has_work()
             || self.owes_repeats()
             || self.readers.may_wake()
             || self.has_more_to_send
@@ -329,6 +335,7 @@ impl Owner {
         ];
         let on_node_clock = [
             self.trades.deadline(),
+            self.order.deadline(),
             self.outbox.deadline(),
             self.scripts.deadline(),
             self.watches.deadline(),

@@ -6,7 +6,7 @@
 //! |---|---|
 //! | A client's event for an avatar, whose turn has paused with changes | That client's events for that avatar |
 //! | A send, likewise | The same object's sends |
-//! | A client's burn or delete, for verdicts | All of that client's requests |
+//! | A client's burn or delete, for verdicts | All of that client's requests, for `line_patience` at most |
 //! | A client's request, for its object to start | The same, except plain reads and writes once the start itself has to wait |
 //!
 //! And a request for an object that does not exist has no queue, so it would pass those that are still in the queue of
@@ -19,6 +19,7 @@ use super::queue::{Caller, Job, Work};
 use crate::context::Context;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{MS, Map, Micros, Name, Set, format_name};
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Order {
@@ -26,6 +27,8 @@ pub struct Order {
     lines: Map<Name, Line>,
     /// For objects that do not exist: the queue that may hold requests for them, and when the last joined it.
     orphans: Map<Name, (usize, Micros)>,
+    /// When those behind a client's burn or delete will have waited long enough, with its session and object.
+    impatient: BTreeSet<(Micros, u64, Name)>,
 }
 
 #[derive(Default)]
@@ -38,6 +41,8 @@ struct Line {
     /// How many have gone on since its last head ended. All but the next head took no time.
     passed: usize,
     pace: Pace,
+    /// Of a client's line. It lasts while requests stand there, so that they do not wait anew for each burn among them.
+    patient_until: Option<Micros>,
 }
 
 // No id has a space, so these names are no object's and no other line's.
@@ -87,12 +92,16 @@ impl Job {
     }
 
     /// The line that it heads if it waits for verdicts.
-    fn line_behind(&self) -> Option<Name> {
+    pub fn line_behind(&self) -> Option<Name> {
         (self.is_ordered && !self.op.is_read()).then(|| line_of_client(self.origin.session, &self.object))
     }
 }
 
 impl Order {
+    pub fn deadline(&self) -> Option<Micros> {
+        self.impatient.first().map(|(due, ..)| *due)
+    }
+
     fn if_headed(&self, line: Name) -> Option<Name> {
         self.lines.get(&line).is_some_and(|line| line.heads > 0).then_some(line)
     }
@@ -164,7 +173,28 @@ impl Owner {
         if job.due_ms.is_some_and(|due_ms| due_ms < self.clock_ms + wait / MS) {
             return self.refuse_for_load(job, "too many of this client's requests are waiting for this object", cx);
         }
+        if job.is_ordered && *line == line_of_client(job.origin.session, &job.object) {
+            let until = &mut self.order.lines.get_mut(line).expect("just seen").patient_until;
+            let until = *until.get_or_insert(cx.link.now + self.capacities.line_patience);
+            self.order.impatient.insert((until, job.origin.session, job.object.clone()));
+        }
         self.park_request(line, job, cx);
+    }
+
+    /// A verdict may need a failed server, and the requests behind a burn or delete do not.
+    pub(super) fn end_long_lines(&mut self, cx: &mut Context) {
+        while self.order.deadline().is_some_and(|due| due <= cx.link.now) {
+            let (due, session, object) = self.order.impatient.pop_first().expect("just seen");
+            let name = line_of_client(session, &object);
+            if self.order.lines.get(&name).is_none_or(|line| line.patient_until.is_none_or(|until| until > due)) {
+                continue;
+            }
+            if self.is_mid_turn(&object) {
+                self.order.impatient.insert((cx.link.now + MS, session, object));
+                continue;
+            }
+            self.stop_settling(&object, session, cx);
+        }
     }
 
     /// Whether an earlier event of its line waits for the object to start. It must wait there too, or that one could
@@ -193,6 +223,8 @@ impl Owner {
         let creator = line.creator.clone();
         if self.queues.is_parked(name) {
             line.pace.note((self.clock_ms - line.headed_since_ms) * MS);
+            // A head whose verdict came in time shows that the line moves.
+            line.patient_until.take_if(|until| now < *until);
         } else {
             self.order.lines.remove(name);
         }

@@ -9,11 +9,11 @@ use super::requests::no_such_object;
 use crate::context::{Context, Link};
 use crate::pool::{Charge, Pool};
 use crate::replica::age_ms;
-use crate::{ClientId, Fetch, PeerMessage, View};
-use lanternfall_model::protocol::{ObjectView, ToClient};
+use crate::{ClientId, Fetch, Goods, PeerMessage, View};
+use lanternfall_model::protocol::{ObjectView, Op, ToClient};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, NodeId, Packed, Principal, Role, Set, limits};
 use lanternfall_script::Ticket;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// Its sender has asked again by then.
 const FETCH_LIFE: Micros = 2 * crate::resends::SILENCE;
@@ -30,6 +30,9 @@ enum Settling {
     Read(u64, Ticket),
 }
 
+/// Who waits for the holds up to which revision, and since when. Oldest first.
+type Waiters = VecDeque<(u64, Micros, Settling)>;
+
 #[derive(Default)]
 pub struct Readers {
     /// Each with its arrival, and the saved revision then.
@@ -41,13 +44,19 @@ pub struct Readers {
     /// joining is saved, since the turns before it may have dropped their emits.
     joined: VecDeque<(ClientId, Principal, Name, u64)>,
     joining: Set<(ClientId, Name)>,
-    /// For each object, who waits for the holds up to which revision, and since when. Oldest first.
-    settling: Map<Name, VecDeque<(u64, Micros, Settling)>>,
+    settling: Map<Name, BTreeMap<Goods, Waiters>>,
     settling_count: usize,
     /// The requests among those, by the shard that has the oldest verdict to give.
     settling_requests: Pool,
     /// Objects with waiters, of which a change has been saved.
     released: Vec<Name>,
+}
+
+/// The goods on whose verdicts a request's outcome may rest.
+fn goods_of(op: &Op) -> Goods {
+    let Op::Supply(supply) = op else { return Goods::All };
+    let mut items = supply.burn.iter().chain(supply.mint.iter()).map(|(name, _)| Goods::item(name));
+    items.next().filter(|first| items.all(|other| other == *first)).unwrap_or(Goods::All)
 }
 
 impl View {
@@ -114,8 +123,23 @@ impl Readers {
         followed.clients.iter().for_each(|(client, _)| link.send_to_client(*client, &message));
     }
 
-    fn add_settling(&mut self, id: &Name, revision: u64, now: Micros, waiter: Settling) {
-        self.settling.entry(id.clone()).or_default().push_back((revision, now, waiter));
+    fn awaited_goods(&self, id: &Name) -> Vec<Goods> {
+        self.settling.get(id).into_iter().flat_map(|by_goods| by_goods.keys().copied()).collect()
+    }
+
+    /// Takes out the waiter at `at`.
+    fn take_settling(&mut self, id: &Name, goods: Goods, at: usize) -> Option<(Micros, Settling)> {
+        let by_goods = self.settling.get_mut(id)?;
+        let (_, since, waiter) = by_goods.get_mut(&goods)?.remove(at)?;
+        if by_goods[&goods].is_empty() && by_goods.remove(&goods).is_some() && by_goods.is_empty() {
+            self.settling.remove(id);
+        }
+        self.settling_count -= 1;
+        Some((since, waiter))
+    }
+
+    fn add_settling(&mut self, (id, goods): (&Name, Goods), revision: u64, now: Micros, waiter: Settling) {
+        self.settling.entry(id.clone()).or_default().entry(goods).or_default().push_back((revision, now, waiter));
         self.settling_count += 1;
     }
 }
@@ -174,11 +198,14 @@ impl Owner {
         let (Readers { fetches, followed, marked, joined, joining, .. }, store, link) =
             (&mut self.readers, &self.store, &mut cx.link);
         let now = link.now;
+        let is_settled = |fetch: &Fetch, revision: u64| {
+            fetch.settle.is_none_or(|goods| store.saved_row(&fetch.id).is_settled_up_to(revision, goods))
+        };
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
-            !fetch.settle || store.saved_row(&fetch.id).is_settled_up_to(*revision) || now >= *since + FETCH_LIFE
+            is_settled(fetch, *revision) || now >= *since + FETCH_LIFE
         };
         for (to, fetch, _, revision) in fetches.extract_if(.., is_done) {
-            if !fetch.settle || store.saved_row(&fetch.id).is_settled_up_to(revision) {
+            if is_settled(&fetch, revision) {
                 link.send(to, PeerMessage::Fetched { view: store.saved_view(&fetch.id), fetch });
             }
         }
@@ -214,15 +241,20 @@ impl Owner {
         }
         self.open_line(&job, cx.link.now);
         self.readers.add_settling(
-            &job.object.clone(),
+            (&job.object.clone(), goods_of(&job.op)),
             self.store.revision_of(&job.object),
             cx.link.now,
             Settling::Request(Box::new((job, self.readers.settling_requests.charge(awaited, 1)))),
         );
     }
 
-    pub(super) fn wake_when_settled(&mut self, id: &Name, handler: u64, ticket: Ticket, cx: &Context) {
-        self.readers.add_settling(id, self.store.revision_of(id), cx.link.now, Settling::Read(handler, ticket));
+    pub(super) fn wake_when_settled(&mut self, id: &Name, goods: Goods, handler: u64, ticket: Ticket, cx: &Context) {
+        self.readers.add_settling(
+            (id, goods),
+            self.store.revision_of(id),
+            cx.link.now,
+            Settling::Read(handler, ticket),
+        );
     }
 
     pub(super) fn wake_settled(&mut self, cx: &mut Context) {
@@ -236,18 +268,34 @@ impl Owner {
         if self.is_mid_turn(id) {
             return;
         }
-        while let Some((since, waiter)) = self.pop_settling(id, |owner, revision, _| owner.has_settled(id, revision)) {
-            match waiter {
-                Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
-                Settling::Request(waiting) => self.perform_settled(waiting.0, since, cx),
+        for goods in self.readers.awaited_goods(id) {
+            let is_due = |owner: &Owner, revision: u64, _| owner.has_settled(id, goods, revision);
+            while let Some((since, waiter)) = self.pop_settling(id, goods, is_due) {
+                match waiter {
+                    Settling::Read(handler, ticket) => self.handle_read_ready(handler, ticket),
+                    Settling::Request(waiting) => self.perform_settled(waiting.0, since, cx),
+                }
+                self.end_piece();
             }
-            self.end_piece();
         }
     }
 
-    /// Whether the object's changes up to `revision` are saved, and so are the verdicts of the transfers among them.
-    fn has_settled(&self, id: &Name, revision: u64) -> bool {
-        self.store.saved_revision() >= revision && self.store.saved_row(id).is_settled_up_to(revision)
+    /// Whether the object's changes up to `revision` are saved, and so are the verdicts of the goods' transfers among them.
+    fn has_settled(&self, id: &Name, goods: Goods, revision: u64) -> bool {
+        self.store.saved_revision() >= revision && self.store.saved_row(id).is_settled_up_to(revision, goods)
+    }
+
+    /// Does the session's burn or delete without its verdicts. If it still needs one, it gets `conflict`.
+    pub(super) fn stop_settling(&mut self, id: &Name, session: u64, cx: &mut Context) {
+        let is_head = |(.., waiter): &(u64, Micros, Settling)| matches!(waiter, Settling::Request(it) if it.0.origin.session == session && it.0.line_behind().is_some());
+        let mut by_goods = self.readers.settling.get(id).into_iter().flatten();
+        if let Some((goods, at)) =
+            by_goods.find_map(|(goods, waiters)| Some((*goods, waiters.iter().rposition(is_head)?)))
+            && let Some((since, Settling::Request(waiting))) = self.readers.take_settling(id, goods, at)
+        {
+            self.perform_settled(waiting.0, since, cx);
+            self.end_piece();
+        }
     }
 
     fn perform_settled(&mut self, job: Job, since: Micros, cx: &mut Context) {
@@ -265,27 +313,24 @@ impl Owner {
         self.perform(job, age_ms, cx);
     }
 
-    fn pop_settling(&mut self, id: &Name, is_due: impl Fn(&Owner, u64, Micros) -> bool) -> Option<(Micros, Settling)> {
-        let &(revision, since, _) = self.readers.settling.get(id)?.front()?;
-        if !is_due(self, revision, since) {
-            return None;
-        }
-        let waiters = self.readers.settling.get_mut(id)?;
-        let (_, since, waiter) = waiters.pop_front()?;
-        if waiters.is_empty() {
-            self.readers.settling.remove(id);
-        }
-        self.readers.settling_count -= 1;
-        Some((since, waiter))
+    fn pop_settling(
+        &mut self,
+        id: &Name,
+        goods: Goods,
+        is_due: impl Fn(&Owner, u64, Micros) -> bool,
+    ) -> Option<(Micros, Settling)> {
+        let &(revision, since, _) = self.readers.settling.get(id)?.get(&goods)?.front()?;
+        is_due(self, revision, since).then(|| self.readers.take_settling(id, goods, 0))?
     }
 
     /// Drops the waiters whose askers have given up, and fetches that no lease came for.
     pub(super) fn expire_settling(&mut self, cx: &mut Context) {
         let now = cx.link.now;
         self.readers.fetches.retain(|(_, _, since, _)| now < since + FETCH_LIFE);
-        for id in self.readers.settling.keys().cloned().collect::<Vec<_>>() {
+        let awaited = self.readers.settling.iter().flat_map(|(id, it)| it.keys().map(|goods| (id.clone(), *goods)));
+        for (id, goods) in awaited.collect::<Vec<_>>() {
             while let Some((_, waiter)) =
-                self.pop_settling(&id, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS)
+                self.pop_settling(&id, goods, |_, _, since| now > since + u64::from(limits::TIMEOUT_MS) * MS)
             {
                 if let Settling::Request(waiting) = waiter
                     && let (job, _) = *waiting

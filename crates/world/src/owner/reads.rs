@@ -180,7 +180,7 @@ impl Owner {
         attempt.missing = 0;
         let mut awaits_change = false;
         let mut bytes = 0;
-        let mut one = |id: &Name, part| -> Result<Option<Seen>, Error> {
+        let mut one = |id: &Name, part: Part| -> Result<Option<Seen>, Error> {
             let since = if self.shortcuts.is_open(reader.object, id) { asked } else { since };
             let unready = match self.look(
                 id,
@@ -204,8 +204,8 @@ impl Owner {
                 Err(unready) => unready,
             };
             attempt.missing += 1;
-            attempt.is_held = matches!(unready, Unready::Held | Unready::Remote(Miss { settle: true, .. }));
-            awaits_change |= !matches!(unready, Unready::Remote(Miss { settle: false, lacks_own: false, .. }));
+            attempt.is_held = matches!(unready, Unready::Held | Unready::Remote(Miss { settle: Some(_), .. }));
+            awaits_change |= !matches!(unready, Unready::Remote(Miss { settle: None, lacks_own: false, .. }));
             let Reader { handler, ticket, timeout_ms, .. } = reader;
             match unready {
                 Unready::Remote(miss) => {
@@ -214,7 +214,7 @@ impl Owner {
                 }
                 Unready::Held => {
                     (attempt.holds_up_to, attempt.holds_as_of) = (self.store.revision, cx.link.now);
-                    self.wake_when_settled(id, handler, ticket, cx);
+                    self.wake_when_settled(id, part.goods(), handler, ticket, cx);
                 }
                 Unready::Unsaved => self.store.emit(Gated::Read { handler, ticket }),
             }

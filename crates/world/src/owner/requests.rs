@@ -8,11 +8,11 @@ use super::{Owner, access};
 use crate::context::Context;
 use crate::ledger::{Delta, Effect, Object, Origin, Start};
 use lanternfall_model::protocol::{Create, Key, Op, Outcome, Relay, Reply, Revision, Supply, Write};
-use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, region_of, whole};
+use lanternfall_model::{Code, Error, Items, Name, OPERATOR, Packed, SCRIPT_PREFIX, Value, limits, whole};
 use lanternfall_script::{Invocation, Script};
 use std::sync::Arc;
 
-/// About what it costs to scan a shard's ids or its transfers, in the engine's units.
+/// About what it costs to scan a shard's transfers, in the engine's units.
 const SCAN_COST: u64 = 2_000_000;
 
 pub fn no_such_object(id: &str) -> Error {
@@ -189,8 +189,11 @@ impl Owner {
                 let (life, kind) = object.map(|object| (object.life, object.kind)).expect("checked above");
                 return (self.begin_event(job, (life, kind), earlier, cx), 0);
             }
-            (Ok(()), Op::List { .. } | Op::Transfers { .. }) => {
-                let outcome = self.scan(&job);
+            (Ok(()), Op::List { .. }) => self.begin_listing(job, cx),
+            (Ok(()), &Op::Transfers { limit }) => {
+                let (limit, is_operator) =
+                    ((limit as usize).min(limits::LIST_PAGE), access::asker_of(&job.caller).is_none());
+                let outcome = Ok(Reply::Transfers(self.store.transfers_of(&job.object, limit, is_operator)));
                 self.answer(job.origin, outcome, Some(self.store.revision), cx);
                 return (None, SCAN_COST);
             }
@@ -400,19 +403,5 @@ impl Owner {
         cx.discarded.extend(self.store.share_large_stores(id));
         self.record(Effect::Delete { id: id.clone() }, cx);
         self.unpark(id, &creator, cx.link.now);
-    }
-
-    fn scan(&mut self, job: &Job) -> Outcome {
-        match &job.op {
-            Op::List { after, limit } => {
-                Ok(Reply::Ids(self.listing.page(&self.store, region_of(&job.object), after, *limit as usize)))
-            }
-            Op::Transfers { limit } => {
-                let (limit, is_operator) =
-                    ((*limit as usize).min(limits::LIST_PAGE), access::asker_of(&job.caller).is_none());
-                Ok(Reply::Transfers(self.store.transfers_of(&job.object, limit, is_operator)))
-            }
-            _ => unreachable!("only these two scan"),
-        }
     }
 }

@@ -190,7 +190,7 @@ impl Owner {
         self.record(Effect::Kind { position, kind: Box::new(kind) }, cx);
         let in_use = &mut self.scripts.kinds[position as usize];
         (in_use.state_version, in_use.script) = (script.state_version(), Some(script));
-        self.hurry_starts_of(position, cx);
+        self.timers.hurrying.note(position);
     }
 
     /// Logs the code, unless the shard has it. It stays while a kind or a handler uses it.

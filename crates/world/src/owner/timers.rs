@@ -23,6 +23,7 @@ pub struct Timers {
     alarms: BTreeSet<(u64, Name, Name)>,
     running: Runs,
     pub retries: Retries,
+    pub hurrying: super::hurrying::Hurrying,
 }
 
 /// The timers, or the watches, whose handlers have not ended: by object, life and name.

@@ -6,9 +6,10 @@
 use super::{Miss, Replicas};
 use crate::context::Link;
 use crate::resends::Sent;
-use crate::{Fetch, PeerMessage, View};
+use crate::{Fetch, Goods, PeerMessage, View};
 use lanternfall_model::{MS, Map, Micros, Name, Reign, SECOND, ShardId};
 use lanternfall_script::Ticket;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An owner that has left a fetch unanswered for this long is slow.
 const PATIENCE: Micros = 100 * MS;
@@ -31,9 +32,8 @@ struct Flight {
 
 #[derive(Default)]
 struct Wanted {
-    /// Those that do not settle, and those that do. They go separately, so that a stuck transfer holds up only those
-    /// who read its items.
-    flights: [Option<Flight>; 2],
+    /// By what they settle. They go separately, so that a stuck transfer holds up only those who read its items.
+    flights: BTreeMap<Option<Goods>, Flight>,
     is_due: bool,
     waiters: Vec<(Miss, Micros, Option<Waiter>)>,
 }
@@ -49,7 +49,7 @@ pub struct Fetches {
 
 impl Wanted {
     fn is_unserved(&self, miss: &Miss) -> bool {
-        self.flights[usize::from(miss.settle)].is_none_or(|flight| flight.latest < miss.since)
+        self.flights.get(&miss.settle).is_none_or(|flight| flight.latest < miss.since)
     }
 
     fn list(&mut self, id: &Name, due: &mut Vec<Name>) {
@@ -66,7 +66,7 @@ impl Replicas {
         let entry = (miss, waiter.map_or(now + SECOND, |(_, deadline)| deadline), waiter.map(|(waiter, _)| waiter));
         // Watches and prefetches wake no one, so the latest stands for them all.
         match wanted.waiters.last_mut() {
-            Some(last @ (Miss { settle: false, .. }, _, None)) if waiter.is_none() => *last = entry,
+            Some(last @ (Miss { settle: None, .. }, _, None)) if waiter.is_none() => *last = entry,
             _ => wanted.waiters.push(entry),
         }
         if wanted.is_unserved(&miss) {
@@ -80,16 +80,18 @@ impl Replicas {
         }
         let vouched = fetch.stamp.max(sent_after);
         let has_holds = view.object.as_ref().is_some_and(|contents| !contents.held.is_empty());
-        let settled = fetch.settle || !has_holds;
-        if let (Some(replica), true) = (self.accept(view, vouched), settled) {
-            replica.settled = replica.settled.max(fetch.stamp);
+        let settled = if has_holds { fetch.settle } else { Some(Goods::All) };
+        if let (Some(replica), Some(goods)) = (self.accept(view, vouched), settled) {
+            replica.note_settled(goods, fetch.stamp);
         }
         let Some(wanted) = self.fetches.wanted.get_mut(&fetch.id) else { return };
-        let flight = &mut wanted.flights[usize::from(fetch.settle)];
-        flight.take_if(|flight| fetch.stamp >= flight.latest);
-        flight.iter_mut().for_each(|flight| flight.oldest.at = flight.latest);
+        match wanted.flights.get_mut(&fetch.settle) {
+            Some(flight) if fetch.stamp < flight.latest => flight.oldest.at = flight.latest,
+            _ => _ = wanted.flights.remove(&fetch.settle),
+        }
         wanted.waiters.retain(|(miss, _, waiter)| {
-            let is_met = fetch.stamp >= miss.since && (settled || !miss.settle);
+            let is_settled = miss.settle.is_none() || miss.settle == settled || settled == Some(Goods::All);
+            let is_met = fetch.stamp >= miss.since && is_settled;
             self.woken.extend(waiter.filter(|_| is_met));
             !is_met
         });
@@ -107,13 +109,14 @@ impl Fetches {
         for id in self.due.drain(..) {
             let Some(wanted) = self.wanted.get_mut(&id).filter(|wanted| wanted.is_due) else { continue };
             wanted.is_due = false;
-            for settle in [false, true] {
-                let flight = wanted.flights[usize::from(settle)];
-                let may_leave = flight.is_none_or(|it| (it.latest + spacing..it.oldest.at + PATIENCE).contains(&now));
-                let mut misses = wanted.waiters.iter().rev().map(|(miss, ..)| miss);
-                if may_leave && misses.any(|miss| miss.settle == settle && wanted.is_unserved(miss)) {
+            let unserved = wanted.waiters.iter().filter(|(miss, ..)| wanted.is_unserved(miss));
+            let mut kinds = BTreeSet::new();
+            kinds.extend(unserved.map(|(miss, ..)| miss.settle));
+            for settle in kinds {
+                let flight = wanted.flights.get(&settle).copied();
+                if flight.is_none_or(|it| (it.latest + spacing..it.oldest.at + PATIENCE).contains(&now)) {
                     let oldest = flight.map_or_else(|| link.sent(), |flight| flight.oldest);
-                    wanted.flights[usize::from(settle)] = Some(Flight { oldest, latest: now });
+                    wanted.flights.insert(settle, Flight { oldest, latest: now });
                     let boot = *self.boot.get_or_insert_with(|| link.random.u32(..));
                     let fetch = Fetch { id: id.clone(), stamp: now, boot, settle };
                     link.counters.fetches += 1;
@@ -128,8 +131,7 @@ impl Fetches {
         self.wanted.retain(|id, wanted| {
             wanted.waiters.retain(|(_, until, _)| link.now < *until);
             let shard = link.routes.shard_of(id);
-            let lost = wanted.flights.iter_mut().filter_map(|it| it.take_if(|it| link.is_lost(shard, it.oldest)));
-            if lost.count() > 0 {
+            if wanted.flights.extract_if(.., |_, flight| link.is_lost(shard, flight.oldest)).count() > 0 {
                 wanted.list(id, &mut self.due);
             }
             !wanted.waiters.is_empty()

@@ -22,7 +22,7 @@ pub use fetch::Waiter;
 use crate::context::Link;
 use crate::resends::Sent;
 use crate::table::{PARTS, Table};
-use crate::{Pace, Terms, View};
+use crate::{Goods, Pace, Terms, View};
 use fetch::Fetches;
 use lanternfall_model::{MS, Map, Micros, Name, SECOND};
 use raises::Raises;
@@ -81,6 +81,10 @@ pub enum Part<'a> {
 }
 
 impl Part<'_> {
+    pub fn goods(self) -> Goods {
+        if let Part::Item(item) = self { Goods::item(item.as_bytes()) } else { Goods::All }
+    }
+
     /// Whether `items` names any of this part.
     pub fn is_in(self, items: &lanternfall_model::Items) -> bool {
         match self {
@@ -107,14 +111,14 @@ pub struct Need<'a> {
 #[derive(Clone, Copy)]
 pub struct Miss {
     pub since: Micros,
-    pub settle: bool,
+    pub settle: Option<Goods>,
     /// The replica is young enough, but lacks a change that the reader has made since.
     pub lacks_own: bool,
 }
 
 impl Miss {
     pub fn since(since: Micros) -> Miss {
-        Miss { since, settle: false, lacks_own: false }
+        Miss { since, settle: None, lacks_own: false }
     }
 }
 
@@ -124,6 +128,8 @@ struct Replica {
     vouched: Micros,
     /// Held items are known only as of this time.
     settled: Micros,
+    /// Or, for these few, as of a later one.
+    settled_goods: Vec<(Goods, Micros)>,
     /// An earlier copy on this node may have shown more, so nothing vouched for before this is served.
     not_before: Micros,
     /// When a script here last finished a write, call or trade with the object, and the newest revision of those.
@@ -147,6 +153,7 @@ impl Replica {
             view: None,
             vouched: 0,
             settled: 0,
+            settled_goods: Vec::new(),
             not_before: now,
             raised: 0,
             floor: 0,
@@ -158,6 +165,16 @@ impl Replica {
             is_prefetched: false,
             is_pinned: false,
         }
+    }
+
+    fn settled(&self, goods: Goods) -> Micros {
+        self.settled_goods.iter().filter(|(known, _)| *known == goods).fold(self.settled, |at, (_, own)| at.max(*own))
+    }
+
+    fn note_settled(&mut self, goods: Goods, at: Micros) {
+        let at = at.max(self.settled(goods));
+        self.settled_goods.retain(|(known, own)| *known != goods && own + SECOND > at);
+        if goods == Goods::All { self.settled = at } else { self.settled_goods.push((goods, at)) }
     }
 
     fn vouched(&self, upstream: &Upstream) -> Micros {
@@ -226,13 +243,14 @@ impl Replicas {
 
         let since = need.since.max(replica.not_before);
         let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
-        let settle = contents.is_some_and(|contents| need.part.is_in(&contents.held));
-        let vouched = if settle { replica.settled.max(settled) } else { replica.vouched(&self.upstream) };
+        let settle = contents.filter(|contents| need.part.is_in(&contents.held)).map(|_| need.part.goods());
+        let vouched = settle.map_or_else(|| replica.vouched(&self.upstream), |it| replica.settled(it).max(settled));
         let age_ms = age_ms(now, vouched);
         let is_young = vouched >= since && need.max_age_ms.is_none_or(|bound| age_ms <= bound);
         let own_since = match need.reader {
             Some((reader, asked)) if vouched < replica.raised => {
-                let is_shown = !settle && replica.view.as_ref().is_some_and(|view| view.revision >= replica.floor);
+                let is_shown =
+                    settle.is_none() && replica.view.as_ref().is_some_and(|view| view.revision >= replica.floor);
                 // An error tells the script no version, so only one from before the read can matter to it.
                 let all_since = if is_shown { replica.failed.min(asked) } else { replica.raised };
                 all_since.min(self.raises.latest(reader, id))

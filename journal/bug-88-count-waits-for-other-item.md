@@ -1,0 +1,23 @@
+# Bug 88: a count of one item waited for a hold on another
+
+## How it showed
+
+A paused stall held an avatar's coins. A gate gave that avatar a ticket and counted its tickets, which took 365 ms and not 130.
+
+## Cause
+
+The gate's own trade had left a hold on the ticket, so its count asked the owner to settle. That waited for all of the object's holds.
+
+## Fix
+
+A wait for verdicts names its `Goods`: one item, or all. Fetches, the times up to which a replica is settled, and the owner's
+lines of waiters are each kept by goods, so a stuck wait for one item is ahead of none for another. A burn or mint of one
+kind waits only for that kind.
+
+## Test
+
+`a_count_of_one_item_does_not_wait_for_a_hold_on_another`, in `crates/sim/tests/stories/needs.rs`, from the avatar's own shard and from another.
+
+## Cost
+
+A fetch names its goods, which changes the wire. Counts of different held items of one object no longer share a fetch.
