@@ -495,6 +495,11 @@ pub enum Reply {
     Count(u64),
     /// Only for a script's call: its handler had an effect, and then failed.
     FailedAfterEffect(Error),
+    /// Only for a script's call: as `Result`, from a handler that has drawn a random number or been told of one.
+    Drawn {
+        result: Packed,
+        version: u64,
+    },
 }
 
 /// An object as a client sees it. The private fields are there only if the connection's holder controls it.

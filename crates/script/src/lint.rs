@@ -66,8 +66,8 @@ pub fn warnings(source: &str) -> Vec<Finding> {
 }
 
 fn explain(hazard: Hazard) -> String {
-    let place = match hazard {
-        Hazard::WriteBack(path) => {
+    let place = match &hazard {
+        Hazard::WriteBack(path) | Hazard::Unguarded(path) => {
             let steps = path.split('[').map(|step| match step.split_once(']') {
                 Some((key, rest)) if key.parse::<u32>().is_err() => format!("...]{rest}"),
                 _ => step.to_owned(),
@@ -76,6 +76,12 @@ fn explain(hazard: Hazard) -> String {
         }
         Hazard::KeyWriteBack => "a store's key".to_owned(),
     };
+    if let Hazard::Unguarded(_) = hazard {
+        return format!(
+            "this sets {place} from a look before a sleep or a lock, and is not refused if another handler has changed it \
+             since; if that would lose an update, take world.lock first"
+        );
+    }
     format!(
         "this writes back a value of {place} from before a sleep or a lock, and another handler may have changed it \
          since; work it out after the wait"
@@ -95,8 +101,18 @@ pub fn notes(source: &str) -> Vec<Finding> {
     }
     let notes = analysis.claims().into_iter().map(|((module, line), claimed)| {
         let claimed = claimed.into_iter().map(name_of).collect::<Vec<_>>().join(", ");
-        let message =
-            format!("rivals for {claimed} wait until this call is answered, since the handler has work left after it");
+        let message = match claimed.is_empty() {
+            true => {
+                "this object's other handlers that wait are held until this call is answered, since the code around \
+                     it is not plain enough to tell what it will use"
+                    .into()
+            }
+            false => {
+                format!(
+                    "rivals for {claimed} wait until this call is answered, since the handler has work left after it"
+                )
+            }
+        };
         Finding { module: module.map(Name::new), line, message }
     });
     notes.collect()
@@ -109,7 +125,7 @@ fn name_of(claimed: Claimed) -> String {
         Claimed::Store(Some(store)) => format!("the same key or list of the store `{store}`"),
         Claimed::Store(None) => "the same key or list of a store".into(),
         Claimed::WholeState => "any field of self.state".into(),
-        Claimed::Items => "the items that it has counted".into(),
+        Claimed::Items => "the items that it has counted or offered".into(),
         Claimed::Object => "this object (which it may destroy)".into(),
     }
 }

@@ -340,7 +340,8 @@ impl Context<'_> {
         run.current = branch;
         let begins_turn = !std::mem::take(&mut run.is_paused);
         run.turn += u32::from(begins_turn);
-        run.waits += u32::from(matches!(answer, Ok(Answered::Value(_)) | Err(_)));
+        run.waits += u32::from(matches!(answer, Ok(Answered::Value(_) | Answered::Drawn(_)) | Err(_)));
+        run.has_drawn |= matches!(answer, Ok(Answered::Drawn(_)));
         let stack = run.stack(heap, branch);
         stack.reserve(4);
         run.unguarded_at = (begins_turn && branch == 0 && !stack.is_protected()).then(|| run.notes.total_bytes());

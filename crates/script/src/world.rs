@@ -73,11 +73,11 @@ pub fn shows(answer: &Answered, id: &Name) -> bool {
 /// Returns the number of results.
 #[inline(always)]
 pub fn push_answer(stack: Stack, answer: &Answered) -> Result<Slot, Stop> {
-    if !matches!(answer, Answered::Value(_)) {
+    if !matches!(answer, Answered::Value(_) | Answered::Drawn(_)) {
         stack.meter().allow_next_step();
     }
     let (version, age_ms) = match answer {
-        Answered::Value(value) => return value::push(stack, value.bytes()).map(|()| 1),
+        Answered::Value(value) | Answered::Drawn(value) => return value::push(stack, value.bytes()).map(|()| 1),
         Answered::View(view) => {
             stack.push(view_table(stack, view, stack.at(1))?.value());
             return Ok(1);

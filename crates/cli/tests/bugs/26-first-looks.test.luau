@@ -79,3 +79,16 @@ case("control: an edit of a store's table", [[
     world.sleep(100)
     book:get("card").n = n + 1
 ]], 'book:get("card").n')
+
+for _, look in { "book:count()", "book:top(1)" } do
+    test(`{look} does not keep a handler from setting a key that no one else has changed`, function()
+        sim.deploy("book", string.format([[local book = world.store("book")
+            return { _init = function() book:set("ada", 1); book:set("bo", 5) end, join = function() book:set("cy", 9) end,
+                reset = function(self) print(%s); self.state.n = 1; world.sleep(100); book:set("ada", 0) end }]], look))
+        sim.spawn("hall:book", { script = "book" })
+        local reset = sim.start("hall:book", "reset")
+        sim.advance(50)
+        sim.send("hall:book", "join")
+        sim.wait(reset)
+    end)
+end

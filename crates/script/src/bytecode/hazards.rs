@@ -17,6 +17,8 @@ pub enum Hazard {
     WriteBack(Rc<str>),
     /// The same for a key of a store.
     KeyWriteBack,
+    /// A store to a path that the guard against lost updates lets through, though it may rest on an older look.
+    Unguarded(Rc<str>),
 }
 
 /// What is known of a register.
@@ -26,12 +28,25 @@ struct Fact {
     name: Rc<str>,
     /// The paths of the state that it came from, and whether each was read before a sleep or a lock.
     sources: BTreeSet<(Rc<str>, bool)>,
+    made: Made,
+}
+
+/// The last thing that was done to a value.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Made {
+    #[default]
+    AsRead,
+    ByOperator,
+    /// Which may have chosen one of its arguments.
+    ByCall,
 }
 
 #[derive(Clone, Default)]
 struct Flow {
     registers: Vec<Fact>,
     has_lock: bool,
+    /// The paths that have been tested, each with the test's spelling and whether a sleep or a lock has come since.
+    tests: BTreeSet<(Rc<str>, String, bool)>,
 }
 
 /// The path in a name that leads through some value's `state`.
@@ -45,7 +60,7 @@ fn is_within(path: &str, outer: &str) -> bool {
 
 impl Fact {
     fn named(name: String) -> Fact {
-        Fact { name: if name.len() <= NAME_BYTES { name.into() } else { "".into() }, sources: BTreeSet::new() }
+        Fact { name: if name.len() <= NAME_BYTES { name.into() } else { "".into() }, ..Fact::default() }
     }
 
     fn only_kept(&self) -> impl Iterator<Item = &Rc<str>> {
@@ -70,17 +85,19 @@ impl Flow {
             }
         }
         self.has_lock &= other.has_lock;
+        self.tests.extend(other.tests.iter().take(SOURCES.saturating_sub(self.tests.len())).cloned());
         self
     }
 
     /// A new value, made at `position` from these registers.
     fn derived(&self, position: usize, from: impl IntoIterator<Item = usize>) -> Fact {
-        let mut fact = Fact::named(format!("v{position}"));
+        let mut fact = Fact { made: Made::ByOperator, ..Fact::named(format!("v{position}")) };
         from.into_iter().filter_map(|register| self.registers.get(register)).for_each(|source| fact.absorb(source));
         fact
     }
 
     fn let_others_in(&mut self) {
+        self.tests = std::mem::take(&mut self.tests).into_iter().map(|(path, test, _)| (path, test, true)).collect();
         for fact in &mut self.registers {
             fact.sources = std::mem::take(&mut fact.sources).into_iter().map(|(path, _)| (path, true)).collect();
         }
@@ -108,11 +125,36 @@ impl Search<'_> {
         }
     }
 
-    fn store(&mut self, position: usize, path: &str, value: &Fact) {
+    fn store(&mut self, flow: &Flow, position: usize, path: &str, value: &Fact) {
         let comes_from = |was_kept| value.sources.iter().any(|it| it.1 == was_kept && is_within(&it.0, path));
-        if comes_from(true) && !comes_from(false) {
-            self.found.insert(position, Hazard::WriteBack(path.into()));
-        }
+        let tests = |is_old| flow.tests.iter().filter(move |it| *it.0 == *path && it.2 == is_old).map(|it| &it.1);
+        let has_other_test = tests(false).next().is_some() && tests(true).any(|old| tests(false).all(|new| new != old));
+        let hazard = match (comes_from(true), comes_from(false)) {
+            (true, false) => Hazard::WriteBack,
+            (true, true) if value.made == Made::ByCall => Hazard::Unguarded,
+            (false, false) if has_other_test => Hazard::Unguarded,
+            (false, false) if value.made != Made::AsRead && value.only_kept().next().is_some() => Hazard::Unguarded,
+            _ => return,
+        };
+        self.found.insert(position, hazard(path.into()));
+    }
+
+    /// Notes a comparison. A test and its opposite have one spelling.
+    fn test(&self, flow: &mut Flow, position: usize, instruction: Instruction) {
+        let (left, operand) = (&flow.registers[usize::from(instruction.a())], self.function.code.get(position + 1));
+        let operand = operand.map_or(0, |word| word.0 & !(1 << 31));
+        let (kind, right) = match instruction.op() {
+            op::JUMPIF | op::JUMPIFNOT => (0, None),
+            kind @ op::JUMPIFEQ..=op::JUMPIFNOTLT => {
+                (1 + u32::from(kind - op::JUMPIFEQ) % 3, flow.registers.get(operand as usize))
+            }
+            kind => (operand << 8 | u32::from(kind), None),
+        };
+        let spelling = format!("{kind} {} {}", left.name, right.map_or("", |right| &right.name));
+        let sources = [left].into_iter().chain(right).flat_map(|fact| &fact.sources);
+        let tests = sources.filter(|(_, is_kept)| !is_kept).map(|(path, _)| (path.clone(), spelling.clone(), false));
+        let tests: Vec<_> = tests.take(SOURCES.saturating_sub(flow.tests.len())).collect();
+        flow.tests.extend(tests);
     }
 
     /// Follows a call of `get` or `set`, whose key has a path like a field's.
@@ -134,7 +176,7 @@ impl Search<'_> {
     fn call(&mut self, flow: &mut Flow, position: usize, instruction: Instruction) {
         let a = usize::from(instruction.a());
         let end = if instruction.b() == 0 { flow.registers.len() } else { a + usize::from(instruction.b()) };
-        let mut result = flow.derived(position, a + 1..end);
+        let mut result = Fact { made: Made::ByCall, ..flow.derived(position, a + 1..end) };
         self.use_store(flow, position, a, &mut result);
         let is_protected = matches!(&*flow.registers[a].name, "pcall" | "xpcall");
         let callee = flow.registers[a + usize::from(is_protected)].name.clone();
@@ -168,10 +210,14 @@ impl Search<'_> {
             op::SETTABLE | op::SETTABLEKS | op::SETTABLEN => {
                 let value = flow.registers[a].clone();
                 return match state_path(&self.place(flow, position, instruction)) {
-                    Some(path) => self.store(position, path, &value),
+                    Some(path) => self.store(flow, position, path, &value),
                     None => flow.registers[b].absorb(&value),
                 };
             }
+            op::JUMPIF..=op::JUMPIFNOTLT | op::JUMPXEQKNIL..=op::JUMPXEQKS => {
+                return self.test(flow, position, instruction);
+            }
+            op::LOADN => Fact::named(format!("n{}", instruction.d())),
             op::CALL => return self.call(flow, position, instruction),
             op::NAMECALL => {
                 flow.registers[a + 1] = flow.registers[b].clone();

@@ -46,6 +46,18 @@ fn a_value_that_is_kept_across_a_sleep_or_lock_and_written_back_is_pointed_out()
 }
 
 #[test]
+fn a_write_that_the_guard_cannot_judge_is_pointed_out() {
+    for body in [
+        "local n = self.state.n\nworld.sleep(1)\nself.state.n = math.max(n + 1, self.state.n)",
+        "if self.state.n > 0 then return end\nworld.sleep(1)\nif self.state.n < 9 then self.state.n = 1 end",
+        "local n = self.state.copy\nworld.sleep(1)\nself.state.n = n + 1",
+    ] {
+        let found = warned(body);
+        assert!(matches!(&found[..], [(3, text)] if text.contains("is not refused")), "{body}: {found:?}");
+    }
+}
+
+#[test]
 fn each_call_at_which_rivals_wait_is_named() {
     for (body, line, claimed) in [
         ("if self.state.left == 0 then return end\nCALL\nself.state.left -= 1", 2, "self.state.left"),
@@ -58,6 +70,9 @@ fn each_call_at_which_rivals_wait_is_named() {
         ("local s = world.store('won')\nif s:get('a') then return end\nCALL\ns:set('a', 1)", 3, "the store `won`"),
         ("if world.count(self.id, 'a') == 0 then return end\nCALL\nTRADE", 2, "items"),
         ("world.write('a', {})\nworld.destroy()", 1, "this object"),
+        ("world.call('a', 'f', 1, { offer = { give = { coins = 1 } } })", 1, "items"),
+        ("local price = self.state.price\npcall(world.call, 'a', 'f')\nself.state.sold += price", 2, "not plain"),
+        ("self.state.n += 1\nCALL\nCALL", 2, "not plain"),
     ] {
         let found = found_in(body, notes);
         assert!(matches!(&found[..], [(at, text)] if *at == line && text.contains(claimed)), "{body}: {found:?}");
@@ -102,6 +117,8 @@ fn safe_code_gets_no_warning() {
         "self.state.n += world.count('a', 'coins')",
         "local n = self.state.n; world.sleep(1); self.state.n += 1; self.state.before = n",
         "local n = self.state.n; world.sleep(1); self.state.n -= n",
+        "if self.state.n > 0 then return end; world.sleep(1); if self.state.n > 0 then return end; self.state.n = 1",
+        "if self.state.owner then return end; world.sleep(1); if not self.state.owner then self.state.owner = 1 end",
         "world.lock('n'); local n = self.state.n; world.call('a', 'f'); self.state.n = n + 1",
         "local n = self.state.n; if n > 0 then world.sleep(1); return end; self.state.n = n + 1",
         "local n = self.state.t[event.avatar]; world.sleep(1); self.state.t[event.args] = n",

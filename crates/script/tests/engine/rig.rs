@@ -205,7 +205,7 @@ impl Rig {
             self.slice_costs.push(turn.cost);
             match turn.end {
                 TurnEnd::Preempted { handler } => turn = self.engine.proceed(handler, &mut self.host),
-                TurnEnd::Finished { result, patch, is_foregone } => {
+                TurnEnd::Finished { result, patch, is_foregone, .. } => {
                     self.was_foregone = is_foregone;
                     break (Step::Done(result.to_json()), patch);
                 }

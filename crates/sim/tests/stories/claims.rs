@@ -392,6 +392,19 @@ fn a_gem_that_moves_between_two_counts_is_counted_once() {
 }
 
 #[test]
+fn a_count_that_transfers_keep_outdating_times_out() {
+    let mut shop = Shop::new(&[("gem", 10_000)]);
+    let other = shop.cluster.object_on(3, "other", &[]);
+    let tally = shop.begin(event("tally", json!({ "other": other })));
+    for _ in 0..300 {
+        let transfer = Transfer { to: other.clone(), give: Items::of([("gem", 1)]), take: Items::NONE };
+        shop.cluster.begin(&shop.id, Op::Transfer(transfer.into()));
+        shop.cluster.run_for(10 * MS);
+    }
+    assert!(matches!(shop.cluster.outcome(tally), Some(Err(error)) if error.code == Code::Timeout));
+}
+
+#[test]
 fn a_double_click_gets_one_badge() {
     let mut shop = Shop::new(&[("badge", 5)]);
     let buyer = shop.buyer(0);

@@ -529,7 +529,9 @@ impl Ledger {
 /// About how much memory or frame an outcome takes.
 pub fn outcome_bytes(outcome: &Outcome) -> usize {
     16 + match outcome {
-        Ok(Reply::Result { result, .. } | Reply::Unchanged { result, .. }) => result.bytes().len(),
+        Ok(Reply::Result { result, .. } | Reply::Drawn { result, .. } | Reply::Unchanged { result, .. }) => {
+            result.bytes().len()
+        }
         Ok(Reply::Object(view)) => 256 + view.state.bytes().len() + view.items.0.bytes().len(),
         Ok(Reply::Ids(ids) | Reply::Scripts { ids, .. }) => ids.iter().map(|id| id.len() + 1).sum(),
         Ok(Reply::Transfers(rows)) => {

@@ -7,6 +7,7 @@
 //!
 //! A run whose branches took turns at waiting for reads is only a *rehearsal*. On warm replicas they would have run in
 //! order, and they may have lost each other's updates. It has fetched what they need, and the next run counts.
+//! So is a run in which a branch made changes while another waited for its trade.
 //!
 //! A later turn runs again from its own start, by a replay of the turns before it. After an effect, only a trade pauses it.
 
@@ -16,7 +17,7 @@ use super::handlers::{Frame, Handler, Lived};
 use super::turn::Actions;
 use super::{counts, uses};
 use crate::context::Context;
-use crate::ledger::Awaited;
+use crate::ledger::{Awaited, Mode, Part};
 use lanternfall_model::{Code, Name, Packed, Set};
 use lanternfall_script::{self as script, Call, Engine, Ticket};
 
@@ -45,6 +46,8 @@ pub struct Draft {
     /// The other objects whose items it has counted, and whether its own has since traded such an item with one.
     pub counted: Set<Name>,
     pub has_old_count: bool,
+    /// When it first had to count again.
+    recounts_since_ms: Option<u64>,
 }
 
 /// What an undone turn waits for. Nothing of its handler runs until that wakes it.
@@ -97,7 +100,9 @@ impl Owner {
             self.keep_place(handler);
         }
         let is_reading = || handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Read { .. }));
-        actions.is_interleaved |= frame.is_forked() && is_reading() && !handler.recall.reads_in_order();
+        let may_clash =
+            || has_changes || actions.set_keys().next().is_some() || frame.has_stored_tables() || is_reading();
+        actions.is_interleaved |= frame.is_forked() && may_clash() && !handler.recall.reads_in_order();
         self.wake_for_votes(handler);
         self.keep_open(handler, cx);
         // Each draft could pin another version of a large state.
@@ -174,6 +179,15 @@ impl Owner {
         draft.waited_ms = draft.paused_ms.take().map_or(0, |paused_ms| self.clock_ms - paused_ms);
         let starved = items.filter(|_| draft.setbacks >= FAIR_RUNS);
         draft.standing.precedence = starved.map(|items| uses::reads(frame.looks(), actions, items));
+        // Its own object's trades are what outdate a count of another's items.
+        if let Some(uses) = draft.standing.precedence.as_mut().filter(|_| draft.has_old_count) {
+            // The claim must last through the count and whatever follows it.
+            draft.waited_ms = draft.waited_ms.max(draft.recounts_since_ms.map_or(0, |ms| self.clock_ms - ms));
+            let calls = handler.recall.calls().chain(handler.progress.waits.iter().map(|wait| &wait.on));
+            let items =
+                calls.filter_map(counts::counted).map(|(_, item)| item.cloned().map_or(Part::Items, Part::Item));
+            items.for_each(|part| uses.add(part, Mode::Reads));
+        }
         engine.discard(frame);
         self.set_aside(handler, actions, cx);
         self.run_with_precedence(handler, engine, cx)
@@ -181,8 +195,10 @@ impl Owner {
 
     /// Runs the turn that `set_aside` has undone.
     pub(super) fn run_again(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        if handler.draft.as_mut().is_some_and(|draft| std::mem::take(&mut draft.has_old_count)) {
-            handler.recall.forget_calls(|on| counts::counted(on).is_some());
+        if let Some(draft) = handler.draft.as_mut().filter(|draft| draft.has_old_count) {
+            draft.has_old_count = false;
+            let since_ms = *draft.recounts_since_ms.get_or_insert(self.clock_ms);
+            handler.recall.count_again(self.clock_ms - since_ms);
         }
         if handler.notes.is_empty() {
             return self.first_turn_again(handler, engine, cx);

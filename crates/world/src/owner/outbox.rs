@@ -268,6 +268,7 @@ impl Owner {
         }
         let (receipt, answer) = match outcome {
             Ok(Reply::Result { result, version }) => (Receipt::Done(version), Ok(Answered::Value(result))),
+            Ok(Reply::Drawn { result, version }) => (Receipt::Done(version), Ok(Answered::Drawn(result))),
             Ok(Reply::Version(version)) => {
                 (Receipt::Done(version), Ok(Answered::Value(Packed::number(version as f64))))
             }

@@ -4,6 +4,7 @@
 
 use super::sets::SetId;
 use super::{Analysis, FunctionId, Key, Use, Wait, successors};
+use crate::bytecode::plain::{self, Kind};
 use lanternfall_model::Set;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,21 +19,27 @@ pub enum Claimed<'a> {
     Object,
 }
 
-/// By module and line.
+/// By module and line. With none, it is only the gate that they wait for.
 pub type Claims<'a> = BTreeMap<(Option<&'a str>, u32), BTreeSet<Claimed<'a>>>;
 
 impl<'a> Analysis<'a> {
     /// It has steps of its own. If they run out, the list is cut short.
     pub fn claims(&mut self) -> Claims<'a> {
         self.uses.steps = 0;
-        // A function, with what its callers have done and have ahead.
-        let mut calls: Vec<_> = self.handlers.iter().map(|id| (*id, SetId::EMPTY, SetId::EMPTY)).collect();
+        // A function, with what its callers have done and have ahead, and whether they are all plain, and all only return.
+        let mut calls: Vec<_> = self.handlers.iter().map(|id| (*id, SetId::EMPTY, SetId::EMPTY, [true; 2])).collect();
         let (mut seen, mut claims) = (Set::default(), Claims::new());
-        while let Some(call @ (id, done, later)) = calls.pop() {
+        while let Some(call @ (id, done, later, [are_plain, only_return])) = calls.pop() {
             if !self.waits(self.whole[id as usize]) || !seen.insert(call) {
                 continue;
             }
+            // What an upvalue holds is known only once the script is loaded, so each is taken to be harmless.
+            let (chunk, function) = (self.program.chunk(id), self.program.function(id));
+            let upvalues = vec![Kind::Builtin; u8::MAX.into()];
+            let is_plain = are_plain && plain::uses(chunk, function, &upvalues, self.handlers.contains(&id)).is_some();
             for (position, behind) in self.sum_forwards(id, done) {
+                self.uses.steps += function.code.len() / 8;
+                let only_returns = only_return && plain::uses_after(chunk, function, position + 1) == Some(Vec::new());
                 let step = self.steps[id as usize][position];
                 let ahead = self.uses.union(step.ahead, later);
                 let callees: Vec<_> = self.callees(step.own).collect();
@@ -43,12 +50,18 @@ impl<'a> Analysis<'a> {
                         callees.iter().filter(is_sibling).map(|it| self.whole[*it as usize]).collect();
                     let siblings = self.uses.union_of(siblings);
                     self.uses.steps += callees.len();
-                    calls.push((callee, behind, self.uses.union(ahead, siblings)));
+                    calls.push((callee, behind, self.uses.union(ahead, siblings), [is_plain, only_returns]));
                 }
                 if self.ends_turn(step.own, behind) {
                     let module = self.program.parts[self.program.functions[id as usize]].0;
-                    for claimed in self.clashes(behind, ahead) {
-                        claims.entry((module, self.program.function(id).lines[position])).or_default().insert(claimed);
+                    let has_used = self.uses.members(behind).any(|it| !matches!(it, Use::Waits(_)));
+                    let is_proved = only_returns || (is_plain && !self.waits(ahead));
+                    let mut clashes = self.clashes(behind, ahead);
+                    // An offer uses all of the object's items.
+                    let has_offer = [Use::Waits(Wait::Call), Use::Trades].iter().all(|it| self.uses.has(step.own, *it));
+                    clashes.extend(has_offer.then_some(Claimed::Items));
+                    if !clashes.is_empty() || (has_used && !is_proved) {
+                        claims.entry((module, function.lines[position])).or_default().extend(clashes);
                     }
                 }
             }

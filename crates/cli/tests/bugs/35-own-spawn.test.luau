@@ -1,0 +1,22 @@
+-- A handler can trade with, count and read an object that it has just spawned.
+
+local function case(name, line)
+    test(name, function()
+        sim.deploy("boss", string.format([[
+            return { drop = function(self)
+                local chest = world.spawn({ name = "chest" })
+                %s
+                return chest
+            end }
+        ]], line))
+        sim.spawn("cave:boss", { script = "boss", items = { gem = 3 } })
+        expect(sim.send("cave:boss", "drop"), "cave:chest")
+    end)
+end
+
+case("a trade", "world.trade({ with = chest, give = { gem = 1 } })")
+case("its items", "world.items(chest)")
+case("a second trade", "for _ = 1, 2 do world.trade({ with = chest, give = { gem = 1 } }) end")
+case("a count", 'world.count(chest, "gem")')
+case("read_all", "world.read_all({ chest })")
+case("control: a trade after a sleep", "world.sleep(0) world.trade({ with = chest, give = { gem = 1 } })")

@@ -1,0 +1,37 @@
+-- A count of an object ends, though the counter's own object keeps trading that item with it.
+
+local function look(count, pay)
+    sim.deploy("payer", string.format([[return {
+        pay = function() world.trade({ with = "ada", give = { coins = 1 } }) end,
+        look = function(self) local ok, got = pcall(function() %s end); return if ok then "counted" else got.code end,
+    }]], count))
+    sim.spawn("bank:payer", { script = "payer", items = { coins = 10000 } })
+    sim.spawn("ada")
+    sim.slow("ada", 40)
+    local pending
+    for tick = 1, 130 do
+        pay()
+        sim.advance(30)
+        pending = if tick == 20 then sim.start("bank:payer", "look") else pending
+    end
+    -- The trades stop here, which would let any count through.
+    local stopped = sim.now()
+    return { sim.wait(pending), sim.now() - stopped < 10 }
+end
+
+for name, count in {
+    ["a count"] = 'world.count("ada", "coins")',
+    ["a fresh count"] = 'world.count("ada", "coins", { fresh = true })',
+    ["a list of items"] = 'world.items("ada")',
+    ["a count after an effect"] = 'world.write(self.id, { add = { n = 1 } }); world.count("ada", "coins"); world.trade({ with = "ada", give = { coins = 1 } })',
+} do
+    test(`{name} returns beside a trade every 30 ms`, function()
+        local payments = {}
+        expect(look(count, function()
+            table.insert(payments, sim.start("bank:payer", "pay"))
+        end), { "counted", true })
+        for _, payment in payments do
+            sim.wait(payment)
+        end
+    end)
+end

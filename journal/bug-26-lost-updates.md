@@ -1,0 +1,36 @@
+# Bug 26: updates were silently lost across a sleep, against a plain write, and between branches
+
+**Partly fixed.** Three handlers each read a value, slept and wrote it back with 1 added. All succeeded, and the total was 1. The guard against that missed some looks, and was lifted by others.
+
+| The hole | Now |
+|---|---|
+| A view of `self`, or a field or key that a list lacked | Is a look |
+| A store's count or top | Guards a `set` of a key that has entered the top, or if the count was 0 or went into the `set` |
+| A second look that was only printed | Lifts nothing. It must be tested or written. |
+| A table made from both looks | Is refused |
+| `table.remove` at an old index | Is refused if that element has changed |
+| A value that crossed from one branch to another | Every branch's reads count |
+| A branch's trade, while a sibling changed what it had read | The run is a rehearsal, and the turn runs again with its branches in order |
+
+A first try refused any `set` of an unread key once the count had changed. Seed 9200197 showed that ending a right handler after its effect, so it was narrowed.
+The `serial` check now accepts `conflict` after a view of the shop, if a rival changed that very field.
+
+## What is left
+
+Three shapes still lose an update. A guard that refused them would refuse their twins, which the manual allows and which are right. In each pair the same looks
+reach the same write in the same way, and only what the author meant differs. So no guard on looks and writes can tell them apart.
+
+| Loses an update | Is right |
+|---|---|
+| A counter: `n = math.max(before + 1, n)` | A record: `best = math.max(before + 10, best)` |
+| `if n > 0 then error() end`, a sleep, `if n < 9 then n = 1 end` | The same with `n = 9`, which tops up whatever is there |
+| `n = copy_before + 1`, where `copy` mirrors `n` | `last_paid = price_before + 1` |
+
+What holds: each stretch between sleeps and locks is atomic, and overwriting an unseen change to a value that the handler has read is refused. `check` warns of all three shapes.
+
+## Tests and cost
+
+`crates/cli/tests/bugs/26-*.test.luau`. `26-look-alikes.test.luau` has the three pairs, with the wrong halves marked.
+
+Some handlers now get `conflict` where they overwrote in silence. A view of `self` logs the whole state with its handler. A `world.all` with a trade and changes runs up to three
+times, with one vote. Handlers' notes have format 5, and older ones replay by their own rules.

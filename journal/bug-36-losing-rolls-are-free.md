@@ -1,0 +1,9 @@
+# Bug 36: losing rolls were free if another object drew the prize
+
+A machine called another object for its prize, and then traded. An offer that wanted the dragon denied every losing roll, so 30 coins bought three dragons at odds of 1 in 10.
+A handler knew only of its own draws.
+
+A call's answer now says whether its handler drew, or was told of a draw, and that counts as the caller's own. The test is `crates/cli/tests/bugs/36-rolls.test.luau`.
+A draw that is left in another object's state and read from there is not followed.
+
+The cost is that an offer with `want` is denied after a call to any handler that draws, whatever for. Receipts and handlers' notes each have a new variant.

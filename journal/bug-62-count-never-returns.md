@@ -1,0 +1,9 @@
+# Bug 62: `world.count` neither returned nor timed out
+
+An object paid an avatar 40 ms away every 30 ms, and another of its handlers counted that avatar's coins. Each payment outdated the count, and each new run had a new timeout.
+The claim that a draft gets after three setbacks covered only its object's own items.
+
+That claim now covers the counted items, and lasts for twice as long as the draft has been recounting. Trades that it holds back drop their votes, or the count would wait for those.
+Plain transfers pass all claims, so a count that has been made again for its whole timeout raises `timeout`.
+
+The tests are `crates/cli/tests/bugs/62-count.test.luau` and the story `a_count_that_transfers_keep_outdating_times_out`. The cost is that such trades wait for a few round trips, and 2 s at most.
