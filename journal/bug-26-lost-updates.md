@@ -13,7 +13,8 @@
 | A branch's trade, while a sibling changed what it had read | The run is a rehearsal, and the turn runs again with its branches in order |
 
 A first try refused any `set` of an unread key once the count had changed. Seed 9200197 showed that ending a right handler after its effect, so it was narrowed.
-The `serial` check now accepts `conflict` after a view of the shop, if a rival changed that very field.
+The `serial` check excuses one more `conflict`, but only where the rule requires it: a view of the shop, then a sleep, lock or call back, then a rival's change of that path.
+Its model also requires that a write made from a view replaces the value that was seen.
 
 ## What is left
 

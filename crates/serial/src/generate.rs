@@ -215,7 +215,7 @@ impl Author<'_> {
         let (wait, look, tell) = (self.wait(), self.pick(&LOOKS), self.call_out());
         let (some, none) = (self.require(Test(0, 1, 99)), self.require(Test(0, 0, 0)));
         let (place, other, sell) = (self.place(), self.place(), Trade(Deal::Sell, 1));
-        match self.rng.u8(..if self.is_doomed { 34 } else { 24 }) {
+        match self.rng.u8(..if self.is_doomed { 42 } else { 30 }) {
             // A stall that checks its stock, sells, and lowers it, from what it read before or by `-= 1`.
             0 => vec![Load(0, "stock"), some, Load(1, "hall.price"), sell, store("stock", Some(0), -1)],
             1 => vec![Load(0, "stock"), some, tell, sell, Load(0, "stock"), store("stock", Some(0), -1)],
@@ -252,10 +252,27 @@ impl Author<'_> {
             18 => vec![CountItems(0, APPLES), some, tell, sell],
             19 => vec![Try(lines([sell])), store(place, None, 1), Look(FRESH_LOOK)],
             20 => vec![Trade(Deal::Restock, 0), wait, store(place, None, 0)],
-            21..24 => Vec::new(),
+            // A check whose record is left to a call back, and that record.
+            21 if !self.is_called => vec![Load(0, place), some, self.invoke_by(Way::Back)],
+            21 => vec![Load(0, place), store(place, Some(0), -1)],
+            // The same with a record of its own, after a call back that may outlast its call.
+            22 => vec![self.invoke_by(Way::Back), Load(0, place), tell, store(place, Some(0), 1)],
+            // A check and its record, by an id that may not be `self.id`.
+            23 => vec![LoadOwnView(0, "stock"), some, tell, self.invoke_by(Way::Own)],
+            // Two keys in either order, or two of the last goods, with an effect between them.
+            24 => {
+                let first = self.rng.usize(..2);
+                vec![Add { place: KEYS[first], across: None }, tell, Add { place: KEYS[1 - first], across: None }]
+            }
+            25 => vec![Trade(Deal::GiveApple, 0), tell, Trade(Deal::GiveApple, 0)],
+            // A first look by a view, which is written back.
+            26 => vec![LoadOwnView(0, "stock"), wait, store("stock", Some(0), 1)],
+            27..30 => Vec::new(),
             // A pickup that pays and goes, at once or when it is used up.
-            24 | 25 => vec![tell, Destroy],
-            26..30 => vec![Load(0, "stock"), store("stock", Some(0), -1), wait, If(Test(0, -99, 1), lines([Destroy]))],
+            30 | 31 => vec![tell, Destroy],
+            // A cheque that a rival's `world.destroy` must not cut in half.
+            32 | 33 => vec![Tell(TELLS[0]), Tell(TELLS[1])],
+            34..38 => vec![Load(0, "stock"), store("stock", Some(0), -1), wait, If(Test(0, -99, 1), lines([Destroy]))],
             _ => vec![Load(0, place), wait, store(place, Some(0), 1)],
         }
     }
@@ -265,7 +282,12 @@ impl Author<'_> {
     }
 
     fn invoke(&mut self) -> Act {
-        let (way, local) = (self.pick(&[Way::Own, Way::Back, Way::Across, Way::Across]), LOCALS - 1);
+        let way = self.pick(&[Way::Own, Way::Back, Way::Across, Way::Across]);
+        self.invoke_by(way)
+    }
+
+    fn invoke_by(&mut self, way: Way) -> Act {
+        let local = LOCALS - 1;
         self.rng.choice(self.callees.clone()).map_or(Tell(TELLS[2]), |handler| Invoke { handler, way, local })
     }
 

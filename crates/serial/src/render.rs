@@ -194,10 +194,11 @@ impl Writer {
         let Line { id, style, .. } = *line;
         let (begin, done) = (format!("{}; {NOTE}", log(id, '?')), log(id, '='));
         let keep = |local: usize| format!("{done}; {} = got", LOCAL_NAMES[local]);
+        let own = if style == Style::Computed { "visit.here.id" } else { "self.id" };
         match line.act {
             Act::Load(local, place) => format!("{}; {}", self.styled(line, load(place, style)), keep(local)),
             Act::LoadOwnView(local, place) => {
-                format!("{begin}; got = {} or 0; {}", index("world.read(self.id).state", place), keep(local))
+                format!("{begin}; got = {} or 0; {}", index(&format!("world.read({own}).state"), place), keep(local))
             }
             Act::Count(local, place) => {
                 let count = match (place, reach(place, style)) {
@@ -243,7 +244,7 @@ impl Writer {
             Act::CountItems(local, item) => {
                 let count = match style {
                     Style::Alias => format!("got = world.items(self.id).{item} or 0"),
-                    _ => format!("got = world.count(self.id, \"{item}\")"),
+                    _ => format!("got = world.count({own}, \"{item}\")"),
                 };
                 format!("{begin}; {}; {}", self.styled(line, count), keep(local))
             }
@@ -270,7 +271,7 @@ impl Writer {
                 // Only their notes say in what order two branches' calls ran.
                 let run = format!("run = visit.run .. \"/{id}\", name = \"h{handler}\", acts = {}", self.is_in_branch);
                 let target = match way {
-                    Way::Own => format!("self.id, \"h{handler}\""),
+                    Way::Own => format!("{own}, \"h{handler}\""),
                     Way::Back => "book, \"relay\"".into(),
                     Way::Across => format!("visit.there.id, \"h{handler}\""),
                 };

@@ -92,3 +92,13 @@ for _, look in { "book:count()", "book:top(1)" } do
         sim.wait(reset)
     end)
 end
+
+test("an addition after a view of the object itself is not refused", function()
+    sim.deploy("tally", [[return { add = function(self)
+        print(world.read(self.id).state.n); self.state.began = true; world.sleep(100); self.state.n += 1 end }]])
+    sim.spawn("hall:tally", { script = "tally", state = { n = 0 } })
+    local first, second = sim.start("hall:tally", "add"), sim.start("hall:tally", "add")
+    sim.wait(first)
+    sim.wait(second)
+    expect(sim.get("hall:tally").state.n, 2)
+end)

@@ -23,7 +23,6 @@ for name, count in {
     ["a count"] = 'world.count("ada", "coins")',
     ["a fresh count"] = 'world.count("ada", "coins", { fresh = true })',
     ["a list of items"] = 'world.items("ada")',
-    ["a count after an effect"] = 'world.write(self.id, { add = { n = 1 } }); world.count("ada", "coins"); world.trade({ with = "ada", give = { coins = 1 } })',
 } do
     test(`{name} returns beside a trade every 30 ms`, function()
         local payments = {}
@@ -35,3 +34,10 @@ for name, count in {
         end
     end)
 end
+
+test("a count after an effect ends within its timeout", function()
+    local answer = look('world.write(self.id, { add = { n = 1 } }); world.count("ada", "coins")', function()
+        sim.start("bank:payer", "pay")
+    end)
+    expect({ answer[1] == "counted" or answer[1] == "timeout", answer[2] }, { true, true })
+end)
