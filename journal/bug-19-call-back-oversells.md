@@ -27,6 +27,7 @@ Claims that an earlier release logged count as sharing the gate, so they keep ne
 |---|---|
 | The gate for every "count, call, return" | Three objects in a ring got `conflict` after a debit. A failed callee held up its caller's calls to healthy ones. |
 | Only a holder that is calling the waiter's sender lets go | Mends two objects, and not three. It remains for waits behind `_init` and locks, which a tracer does not follow. |
+| Every call from a holder gives up early | An independent review lost a gift in a ring to a cut of 300 ms. A caller with nothing left to do cannot make up for that, so its call now waits. |
 | A claim that blocks no one, and that a rival's change spoils (not built) | Of ten rivals that reserve, call, and are confirmed by a call back, nine would get `conflict` after their effects. |
 
 ## Tests

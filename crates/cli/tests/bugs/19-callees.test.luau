@@ -112,3 +112,24 @@ test("a count of items guards a call whose callee gives them", function()
     crowd("arm")
     expect(sim.get("near:desk").items, { sword = 1 })
 end)
+
+for _, cut_ms in { 300, 700, 1200 } do
+    test(`a ring loses no gift to a cut of {cut_ms} ms`, function()
+        local ids, pending = purses(3, GIFTS["pays, calls and returns"], RECEIPTS["writes to another"]), {}
+        for index = 0, 5 do
+            sim.slow(ids[index % 3 + 1], 20)
+            pending[index + 1] = sim.start(ids[index % 3 + 1], "give", { args = ids[(index + 1) % 3 + 1] })
+        end
+        sim.advance(70)
+        sim.cut(ids[2])
+        sim.advance(cut_ms)
+        sim.heal()
+        for _, one in pending do
+            pcall(sim.wait, one)
+        end
+        sim.advance(3000)
+        for _, id in ipairs(ids) do
+            expect(sim.get(id).state.gold, 100)
+        end
+    end)
+end

@@ -28,14 +28,13 @@ impl Handler {
     fn is_under(&self, token: u64) -> bool {
         self.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| *above == token)
     }
+}
 
-    /// Whether it has looked at its object and changed nothing. A call back may be about to record what it has checked.
-    fn has_only_checked(&self) -> bool {
-        let uses = self.progress.claim.iter().flat_map(|claim| &claim.uses.0);
-        let (changes, reads): (Vec<_>, Vec<_>) = uses
-            .filter(|(part, _)| *part != Part::Gate)
-            .partition(|(_, mode)| matches!(mode, Mode::Changes | Mode::ChangesSome));
-        changes.is_empty() && reads.iter().any(|(_, mode)| *mode == Mode::Reads)
+impl Claim {
+    /// Whether its holder has looked at its object and changed nothing. A call back may be about to record what it has checked.
+    pub(super) fn has_only_checked(&self) -> bool {
+        let modes = || self.uses.0.iter().filter(|(part, _)| *part != Part::Gate).map(|(_, mode)| *mode);
+        modes().all(|mode| matches!(mode, Mode::Reads | Mode::ReadsSome)) && modes().any(|mode| mode == Mode::Reads)
     }
 }
 
@@ -108,9 +107,9 @@ impl Owner {
     }
 
     fn trace_past(&mut self, id: u64, path: Path, engine: &Engine, cx: &mut Context) {
-        let holder = &self.handlers.by_id[&id];
-        let token = holder.progress.claim.as_ref().expect("it is in the way").token;
-        let can_let_go = !holder.has_only_checked() && self.seems_done(id, engine);
+        let claim = self.handlers.by_id[&id].progress.claim.clone().expect("it is in the way");
+        let token = claim.token;
+        let can_let_go = !claim.has_only_checked() && self.seems_done(id, engine);
         if let Some(first) = path.iter().position(|(met, _)| *met == token) {
             // Each call in a circle sends a tracer, and all choose the same holder.
             match path[first..].iter().filter(|(_, can_let_go)| *can_let_go == 1).max() {
