@@ -27,6 +27,15 @@ owner charges the handlers that it adopts. A creator's sleepers may also keep on
 | The smallest node's budget, in the map | It changes the map's format. Nodes of one cluster are asked to be alike |
 | Dropping failed sends to make room | That loses data |
 
+The first version had one reserve for everything, and exempted all that ran on the operators' objects. An independent review
+broke it in three ways, each of which now has a test beside those below:
+
+| It found | Now |
+|---|---|
+| A creator's sends to an operator's object, whose handler sleeps, still killed the owner | The creator who starts such a handler pays for it |
+| One creator grew its objects by `world.write` into the reserve, and no other could then grow at all | What one holds past three quarters does not count against the others, nor what the operators hold past a half |
+| Large results filled the reserve, and all keyed requests were refused for a day | Lasting memory, passing memory and keys each have a reserve of their own, and large results have none |
+
 ## Tests
 
 In `crates/sim/tests/stories/budget.rs`: `creators_together_stop_at_the_shards_budget_and_the_largest_first`,

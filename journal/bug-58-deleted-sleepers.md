@@ -19,6 +19,8 @@ for each handler whose object is gone, which also mends a released world.
 
 `a_deleted_objects_sleepers_end_with_it`, in `crates/sim/tests/stories/ways_out.rs`, with and without a failover.
 
+An independent review tried `pcall`, `world.all`, a loop of sleeps and an id that is made again, and all held.
+
 ## Cost
 
 The creator's log gets those failures at once, and not one by one over the days. No format changed.

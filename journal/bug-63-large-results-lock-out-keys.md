@@ -19,6 +19,9 @@ gets the result, and its key keeps only that it ran: a resend gets `expired`, an
 
 Dropping large results from the first quota on would have been simpler, but would give up a resend's answer far sooner.
 
+An independent review found the lock-out again on nodes of 1 GiB, where large results filled the shard's memory before the quota.
+They must now fit [the budget itself](bug-52-memory-outside-quotas.md), and keys have a reserve beyond it.
+
 ## Test
 
 `large_results_do_not_lock_a_game_server_out_of_its_keyed_requests`, in `crates/sim/tests/stories/budget.rs`.

@@ -23,6 +23,10 @@ A failed shard takes half at most, and only those who need it get `overloaded`.
 
 The doubled pools give one group as much as it had. A handler that has had an effect is counted, but its heap is not refused here.
 
+At first each *set* of shards was a group. An independent review filled the pool with handlers that each read the failed shard and
+different healthy ones. Such a handler now counts in a group for each of its shards, apart from those who wait for that shard
+alone. One that waits for several healthy shards can still be refused, if most of such a crowd also waits for one of them.
+
 ## Tests
 
 `handlers_that_wait_for_a_failed_shard_leave_places_and_memory_for_the_others` and

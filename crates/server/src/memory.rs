@@ -15,8 +15,8 @@ pub fn shard_bytes(node: NodeId, map: &ShardMap) -> anyhow::Result<usize> {
     Ok(divide(of_cgroup.unwrap_or(u64::MAX).min(system.total_memory()), of_process, node, map) as usize)
 }
 
-/// A machine's nodes share its memory. A node may come to own twice its usual shards, each with a reserve of half its
-/// budget. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
+/// A machine's nodes share its memory. A node may come to own twice its usual shards, whose reserves are as large
+/// as their budgets. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
 fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
     let address = map.node(node).map(|info| &info.address);
     let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;

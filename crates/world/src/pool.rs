@@ -12,10 +12,29 @@ struct Counts {
 #[derive(Default)]
 pub struct Pool(Rc<RefCell<Counts>>);
 
+/// The groups that one charge counts in. Nearly always that is one.
+#[derive(Clone, Default)]
+pub struct Groups {
+    pub first: u64,
+    pub others: Option<Rc<[u64]>>,
+}
+
+impl From<u64> for Groups {
+    fn from(first: u64) -> Groups {
+        Groups { first, others: None }
+    }
+}
+
+impl Groups {
+    fn iter(&self) -> impl Iterator<Item = u64> {
+        [self.first].into_iter().chain(self.others.iter().flat_map(|others| others.iter().copied()))
+    }
+}
+
 /// A part of a pool, which is given back when this is dropped.
 pub struct Charge {
     counts: Rc<RefCell<Counts>>,
-    group: u64,
+    groups: Groups,
     amount: usize,
 }
 
@@ -29,15 +48,15 @@ impl Pool {
     }
 
     /// A group may hold no more than is free. So one takes half of `size` at most, and always leaves room for others.
-    pub fn has_room(&self, group: u64, amount: usize, size: usize) -> bool {
-        self.held_by(group) + amount + self.total() <= size
+    pub fn has_room(&self, groups: &Groups, amount: usize, size: usize) -> bool {
+        groups.iter().all(|group| self.held_by(group) + amount + self.total() <= size)
     }
 
-    pub fn charge(&self, group: u64, amount: usize) -> Charge {
-        let mut counts = self.0.borrow_mut();
+    pub fn charge(&self, groups: impl Into<Groups>, amount: usize) -> Charge {
+        let (mut counts, groups): (_, Groups) = (self.0.borrow_mut(), groups.into());
         counts.total += amount;
-        *counts.by_group.entry(group).or_default() += amount;
-        Charge { counts: self.0.clone(), group, amount }
+        groups.iter().for_each(|group| *counts.by_group.entry(group).or_default() += amount);
+        Charge { counts: self.0.clone(), groups, amount }
     }
 }
 
@@ -51,9 +70,11 @@ impl Drop for Charge {
     fn drop(&mut self) {
         let mut counts = self.counts.borrow_mut();
         counts.total -= self.amount;
-        match counts.by_group.get_mut(&self.group) {
-            Some(held) if *held > self.amount => *held -= self.amount,
-            _ => _ = counts.by_group.remove(&self.group),
+        for group in self.groups.iter() {
+            match counts.by_group.get_mut(&group) {
+                Some(held) if *held > self.amount => *held -= self.amount,
+                _ => _ = counts.by_group.remove(&group),
+            }
         }
     }
 }

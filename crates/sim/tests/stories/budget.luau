@@ -25,6 +25,8 @@ function hoarder.doze()
     world.sleep(1)
 end
 
+function hoarder.glance() end
+
 function hoarder.page()
     return string.rep("x", 20_000)
 end
@@ -47,6 +49,18 @@ function hoarder.look(_: any, event: any)
         held[page] = buffer.create(250_000)
     end
     return world.read(event.args.id, { fresh = true, timeout_ms = 20_000 }).state.n + #held
+end
+
+function hoarder.look_around(_: any, event: any)
+    return #world.read_all(event.args, { fresh = true, timeout_ms = 20_000 })
+end
+
+function hoarder.stuff(_: any, event: any)
+    world.write(event.args, { set = { load = string.rep("x", 20_000) } })
+end
+
+function hoarder.lull(_: any, event: any)
+    world.send(event.args, "nap", string.rep("x", 20_000))
 end
 
 function hoarder.post(_: any, event: any)

@@ -193,3 +193,61 @@ fn sends_to_a_failed_shard_leave_room_for_sends_to_the_others() {
     yard.cluster.run_for(SECOND);
     assert_eq!(yard.cluster.field(&healthy, "n"), 1);
 }
+
+#[test]
+fn a_creator_pays_for_the_sleepers_that_it_starts_on_the_operators_objects() {
+    let mut yard = Yard::small();
+    let (ann, lamp) = (yard.hoarder("ann"), yard.hoarder("operator"));
+    (0..100).for_each(|_| drop(yard.cluster.event(&ann, "lull", json!(lamp))));
+    assert!((30..70).contains(&yard.gauges().suspended_handlers), "{}", yard.gauges().suspended_handlers);
+    assert_eq!(yard.cluster.event(&lamp, "doze", json!(null)), Ok(json!(null)));
+}
+
+#[test]
+fn neither_a_creator_in_the_reserve_nor_the_operator_takes_the_whole_budget_from_the_others() {
+    for hog in ["ann", "operator"] {
+        let mut yard = Yard::small();
+        let (stuffer, bob, far) = (yard.hoarder(hog), yard.hoarder("bob"), yard.cluster.object_on(2, "far", &[]));
+        let ids = Vec::from_iter((0..200).map(|number| format_name!("{}:box{number}", yard.region)));
+        let make = || Op::Create(Box::new(made_by(hog, "hoarder", json!({}))));
+        ids.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
+        let stuffed = ids.iter().filter(|id| yard.cluster.event(&stuffer, "stuff", json!(id)).is_ok()).count();
+        assert!(if hog == "ann" { (105..135).contains(&stuffed) } else { stuffed == 200 }, "{hog}: {stuffed}");
+        yard.cluster.run_for(SECOND);
+        assert!(yard.fill(&bob, "stores", 0) > 10, "{hog}");
+        assert_eq!(yard.cluster.event(&bob, "look", json!({ "id": far })), Ok(json!(0)));
+    }
+}
+
+#[test]
+fn large_results_leave_a_small_shard_room_for_keys_and_for_other_creators() {
+    for name in ["page", "paid_page"] {
+        let mut yard = Yard::small();
+        let (book, game) = (yard.hoarder("ann"), yard.game());
+        for number in 0..200 {
+            drop(yard.keyed(game, &book, event(name, json!(null)), &format!("large{number}")));
+            yard.cluster.run_for(50 * MS);
+        }
+        assert!((BUDGET / 2..BUDGET).contains(&(yard.gauges().shard_bytes as usize)), "{name}");
+        for number in 0..100 {
+            yard.keyed(game, &book, event("glance", json!(null)), &format!("small{number}")).unwrap();
+        }
+        yard.hoarder("bob");
+    }
+}
+
+#[test]
+fn handlers_that_wait_for_a_failed_shard_among_others_share_one_half() {
+    let mut yard = Yard::new(Capacities { suspended_handlers: 4, ..Capacities::default() });
+    let (ann, failed) = (yard.hoarder("ann"), yard.cluster.object_on(2, "failed", &[]));
+    let healthy = [3, 4, 5].map(|node| yard.cluster.object_on(node, "healthy", &[]));
+    yard.cluster.hold(|message| matches!(message, PeerMessage::Fetch(fetch) if fetch.id.starts_with("failed")));
+    for number in 0..28 {
+        let friends = healthy.iter().enumerate().filter(|(at, _)| (1 + number % 7) >> at & 1 == 1).map(|(_, id)| id);
+        let ids = Vec::from_iter(friends.chain([&failed]));
+        yard.cluster.begin_event(&ann, "look_around", json!(ids));
+    }
+    yard.cluster.run_for(50 * MS);
+    assert_eq!(yard.gauges().suspended_handlers, 4);
+    assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": healthy[0] })), Ok(json!(0)));
+}

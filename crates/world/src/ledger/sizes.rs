@@ -38,6 +38,10 @@ impl Plans {
 }
 
 impl Ledger {
+    pub(crate) fn creators(&self) -> impl Iterator<Item = &Name> {
+        self.sizes.keys()
+    }
+
     pub(crate) fn bytes_of(&self, creator: &Name) -> usize {
         self.sizes.get(creator).copied().unwrap_or(0)
     }

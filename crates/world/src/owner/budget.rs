@@ -1,12 +1,21 @@
 //! A shard's memory, over all its creators. It is the shard that has a bound, so that an heir always has room for it.
 //!
-//! A creator may hold three times what is free. So the one who holds most is refused first, and newcomers last.
-//! Work that is under way has a *reserve* of half the budget more: handlers that have had effects, scripts' writes and
-//! calls, brief waits, and the records of all those. Operators' objects are counted, but are never refused.
+//! A holder may have three times what is free. So the one who holds most is refused first, and newcomers last. Each
+//! kind of memory has a *reserve* beyond the budget, which no other kind can take:
+//!
+//! | Kind | What | Reserve |
+//! |---|---|---|
+//! | Lasting | Objects, stores, timers, watches, deliveries, code, and handlers that sleep | Half a budget, for work that is *under way*: handlers that have had effects, and scripts' writes and calls |
+//! | Passing | Other waiting handlers, letters, parked requests and unheard outcomes | A quarter, and twice that for work under way |
+//! | Keys | With their outcomes, of which large ones must fit the budget itself | A quarter |
+//!
+//! The operators' objects, and their own and game servers' requests to those, are never refused. They count as half
+//! the budget at most, so they cannot take it all from the creators.
 
 use super::Owner;
 use crate::context::Context;
-use lanternfall_model::{Code, Error, MS, Micros, Name, OPERATOR, wire};
+use crate::ledger::KeyUse;
+use lanternfall_model::{Code, Error, MS, Micros, Name, OPERATOR, Set, wire};
 
 const TIMES_FREE: usize = 3;
 /// Records come no faster than the log saves them, so they need not be counted as they come.
@@ -14,83 +23,174 @@ const MEASURE_INTERVAL: Micros = 100 * MS;
 /// A key's or an outcome's place in its table.
 pub const ROW_BYTES: usize = 128;
 
+#[derive(Clone, Copy, Default)]
+struct Kinds {
+    lasting: usize,
+    passing: usize,
+    keys: usize,
+}
+
 #[derive(Default)]
 pub struct Budget {
-    /// The budget with its reserve.
-    ceiling: usize,
-    /// Keys, outcomes, letters, parked requests and code, as last measured.
-    record_bytes: usize,
+    /// What the shard came with.
+    opened: Kinds,
+    /// As last measured: what is not counted as it comes, what the operators hold past their half, and what any
+    /// one creator holds past the most that the budget allows it.
+    records: Kinds,
+    uncounted: Kinds,
+    overdrawn: usize,
     next_measure: Micros,
-    /// Whether the work that is running now may use the reserve.
+    /// The holders of keys that are the operators' to bear, as far as this reign has seen them.
+    pub operators_keys: Set<u64>,
+    /// Whether the work that is running now is under way.
     pub is_under_way: bool,
+}
+
+impl Kinds {
+    fn sum(self) -> usize {
+        self.lasting + self.passing + self.keys
+    }
+}
+
+fn key_bytes(used: &KeyUse) -> usize {
+    used.bytes + ROW_BYTES * used.keys
+}
+
+pub fn code_bytes(script: &lanternfall_script::Script) -> usize {
+    wire::size(&script.handlers) + script.source.len() + script.bytecode.len()
 }
 
 impl Owner {
     /// A shard may come past its budget from a release, a restore or a larger node. What it had begun must still end,
-    /// so its reserve lies above whatever it holds now.
+    /// so the reserves for that lie above whatever it holds now.
     pub(super) fn open_reserve(&mut self, cx: &Context) {
         self.measure_records(cx);
-        let budget = self.capacities.shard_bytes;
-        self.budget.ceiling = budget.max(self.shard_bytes()) + budget / 2;
+        self.budget.opened = self.counted();
     }
 
     pub(super) fn measure_records(&mut self, cx: &Context) {
         if cx.link.now < self.budget.next_measure {
             return;
         }
-        let keys = self.store.key_use.values().map(|used| used.bytes + ROW_BYTES * used.keys);
-        let outcomes = self.sessions.by_id.values().map(|it| it.outcome_bytes + ROW_BYTES * it.outcomes.len());
-        let code = self.store.scripts.iter().map(|(_, script)| code_bytes(script));
-        self.budget.record_bytes =
-            keys.chain(outcomes).chain(code).sum::<usize>() + self.outbox.bytes() + self.queues.parked_total();
         self.budget.next_measure = cx.link.now + MEASURE_INTERVAL;
+        let outcomes = self.sessions.by_id.values().map(|it| it.outcome_bytes + ROW_BYTES * it.outcomes.len());
+        self.budget.records = Kinds {
+            lasting: self.store.scripts.iter().map(|(_, script)| code_bytes(script)).sum(),
+            passing: outcomes.sum::<usize>() + self.outbox.bytes() + self.queues.parked_total(),
+            keys: self.store.key_use.values().map(key_bytes).sum(),
+        };
+        self.budget.operators_keys.retain(|holder| self.store.key_use.contains_key(holder));
+        let keys: usize = self.budget.operators_keys.iter().map(|holder| key_bytes(&self.store.key_use[holder])).sum();
+        let (lasting, half) = (self.lasting_bytes_of(&OPERATOR.into()), self.capacities.shard_bytes / 2);
+        let keys = keys.saturating_sub(half.saturating_sub(lasting));
+        self.budget.uncounted = Kinds { lasting: lasting.saturating_sub(half), passing: 0, keys };
+        let creators = self.store.creators().filter(|creator| *creator != OPERATOR);
+        let overdrawn = creators.map(|creator| self.lasting_bytes_of(creator).saturating_sub(self.largest_share()));
+        self.budget.overdrawn = if self.shard_bytes() > self.largest_share() { overdrawn.sum() } else { 0 };
     }
 
     #[inline]
-    pub(super) fn shard_bytes(&self) -> usize {
-        self.store.totals.bytes + self.waiting.bytes() + self.budget.record_bytes
+    fn held(&self) -> Kinds {
+        let Kinds { lasting, passing, keys } = self.budget.records;
+        let lasting = lasting + self.store.totals.bytes + self.waiting.resting.total();
+        Kinds { lasting, passing: passing + self.waiting.passing.total(), keys }
     }
 
-    fn bytes_held_by(&self, creator: &Name) -> usize {
+    /// What counts against creators.
+    #[inline]
+    fn counted(&self) -> Kinds {
+        let (held, Kinds { lasting, keys, .. }) = (self.held(), self.budget.uncounted);
+        Kinds { lasting: held.lasting.saturating_sub(lasting), keys: held.keys.saturating_sub(keys), ..held }
+    }
+
+    pub(super) fn shard_bytes(&self) -> usize {
+        self.held().sum()
+    }
+
+    fn lasting_bytes_of(&self, creator: &Name) -> usize {
         let saved = self.store.bytes_of(creator)
             + self.store.store_bytes_of(creator)
             + self.store.undelivered_bytes_of(creator);
-        let waiting = self.queues.position_of(creator).map_or(0, |queue| self.waiting.bytes_of(queue));
-        saved + waiting + self.outbox.bytes_of(creator)
+        saved + self.queues.position_of(creator).map_or(0, |queue| self.waiting.resting.held_by(queue as u64))
     }
 
-    /// Whether one who holds `held` may take `growth` more, of `size` in all.
+    fn largest_share(&self) -> usize {
+        self.capacities.shard_bytes / (TIMES_FREE + 1) * TIMES_FREE
+    }
+
+    /// Whether one who has `held` of `total` may take `growth` more, of `size` in all. What it has beyond the largest
+    /// share does not keep it from a reserve.
     #[inline]
-    fn fits(&self, held: impl FnOnce() -> usize, growth: usize, size: usize) -> bool {
-        let total = self.shard_bytes() + growth;
-        let share = size.saturating_sub(total).saturating_mul(TIMES_FREE);
-        // What it holds beyond the most that the budget lets anyone take does not keep it from the reserve.
-        total <= share || held().min(self.capacities.shard_bytes / (TIMES_FREE + 1) * TIMES_FREE) + growth <= share
+    fn fits(&self, held: impl FnOnce() -> usize, growth: usize, total: usize, size: usize) -> bool {
+        let share = size.saturating_sub(total + growth).saturating_mul(TIMES_FREE);
+        growth == 0 || total + growth <= share || held().min(self.largest_share()) + growth <= share
+    }
+
+    /// The same within the budget itself. One creator's part of the reserve does not count against the others.
+    #[inline]
+    fn fits_budget(&self, held: impl FnOnce() -> usize, growth: usize) -> bool {
+        self.fits(held, growth, self.counted().sum().saturating_sub(self.budget.overdrawn), self.capacities.shard_bytes)
+    }
+
+    /// What the other kinds leave of the budget to one that has `own`.
+    #[inline]
+    fn left_for(&self, own: usize) -> usize {
+        self.capacities.shard_bytes.saturating_sub(self.counted().sum() - own)
+    }
+
+    /// For lasting memory.
+    #[inline]
+    pub(super) fn has_memory_for(&self, creator: &Name, growth: usize, is_under_way: bool) -> bool {
+        let (held, budget) = (|| self.lasting_bytes_of(creator), self.capacities.shard_bytes);
+        let ceiling = budget.max(self.budget.opened.lasting) + budget / 2;
+        creator == OPERATOR
+            || if is_under_way {
+                self.fits(held, growth, self.counted().lasting, ceiling)
+            } else {
+                self.fits_budget(held, growth)
+            }
     }
 
     #[inline]
-    pub(super) fn has_memory_for(&self, creator: &Name, growth: usize, may_use_reserve: bool) -> bool {
-        let size = if may_use_reserve { self.budget.ceiling } else { self.capacities.shard_bytes };
-        growth == 0 || self.fits(|| self.bytes_held_by(creator), growth, size) || creator == OPERATOR
+    pub(super) fn has_passing_memory_for(&self, creator: &Name, growth: usize, is_under_way: bool) -> bool {
+        let (total, quarter) = (self.counted().passing, self.capacities.shard_bytes / 4);
+        let reserve = if is_under_way { 2 * (quarter + self.budget.opened.passing) } else { quarter };
+        let waiting = || self.queues.position_of(creator).map_or(0, |it| self.waiting.passing.held_by(it as u64));
+        let held = || waiting() + self.outbox.bytes_of(creator);
+        creator == OPERATOR || self.fits(held, growth, total, self.left_for(total) + reserve)
     }
 
-    /// The same for the keys of one token holder, for this creator's objects.
-    pub(super) fn has_memory_for_key(&self, creator: &str, holder: u64, growth: usize) -> bool {
-        let held = || self.store.key_use.get(&holder).map_or(0, |used| used.bytes + ROW_BYTES * used.keys);
-        self.fits(held, growth, self.budget.ceiling) || creator == OPERATOR
+    fn key_bytes_of(&self, holder: u64) -> usize {
+        self.store.key_use.get(&holder).map_or(0, key_bytes)
     }
 
-    /// For what will be kept until its creator removes it.
+    /// For one more key of this holder's, with a small outcome.
+    pub(super) fn has_memory_for_key(&self, holder: u64) -> bool {
+        let total = self.counted().keys;
+        let size = self.left_for(total) + self.capacities.shard_bytes / 4;
+        self.fits(|| self.key_bytes_of(holder), ROW_BYTES, total, size)
+    }
+
+    pub(super) fn has_memory_for_result(&self, holder: u64, bytes: usize) -> bool {
+        self.budget.operators_keys.contains(&holder) || self.fits_budget(|| self.key_bytes_of(holder), bytes)
+    }
+
+    /// Whether results that could not be refused have taken this holder's keys past any share.
+    pub(super) fn is_past_any_share(&self, holder: u64) -> bool {
+        self.key_bytes_of(holder) > self.largest_share() && !self.budget.operators_keys.contains(&holder)
+    }
+
     #[inline]
     pub(super) fn check_budget(&self, creator: &Name, growth: usize) -> Result<(), Error> {
         let fits = self.has_memory_for(creator, growth, self.budget.is_under_way);
         if fits { Ok(()) } else { Err(self.out_of_memory(Code::Limit)) }
     }
 
-    /// For what will be freed by itself.
+    /// For a letter.
     #[inline]
     pub(super) fn check_reserve(&self, creator: &Name, growth: usize) -> Result<(), Error> {
-        if self.has_memory_for(creator, growth, true) { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
+        let fits = self.has_passing_memory_for(creator, growth, self.budget.is_under_way);
+        if fits { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
     }
 
     #[cold]
@@ -98,8 +198,4 @@ impl Owner {
         let most = self.capacities.shard_bytes >> 20;
         code.because(format!("a shard may take {most} MiB of memory, and this creator has its share of this one"))
     }
-}
-
-pub fn code_bytes(script: &lanternfall_script::Script) -> usize {
-    wire::size(&script.handlers) + script.source.len() + script.bytecode.len()
 }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::ledger::{Effect, KeyClaim, Origin, SavedKey, outcome_bytes};
 use lanternfall_model::backup::is_restored_key;
 use lanternfall_model::protocol::{Key, Op, Outcome, Relay, Reply};
-use lanternfall_model::{Code, Error, Map, Packed, Role, limits, slot_of, wire};
+use lanternfall_model::{Code, Error, Map, OPERATOR, Packed, Role, limits, slot_of, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 /// How many resends may wait on one running request.
@@ -153,9 +153,13 @@ impl Owner {
         let holder = xxh3_64_with_seed(creator.as_bytes(), holder ^ u64::from(is_made));
         let most = if is_made { self.capacities.made_keys_per_holder } else { self.capacities.keys_per_holder };
         let used = self.store.key_use.get(&holder).copied().unwrap_or_default();
-        let has_memory = self.has_memory_for_key(creator, holder, ROW_BYTES)
-            || job.op.is_cure()
-            || matches!(&job.caller, Caller::Client(holder, _) if holder.role == Role::Operator);
+        let is_operators = job.caller.creator().is_none_or(|asker| asker == OPERATOR);
+        let is_operator_itself = matches!(&job.caller, Caller::Client(holder, _) if holder.role == Role::Operator);
+        if is_operators && (creator == OPERATOR || is_operator_itself) {
+            self.budget.operators_keys.insert(holder);
+        }
+        let has_memory =
+            self.budget.operators_keys.contains(&holder) || job.op.is_cure() || self.has_memory_for_key(holder);
         if !is_restored && (used.keys >= most || !has_memory) {
             return Err(Code::Overloaded.because(
                 "this token's quota of idempotency keys for this creator's objects is full; none was forgotten",
@@ -176,9 +180,8 @@ impl Owner {
         let Some(claim) = claim.filter(|_| bytes > SMALL_OUTCOME_BYTES && !handler.progress.had_effect) else {
             return Ok(());
         };
-        let creator = &self.store.kinds[handler.start.kind as usize].creator;
         if self.key_outcome_bytes(claim) >= self.capacities.key_outcome_bytes
-            || !self.has_memory_for_key(creator, claim.holder, bytes)
+            || !self.has_memory_for_result(claim.holder, bytes)
         {
             return Err(Code::Overloaded.because(format!(
                 "this token's keys for this creator's objects have no room for a result of over {SMALL_OUTCOME_BYTES} bytes"
@@ -187,10 +190,13 @@ impl Owner {
         Ok(())
     }
 
-    /// What a key keeps of its outcome. Past twice the quota, that is only that the request must not run again.
+    /// What a key keeps of its outcome. Past twice the quota, or any share of the shard, that is only that the request must not run again.
     pub(super) fn outcome_to_keep(&self, claim: &KeyClaim, outcome: &Outcome) -> Outcome {
-        if outcome_bytes(outcome) > ROW_BYTES && self.key_outcome_bytes(claim) >= 2 * self.capacities.key_outcome_bytes
-        {
+        let is_full = || {
+            self.key_outcome_bytes(claim) >= 2 * self.capacities.key_outcome_bytes
+                || self.is_past_any_share(claim.holder)
+        };
+        if outcome_bytes(outcome) > ROW_BYTES && is_full() {
             return Err(Code::Expired.because("this key's outcome was too large to keep; it was not applied again"));
         }
         outcome.clone()

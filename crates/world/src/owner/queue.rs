@@ -460,7 +460,7 @@ impl Owner {
     pub(super) fn park_request(&mut self, name: &Name, job: Job, cx: &mut Context) {
         if let (Caller::Client(..), Some(serving)) = (&job.caller, self.queues.serving) {
             let (Queue { creator, parked_bytes: held, .. }, bytes) = (&self.queues.all[serving], job.parked_bytes());
-            let has_memory = self.has_memory_for(creator, held + bytes, true);
+            let has_memory = self.has_passing_memory_for(creator, held + bytes, false);
             let (position, parked) = self.queues.parked_bytes.entry(name.clone()).or_insert((serving, 0));
             let queue = &mut self.queues.all[*position];
             if queue.parked_bytes + bytes > self.capacities.parked_bytes || !has_memory {

@@ -235,8 +235,8 @@ impl Owner {
     /// Does the request once the transfers that are undecided now have their verdicts.
     pub(super) fn wait_until_settled(&mut self, job: Job, cx: &mut Context) {
         let oldest = self.store.holds_on(&job.object).first();
-        let awaited = oldest.map_or(self.shard, |hold| cx.link.routes.shard_of(&hold.coordinator)).into();
-        if !self.readers.settling_requests.has_room(awaited, 1, 2 * self.capacities.settling_requests) {
+        let awaited = u64::from(oldest.map_or(self.shard, |hold| cx.link.routes.shard_of(&hold.coordinator)));
+        if !self.readers.settling_requests.has_room(&awaited.into(), 1, 2 * self.capacities.settling_requests) {
             return self.refuse_for_load(job, "too many requests are waiting for undecided transfers", cx);
         }
         self.open_line(&job, cx.link.now);

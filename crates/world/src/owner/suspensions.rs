@@ -8,13 +8,12 @@ use super::budget::code_bytes;
 use super::handlers::{Frame, Handler};
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
-use crate::pool::{Charge, Pool};
+use crate::pool::{Charge, Groups, Pool};
 use lanternfall_model::{Code, Error, Map, Name, OPERATOR, wire};
 use lanternfall_script::budget::{CREATOR_HELD_BYTES, NODE_HELD_BYTES};
 use lanternfall_script::{Call, Query, Ticket};
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// What the smallest handler takes, here and in the ledger.
 const HANDLER_BYTES: usize = 4 << 10;
@@ -26,14 +25,20 @@ const SMALL_HEAP_BYTES: usize = 8 << 10;
 const RESTING: u64 = 0;
 const IN_LINE: u64 = 1;
 const BRIEF: u64 = 2;
+/// With a shard's id: for those who wait for it alone, and for those who wait for others too. Those are kept apart, so
+/// that a crowd which waits for a failed shard and a healthy one does not fill the healthy one's group.
+const ALONE: u64 = 1 << 32;
+const AMONG_OTHERS: u64 = 2 << 32;
 
-/// What one shard's handlers hold. The groups are their creators' queues.
+/// What one shard's handlers hold. The groups are their payers' queues.
 #[derive(Default)]
 pub struct Waiting {
-    bytes: Pool,
-    /// Their arguments, notes, locks and code.
+    /// All that those hold who sleep or wait for locks, and all that the others do.
+    pub resting: Pool,
+    pub passing: Pool,
+    /// The former's arguments, notes, locks and code.
     kept: Pool,
-    code: Map<(usize, u128), Weak<Charge>>,
+    code: Map<(u64, u128), Weak<Charge>>,
 }
 
 /// The heaps of a node's handlers that wait for shards, which the engine bounds for each creator and in all.
@@ -45,8 +50,8 @@ pub struct Heaps {
 
 #[derive(Default)]
 pub struct Charges {
-    /// What it was last let wait for.
-    group: u64,
+    /// What it was last let wait for, under this owner.
+    groups: Option<Groups>,
     /// Among its creator's suspended handlers, while it is one.
     pub place: Option<Charge>,
     bytes: Option<Charge>,
@@ -56,17 +61,13 @@ pub struct Charges {
 }
 
 impl Waiting {
-    pub fn bytes(&self) -> usize {
-        self.bytes.total()
-    }
-
-    pub fn bytes_of(&self, queue: usize) -> usize {
-        self.bytes.held_by(queue as u64)
-    }
-
     pub fn forget_old_code(&mut self) {
         self.code.retain(|_, charge| charge.strong_count() > 0);
     }
+}
+
+fn rests(handler: &Handler) -> bool {
+    handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Sleep | Awaited::Lock(_)))
 }
 
 fn kept_bytes(handler: &Handler) -> usize {
@@ -83,7 +84,7 @@ fn kept_bytes(handler: &Handler) -> usize {
 
 impl Owner {
     /// Stands for the shards that a handler waits for, once it has made these calls.
-    fn group_of(&self, handler: &Handler, calls: &[(Ticket, Call)], cx: &Context) -> u64 {
+    fn groups_of(&self, handler: &Handler, calls: &[(Ticket, Call)], cx: &Context) -> Groups {
         let called = calls.iter().filter_map(|(_, call)| match call {
             Call::Write { id, .. } | Call::Call { id, .. } | Call::Trade { with: id, .. } => Some(id),
             _ => None,
@@ -97,12 +98,22 @@ impl Owner {
             }
         });
         let shards = BTreeSet::from_iter(called.chain(awaited).map(|id| cx.link.routes.shard_of(id)));
-        shards.into_iter().fold(BRIEF, |group, shard| group ^ xxh3_64(&shard.to_le_bytes()))
+        let mark = if shards.len() > 1 { AMONG_OTHERS } else { ALONE };
+        let mut groups = shards.into_iter().map(|shard| mark | u64::from(shard));
+        Groups { first: groups.next().unwrap_or(BRIEF), others: (mark == AMONG_OTHERS).then(|| groups.collect()) }
+    }
+
+    /// Whose share of the shard a handler takes. The operators have no bound, so a creator pays for what it has their
+    /// objects do.
+    fn payer_of<'a>(&'a self, handler: &'a Handler) -> &'a Name {
+        let creator = &self.store.kinds[handler.start.kind as usize].creator;
+        let asker = handler.start.event.from.as_ref().map(|from| &from.1);
+        asker.filter(|_| creator == OPERATOR).unwrap_or(creator)
     }
 
     /// For a handler that is to wait behind others of its object.
     pub(super) fn may_suspend(&self, handler: &Handler) -> Result<(), Error> {
-        self.check_room_to_wait(handler, IN_LINE, 0)
+        self.check_room_to_wait(handler, &IN_LINE.into(), 0)
     }
 
     /// For one whose turn has made these calls, and which now waits with this much heap.
@@ -113,45 +124,45 @@ impl Owner {
         heap: usize,
         cx: &mut Context,
     ) -> Result<(), Error> {
-        let rests = handler.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Sleep | Awaited::Lock(_)));
-        let group = if rests { RESTING } else { self.group_of(handler, calls, cx) };
+        let groups = if rests(handler) { RESTING.into() } else { self.groups_of(handler, calls, cx) };
         super::durable::check_waits(handler)?;
-        self.check_room_to_wait(handler, group, heap)?;
-        (handler.charges.group, handler.charges.heap) = (group, None);
-        if group == RESTING || heap <= SMALL_HEAP_BYTES {
+        self.check_room_to_wait(handler, &groups, heap)?;
+        (handler.charges.groups, handler.charges.heap) = (Some(groups.clone()), None);
+        if groups.first == RESTING || heap <= SMALL_HEAP_BYTES {
             return Ok(());
         }
         let Heaps { all, by_creator } = &mut cx.heaps;
         let own = by_creator.entry(self.store.kinds[handler.start.kind as usize].creator.clone()).or_default();
-        let has_room = own.has_room(group, heap, CREATOR_HELD_BYTES) && all.has_room(group, heap, NODE_HELD_BYTES);
+        let has_room = own.has_room(&groups, heap, CREATOR_HELD_BYTES) && all.has_room(&groups, heap, NODE_HELD_BYTES);
         if !has_room && !handler.progress.had_effect {
             return Err(Code::Overloaded.because("the handlers that wait for the same shards hold too much memory"));
         }
-        handler.charges.heap = Some(Box::new([own.charge(group, heap), all.charge(group, heap)]));
+        handler.charges.heap = Some(Box::new([own.charge(groups.clone(), heap), all.charge(groups, heap)]));
         Ok(())
     }
 
-    /// One that has had an effect must finish, so it may use the reserve, and has twice the places.
-    fn check_room_to_wait(&self, handler: &Handler, group: u64, heap: usize) -> Result<(), Error> {
-        let (queue, creator) = (self.queue_of_handler(handler), &self.store.kinds[handler.start.kind as usize].creator);
-        let (kept, charges, had_effect) = (kept_bytes(handler), &handler.charges, handler.progress.had_effect);
-        let growth = (HANDLER_BYTES + heap + kept).saturating_sub(charges.bytes.as_ref().map_or(0, Charge::amount));
+    /// One that has had an effect must finish, so it may use the reserves, and has twice the places.
+    fn check_room_to_wait(&self, handler: &Handler, groups: &Groups, heap: usize) -> Result<(), Error> {
+        let (payer, had_effect, rests) = (self.payer_of(handler), handler.progress.had_effect, groups.first == RESTING);
+        let (kept, charges) = (kept_bytes(handler), &handler.charges);
+        let earlier = charges.bytes.as_ref().filter(|_| had_effect && charges.kept.is_some() == rests);
+        let growth = (HANDLER_BYTES + heap + kept).saturating_sub(earlier.map_or(0, Charge::amount));
         // A sleep or a lock is the script's own choice.
-        let code = if group == RESTING { Code::Limit } else { Code::Overloaded };
-        if !self.has_memory_for(creator, growth.max(usize::from(!had_effect)), had_effect || group != RESTING) {
+        let (code, has_memory) = match rests {
+            true => (Code::Limit, self.has_memory_for(payer, growth, had_effect)),
+            false => (Code::Overloaded, self.has_passing_memory_for(payer, growth, had_effect)),
+        };
+        if !has_memory {
             return Err(self.out_of_memory(code));
         }
-        let most = self.capacities.suspended_handlers;
-        if !self.queues.all[queue].suspended.has_room(group, 1, if had_effect { 4 * most } else { 2 * most }) {
+        let (places, most) =
+            (&self.queues.all[self.queue_of_handler(handler)].suspended, self.capacities.suspended_handlers);
+        if !places.has_room(groups, 1, if had_effect { 4 * most } else { 2 * most }) {
             return Err(code.because(format!("a creator may have {most} suspended handlers in a shard")));
         }
-        let most = self.capacities.resting_bytes;
-        if !had_effect
-            && group == RESTING
-            && creator != OPERATOR
-            && self.waiting.kept.held_by(queue as u64) + kept > most
-        {
-            let most = most >> 20;
+        let kept_by_payer = || self.queues.position_of(payer).map_or(0, |it| self.waiting.kept.held_by(it as u64));
+        if rests && !had_effect && payer != OPERATOR && kept_by_payer() + kept > self.capacities.resting_bytes {
+            let most = self.capacities.resting_bytes >> 20;
             return Err(code.because(format!("a creator's sleeping handlers may keep {most} MiB in a shard")));
         }
         Ok(())
@@ -159,18 +170,24 @@ impl Owner {
 
     /// The handler is about to wait, or is a new owner's.
     pub(super) fn charge_for_waiting(&mut self, handler: &mut Handler, queue: usize) {
-        let (kept, Waiting { bytes, kept: kept_pool, code }) = (kept_bytes(handler), &mut self.waiting);
+        let payer = self.payer_of(handler).clone();
+        let payer = self.queues.of_creator(&payer) as u64;
+        let (kept, Waiting { resting, passing, kept: kept_pool, code }) = (kept_bytes(handler), &mut self.waiting);
         let heap = if let Frame::Suspended(frame) = &handler.frame { frame.heap_bytes() } else { 0 };
-        let group = if handler.obstacle().is_some() { IN_LINE } else { handler.charges.group };
-        let charges = &mut handler.charges;
-        charges.place = Some(self.queues.all[queue].suspended.charge(group, 1));
-        charges.bytes = Some(bytes.charge(queue as u64, HANDLER_BYTES + heap + kept));
-        charges.kept = (group == RESTING).then(|| kept_pool.charge(queue as u64, kept));
-        if group == RESTING && charges.code.is_none() {
+        let groups = match &handler.charges.groups {
+            _ if handler.obstacle().is_some() => IN_LINE.into(),
+            Some(groups) => groups.clone(),
+            None => Groups::from(if rests(handler) { RESTING } else { BRIEF }),
+        };
+        let (charges, rests) = (&mut handler.charges, groups.first == RESTING);
+        charges.place = Some(self.queues.all[queue].suspended.charge(groups, 1));
+        charges.bytes = Some(if rests { resting } else { passing }.charge(payer, HANDLER_BYTES + heap + kept));
+        charges.kept = rests.then(|| kept_pool.charge(payer, kept));
+        if rests && charges.code.is_none() {
             // It keeps its version of the script, however many are deployed after it.
-            let shared = code.entry((queue, handler.script.hash)).or_default();
+            let shared = code.entry((payer, handler.script.hash)).or_default();
             let charge = shared.upgrade();
-            let charge = charge.unwrap_or_else(|| Rc::new(kept_pool.charge(queue as u64, code_bytes(&handler.script))));
+            let charge = charge.unwrap_or_else(|| Rc::new(kept_pool.charge(payer, code_bytes(&handler.script))));
             (*shared, charges.code) = (Rc::downgrade(&charge), Some(charge));
         }
     }
