@@ -18,6 +18,7 @@ and on when the collector ran. `#` looks only at the list part.
 | That border only for tables with other keys | A rehash drops the removed keys, so the table no longer shows that it has had any |
 | Refuse tables and functions as keys | That breaks documented programs, and removed strings do the same |
 
-None was built. Keeping a list free of gaps avoids it.
+None was built. One way is left to try: a patch to Luau's `rehash` that first clears removed keys in place and never shrinks, so that the list part
+changes only when the live keys fill the table. It needs a fork too. Keeping a list free of gaps avoids it.
 
 **Test.** `the_length_of_a_table_with_gaps_is_the_same_in_a_replay` in `crates/script/tests/engine/unseen.rs`, marked as expected to fail.

@@ -16,6 +16,7 @@ The stricter guard of bug 26 brought the same fault back for 62b93f0's handlers,
 
 From format 5 a refusal's note names its path and line, so a stricter trace cannot take it for another write.
 
-**Tests.** `crates/script/tests/engine/releases.rs`.
+**Tests.** `crates/script/tests/engine/releases.rs`. Generated handlers with rivals, caught conflicts, constants and stores were also suspended by the
+releases' programs and finished by this one: 3,381 of 62b93f0, 3,400 of 76422ca and 900 of 5364db3. All replayed. Under 62b93f0, many of 76422ca's did not.
 
 **Cost.** Such a handler keeps its release's weaker guard until it ends, and may be replayed twice.

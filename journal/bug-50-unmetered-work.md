@@ -17,10 +17,13 @@ Reading every loop and callback in `script` found more of the kind, all fixed wi
 - A page's entries each searched all earlier pages with no check, and settling many stores cost nothing.
 - `store:top` dropped an edit to an old table in silence, where `get` and `page` raise `conflict`. Handlers that a release began keep that.
 
+The whitelist that came with bugs 19 to 25 had two more, which a second reading found. It looked into each handler's constants with no bound on the sum, and
+read the whole script again for each frame. It now has 6 ms in all, and looks at 64 frames. Past either, the handler only waits its turn.
+
 The first idea was to encode the old table before freezing it. That leaves a table that cannot be encoded unfrozen, so a later edit
 would look as if it counted.
 
-**Tests.** `crates/script/tests/engine/host_work.rs`.
+**Tests.** `crates/script/tests/engine/host_work.rs` and `searches.rs`.
 
 **Cost.** A scan costs half a unit for each place. A node that is over 16 times slower than the one that took a deploy can fail
 a load that is near its limit, for up to 5 s at a time.

@@ -19,6 +19,7 @@ mod preemption;
 mod preludes;
 mod releases;
 mod rig;
+mod searches;
 mod second_looks;
 mod sharing;
 mod shortcuts;
