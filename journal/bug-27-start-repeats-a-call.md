@@ -11,6 +11,7 @@ the past. A caught timeout had closed the letter, a restore moves deadlines, and
 - A start's letter stays open until it has a receipt, or until the turn that heard of its timeout is saved. A retry waits for that letter.
 - A call whose handler had an effect and failed has a receipt of its own, `Reply::FailedAfterEffect`. Scripts see the same error as before.
   The start's wait is logged with the letter `SPENT`, and each try gets that error.
+- A call back runs inside the start that caused it (`owner/init.rs`). It used to wait for the start, which waited for it, so every try failed after the callee had paid.
 
 **What cannot be had.** The pet whose registry paid it and then timed out neither starts nor is paid twice. To start it would take
 the registry's answer, and only a second run of the registry could give one. Letting a callee wait out the fault, as a start does, would

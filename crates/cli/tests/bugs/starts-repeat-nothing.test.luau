@@ -88,3 +88,24 @@ for _, start in { "_init", "_upgrade" } do
         end)
     end
 end
+
+for _, start in { "_init", "_upgrade" } do
+    test(`a call back runs inside {start}, and other events wait for its end`, function()
+        registry('return world.call(event.from, "describe")')
+        sim.slow("town:registry", 100)
+        local source = [[return {
+            state_version = 2,
+            describe = function(self) return self.state.kind end,
+            %s = function(self)
+                self.state.kind = "a kitten"
+                self.state.card = world.call("town:registry", "join")
+                self.state.kind = "a cat"
+            end,
+        }]]
+        sim.deploy("pet", if start == "_init" then string.format(source, start) else "return {}")
+        sim.spawn(PET, { script = "pet" })
+        sim.deploy("pet", string.format(source, start))
+        expect(sim.send(PET, "describe"), "a cat")
+        expect({ sim.get(PET).state.card, sim.get(PET).items.coins }, { "a kitten", 10 })
+    end)
+end

@@ -56,6 +56,8 @@ pub enum Obstacle {
     Claims,
     /// An earlier event for the same avatar.
     Precedent,
+    /// The new code, while the earlier serves its object.
+    Upgrade,
     /// Word of whether the handler that it calls may call back.
     Callee,
 }

@@ -7,12 +7,14 @@
 //! `_init` is planned when the object is made. `upgrades` says when `_upgrade` is, and what it waits for.
 
 use super::Owner;
-use super::queue::Work;
+use super::claims::Mark;
+use super::queue::{Caller, Job, Work};
 use crate::context::Context;
 use crate::ledger::{Effect, INIT_TIMER, Start, Timer, UPGRADE_TIMER};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Map, Name, Packed};
 use lanternfall_script::Script;
+use std::sync::Arc;
 
 const FIRST_RETRY_MS: u64 = 1_000;
 const LAST_RETRY_MS: u64 = 60_000;
@@ -111,6 +113,17 @@ impl Owner {
         self.set_state_version(id, script.state_version(), cx);
         self.open_object(id, cx);
         None
+    }
+
+    /// A call back to a start runs inside it, and so on its code. Any other event waits.
+    #[cold]
+    pub(super) fn code_for_call_back(&self, job: &Job) -> Option<Arc<Script>> {
+        let (Caller::Script { sender, .. }, Op::Event { .. }) = (&job.caller, &job.op) else { return None };
+        let callers = sender.callers.as_ref().filter(|_| !self.is_dormant(&job.object))?;
+        let start = &self.handlers.by_id[&self.unfinished_start(&job.object)?];
+        // A call back may ask first, and neither a question nor a tracer runs any code.
+        let is_inert = matches!(Mark::of(&sender.callers), Some(Mark::Question | Mark::Tracer));
+        (is_inert || self.calls_back(callers, start)).then(|| start.script.clone())
     }
 
     /// This is in the same log entry as the handler's last turn.

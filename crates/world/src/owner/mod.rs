@@ -37,6 +37,7 @@ mod init;
 mod keyed;
 mod keyed_backup;
 mod keys;
+mod lingering;
 mod listing;
 mod order;
 mod outbox;
@@ -134,7 +135,7 @@ pub struct Owner {
     handlers: handlers::Handlers,
     ended: ended::Ended,
     timers: timers::Timers,
-    upgrades: upgrades::Upgrades,
+    upgrades: lingering::Upgrades,
     watches: watches::Watches,
     redelivery: redelivery::Redelivery,
     outbox: outbox::Outbox,
@@ -293,6 +294,7 @@ impl Owner {
             self.expire_settling(cx);
             self.drop_overdue_parked(cx);
             self.log_stuck_sends(cx);
+            self.advance_upgrades(cx);
             self.forget_old_lines();
             if self.clock_ms >= self.store.clock_ms + IDLE_CLOCK_INTERVAL_MS {
                 self.store.open_entry(self.header(cx));

@@ -151,6 +151,9 @@ impl Owner {
             earlier = self.earlier_code(&job.object, kind, depth, cx);
             object = self.store.objects.get(&job.object);
         }
+        if self.queues.is_parked(&job.object) && earlier.is_none() {
+            earlier = self.code_for_call_back(&job);
+        }
         if self.queues.is_parked(&job.object)
             && earlier.is_none()
             && (object.is_none() || matches!(job.op, Op::Event { .. }) || self.is_behind_parked(&job))

@@ -211,7 +211,7 @@ impl Owner {
         if self.start_timer(id).is_some() && !self.is_dormant(id) {
             self.abandon_start(id, cx);
         }
-        if self.queues.is_parked(id) {
+        if self.queues.is_parked(id) || self.upgrades.is_put_off(id) {
             self.wake_shelved(id);
         }
     }

@@ -5,43 +5,18 @@
 //! that changes.
 //!
 //! `_upgrade` waits for handlers that have had an effect, and the object's events wait with it. Other handlers are
-//! *shelved* when it begins, and start again on the new code. A handler may *linger* for longer than any event can
-//! wait. The object then goes on with that handler's code until it has ended, which is better than not at all.
+//! *shelved* when it begins, and start again on the new code. `lingering` says what happens if that takes long.
 
 use super::Owner;
 use super::handlers::{Frame, Handler, Lived};
 use super::init::UPGRADE;
+use super::lingering::LOOK_COST;
 use super::waits::START_AGAIN;
 use crate::context::Context;
-use crate::ledger::{Awaited, Start, UPGRADE_TIMER, Wait};
-use lanternfall_model::{Code, Error, Map, Name, Packed, limits};
+use crate::ledger::UPGRADE_TIMER;
+use lanternfall_model::{Code, Error, Name, Packed};
 use lanternfall_script::{Engine, Script};
 use std::{cmp::Ordering, sync::Arc};
-
-const PATIENCE_MS: u64 = limits::TIMEOUT_MS as u64;
-/// Of looking at one handler, in the engine's units.
-const LOOK_COST: usize = 50;
-
-#[derive(Default)]
-pub struct Upgrades {
-    /// When each object's upgrade will have waited long enough.
-    waiting: Map<Name, u64>,
-    /// The handler that has put off each object's upgrade.
-    lingering: Map<Name, u64>,
-}
-
-impl Upgrades {
-    pub fn stop_waiting(&mut self, id: &Name) {
-        if !self.waiting.is_empty() {
-            self.waiting.remove(id);
-        }
-    }
-
-    pub fn forget(&mut self, id: &Name) {
-        self.stop_waiting(id);
-        self.lingering.remove(id);
-    }
-}
 
 /// Checks that the script may be deployed in place of one of version `from`.
 pub fn check_upgradable(from: u32, script: &Script) -> Result<(), Error> {
@@ -94,8 +69,8 @@ impl Owner {
         if self.scripts.kinds[kind as usize].script.is_none() || self.scripts.is_deleted(kind) {
             return None;
         }
-        if let Some(handler) = self.upgrades.lingering.get(id).and_then(|handler| self.handlers.by_id.get(handler)) {
-            return Some(handler.script.clone());
+        if let Some(script) = self.lingering_code(id) {
+            return Some(script);
         }
         if !self.queues.is_parked(id) {
             self.plan_start(id, UPGRADE_TIMER, cx);
@@ -132,7 +107,7 @@ impl Owner {
         }
         self.queues.charge(LOOK_COST * self.handlers_of(id).count());
         if self.holding_up_upgrade(id).next().is_some() {
-            self.wait_for_handlers(id, kind, cx);
+            self.wait_for_holders(id, kind, cx);
             self.let_plain_requests_go(id);
             return None;
         }
@@ -159,35 +134,6 @@ impl Owner {
         }
     }
 
-    fn wait_for_handlers(&mut self, id: &Name, kind: u32, cx: &mut Context) {
-        let until_ms = *self.upgrades.waiting.entry(id.clone()).or_insert(self.clock_ms + PATIENCE_MS);
-        let outlasts = |wait: &Wait| matches!(wait.on, Awaited::Sleep) && wait.due_ms > until_ms;
-        let lingers = |handler: &&Handler| self.clock_ms >= until_ms || handler.progress.waits.iter().any(outlasts);
-        let Some(Handler { id: handler, start, .. }) = self.holding_up_upgrade(id).find(lingers) else {
-            return self.put_off_start(id, UPGRADE_TIMER, until_ms - self.clock_ms, cx);
-        };
-        let name = lanternfall_model::handler_of(&start.event.name);
-        let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
-        self.log_line(kind, id, true, text, cx);
-        self.upgrades.lingering.insert(id.clone(), *handler);
-        self.open_object(id, cx);
-    }
-
-    /// A handler that is no start has ended, and an upgrade may have been waiting for it.
-    #[inline]
-    pub(super) fn let_upgrade_go(&mut self, Start { event, .. }: &Start, cx: &Context) {
-        let id = &event.object;
-        if self.queues.is_parked(id) {
-            if self.holding_up_upgrade(id).next().is_none() && self.timer(id, &UPGRADE_TIMER).is_some() {
-                self.hurry_start(id, cx);
-            }
-        } else if !self.upgrades.lingering.is_empty()
-            && self.upgrades.lingering.get(id).is_some_and(|handler| !self.handlers.by_id.contains_key(handler))
-        {
-            self.upgrades.lingering.remove(id);
-        }
-    }
-
     /// Undoes all of a handler that has had no effect.
     fn shelve(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
         handler.drop_frame(cx);
@@ -198,6 +144,7 @@ impl Owner {
     }
 
     pub(super) fn wake_shelved(&mut self, id: &Name) {
+        self.wake_held(id);
         for handler in self.handlers_of(id).filter(|it| it.is_shelved()).map(|it| it.id).collect::<Vec<_>>() {
             self.wake(handler, START_AGAIN);
         }

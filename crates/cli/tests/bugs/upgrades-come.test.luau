@@ -1,0 +1,128 @@
+-- Bugs 61 and 86: an object goes on answering while its upgrade waits, and the upgrade comes though the object is busy.
+local known_bug = require("./known_bug")
+
+local INN = "town:inn"
+local SOURCE = [[
+    local inn = { state_version = VERSION }
+    local function fit(self) assert((self.state.shape or 1) == VERSION, "code of another version") end
+    function inn._upgrade(self)
+        assert(self.state.guests == 0, "an older handler is unfinished")
+        self.state.shape = VERSION
+    end
+    function inn.rent(self, event)
+        fit(self)
+        table.insert(self.state.rented, event.args.n)
+        self.state.guests += 1
+        if event.args.ms then
+            world.sleep(event.args.ms)
+        else
+            pcall(world.write, "far:bank", { add = { n = 1 } }, { timeout_ms = 3000 })
+        end
+        fit(self)
+        self.state.guests -= 1
+    end
+    function inn.sign(self, event) table.insert(self.state.rented, event.args) end
+    function inn.knock(self, event)
+        fit(self)
+        if event.args then
+            world.send(self.id, "rent", event.args)
+            world.send(self.id, "sign", -event.args.n)
+        end
+        return VERSION
+    end
+    if VERSION > 1 then inn.ring = inn.knock end
+    return inn
+]]
+
+local function deploy(version: number)
+    sim.deploy("inn", (string.gsub(SOURCE, "VERSION", version)))
+end
+
+local function setup()
+    deploy(1)
+    sim.spawn("far:bank")
+    sim.spawn(INN, { script = "inn", state = { guests = 0, rented = { 0 } } })
+end
+
+local function expect_no_failure()
+    for _, line in sim.logs() do
+        assert(not line.is_error or string.find(line.text, "_upgrade waits"), line.text)
+    end
+end
+
+-- Guests come four times in each stay. Returns the version that serves after so many.
+local function version_after(guests: number, stay_ms: number, crashes: boolean?): number
+    setup()
+    local expected = { 0 }
+    for n = 1, guests do
+        sim.send(INN, "knock", { args = { n = n, ms = stay_ms } })
+        table.move({ n, -n }, 1, 2, #expected + 1, expected)
+        if n == 1 then
+            deploy(2)
+        elseif n == 7 and crashes then
+            sim.crash(INN)
+        end
+        sim.advance(stay_ms / 4)
+    end
+    expect(sim.get(INN).state.rented, expected)
+    return sim.send(INN, "knock")
+end
+
+test("with sleeps of two minutes, the new code runs within five, and every send arrives in order", function()
+    expect(version_after(10, 120000), 2)
+    expect_no_failure()
+end)
+
+test("a failover only begins that again", function()
+    expect(version_after(18, 20000, true), 2)
+    expect_no_failure()
+end)
+
+test(
+    "with sleeps of seven minutes, the new code runs within twenty",
+    known_bug(61, "expected 2, got 1", function()
+        expect(version_after(11, 420000), 2)
+    end)
+)
+
+test("with one sleep of 50 s, the object goes on answering", function()
+    setup()
+    sim.send(INN, "knock", { args = { n = 1, ms = 50000 } })
+    deploy(2)
+    expect(sim.send(INN, "knock"), 1)
+    sim.advance(50000)
+    expect(sim.send(INN, "knock"), 2)
+end)
+
+test("events do not wait for an older handler's call to a server that is cut off", function()
+    sim.cut("far:bank")
+    sim.heal()
+    setup()
+    sim.cut("far:bank")
+    sim.start(INN, "rent", { args = { n = 1 } })
+    deploy(2)
+    local began = sim.now()
+    expect(sim.send(INN, "knock"), 1)
+    assert(sim.now() - began < 150, `it took {sim.now() - began} ms`)
+    -- Only the new code has this one.
+    expect(sim.send(INN, "ring"), 2)
+    expect_no_failure()
+end)
+
+test("a steady load of slow writes keeps no upgrade away", function()
+    sim.slow("far:bank", 300)
+    setup()
+    local pending = {}
+    for n = 1, 6 do
+        pending[n] = sim.start(INN, "rent", { args = { n = n } })
+        if n == 1 then
+            deploy(2)
+        end
+        sim.advance(280)
+    end
+    expect(sim.get(INN).state.shape, 2)
+    for _, one in pending do
+        sim.wait(one)
+    end
+    expect_no_failure()
+end)
