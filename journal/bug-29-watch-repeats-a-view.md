@@ -5,14 +5,15 @@ A judge paid a race's winner at each change. One change and one crash paid three
 **Cause.** The last version that a watch had been given was only in its owner's memory.
 
 **Fix.** What a run was told is logged in the entry of its first effect (`Effect::Told`, `owner/watches.rs`). A run with no effect logs nothing,
-and may still be repeated. Three relatives went with it:
+and may still be repeated. Two relatives went with it:
 
 - `_watch_lost` is not told again that an object is gone.
 - The end of an outage repeats no view for a script that has no `_watch_lost`. One that has it still gets the view, as its only sign that the watch has resumed.
-- A restore gives every object a new version. So a backup holds a hash of the state and items that each watch last saw, and a restored watch
-  skips a first view with that hash. A change of only a store, which no run had seen at the backup, gives no run.
+
+A restore gives every object a new version, so each watch runs once more with the same state. The first fix skipped that view, by a hash of the state
+and items. An independent check then found watchers that never had the newest version, so that their `if_version` failed for good. It was taken out.
 
 **Tests.** `crates/cli/tests/bugs/watches-through-failovers.test.luau`, and the last story of `crates/sim/tests/stories/repeats.rs`.
 
-**Cost.** About 25 bytes and two ids of log for each run with an effect, and a hash of each view. Snapshots have a new table, and a backup's watches a new field.
+**Cost.** A few bytes and two ids of log for each run with an effect. Snapshots have a new table, and a backup's watches a new field.
 Earlier releases kept none of this, so each watch runs once more after the upgrade, as it did at any restart.

@@ -11,6 +11,9 @@ late copies name no reign and any owner must refuse them.
 
 Replacing heard outcomes with small markers would have needed no table. But the markers fill the session too, only later.
 
+The first version kept no list for clients, and trusted that a late copy is older than the last request taken. An independent review found a seed (9300282)
+in which it was that last request, and applied twice. The owner now keeps the list in memory for them too.
+
 **Tests.** `crates/sim/tests/stories/pins.rs`. The simulator's checkers no longer excuse a timeout by a full session. One story needed a clogged
 session to draw gaps, and now fills it with open requests.
 

@@ -145,6 +145,29 @@ impl Drop for Following {
 struct Audience {
     feeds: Vec<Arc<Feed>>,
     view: Option<Update>,
+    /// The follow has been interrupted since that view, so a newcomer may miss emits that come after it.
+    is_behind: bool,
+}
+
+impl Audience {
+    fn add(&mut self, feed: Arc<Feed>) {
+        if let Some(view) = &self.view {
+            feed.push(Ok(view.clone()));
+            if self.is_behind {
+                feed.push(Ok(Update::Missed { id: view.id().clone() }));
+            }
+        }
+        self.feeds.push(feed);
+    }
+
+    fn tell(&mut self, update: Update) {
+        self.feeds.iter().for_each(|feed| feed.push(Ok(update.clone())));
+        match update {
+            Update::View { .. } => (self.view, self.is_behind) = (Some(update), false),
+            Update::Missed { .. } => self.is_behind = true,
+            Update::Emit { .. } => {}
+        }
+    }
 }
 
 /// Shares the session's one follow of each object between the streams that want it.
@@ -156,11 +179,7 @@ impl Audiences {
         if let Err(error) = session.follow(now, id.clone()) {
             return feed.push(Err(error));
         }
-        let audience = self.0.entry(id).or_default();
-        if let Some(view) = &audience.view {
-            feed.push(Ok(view.clone()));
-        }
-        audience.feeds.push(feed);
+        self.0.entry(id).or_default().add(feed);
     }
 
     pub fn leave(&mut self, session: &mut Session, id: Name, feed: &Arc<Feed>) {
@@ -174,10 +193,7 @@ impl Audiences {
 
     pub fn tell(&mut self, update: Update) {
         if let Some(audience) = self.0.get_mut(update.id()) {
-            audience.feeds.iter().for_each(|feed| feed.push(Ok(update.clone())));
-            if let Update::View { .. } = update {
-                audience.view = Some(update);
-            }
+            audience.tell(update);
         }
     }
 
@@ -189,6 +205,20 @@ impl Audiences {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stream_that_joins_an_interrupted_follow_is_told_that_it_may_miss_emits() {
+        let view = |version| Update::View { id: "a".into(), version, object: None };
+        let (mut audience, missed) = (Audience::default(), Update::Missed { id: "a".into() });
+        for (update, expected) in
+            [(view(1), vec![view(1)]), (missed.clone(), vec![view(1), missed]), (view(2), vec![view(2)])]
+        {
+            audience.tell(update);
+            let feed = Arc::<Feed>::default();
+            audience.add(feed.clone());
+            assert_eq!(Vec::from_iter(std::iter::from_fn(|| feed.unread().pop()).flatten()), expected);
+        }
+    }
 
     #[test]
     fn a_slow_reader_gets_the_newest_view_and_word_of_lost_emits() {

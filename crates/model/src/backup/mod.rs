@@ -203,8 +203,6 @@ pub struct Watch {
 pub struct Told {
     /// Of its last view. It is 0 before the first, and in a restored world, where every object has a new version.
     pub version: u64,
-    /// A hash of the object's state and items in that version.
-    pub digest: Option<u64>,
     /// What `_watch_lost` was told, if there has been no view since.
     pub lost: Option<Code>,
 }

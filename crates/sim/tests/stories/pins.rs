@@ -4,7 +4,7 @@ use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::{MS, Name, SECOND};
-use lanternfall_sim::cluster::{Crash, Fate, RequestId, event_op};
+use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
@@ -97,4 +97,25 @@ fn late_copies_of_letters_whose_outcomes_were_freed_do_not_apply_again() {
         hall.cluster.fail_over(&hall.board);
         assert!(hall.cluster.poll_until(10 * SECOND, |cluster| cluster.owner_of(&hall.board) == Some(3)));
     }
+}
+
+#[test]
+fn a_late_copy_of_a_clients_last_request_does_not_apply_again_once_its_outcome_is_freed() {
+    let mut hall = Hall::new(Capacities { unheard_requests: 30, ..Capacities::default() }, false);
+    hall.begin("nap", 50_000);
+    hall.cluster.run_for(100 * MS);
+    let copies = Rc::new(RefCell::new(Vec::new()));
+    let kept = copies.clone();
+    hall.cluster.intercept(move |packet| {
+        if packet.from == Address::Client(0) {
+            kept.borrow_mut().push(packet.clone());
+        }
+        Fate::Pass
+    });
+    hall.show(3);
+    hall.cluster.stop_intercepting();
+    hall.cluster.run_for(SECOND);
+    copies.borrow().iter().for_each(|copy| hall.cluster.deliver(copy.clone()));
+    hall.cluster.run_for(SECOND);
+    assert_eq!(hall.cluster.field(&hall.board, "n"), 3);
 }

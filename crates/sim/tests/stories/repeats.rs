@@ -50,32 +50,22 @@ fn a_call_of_an_init_whose_handler_had_an_effect_and_failed_is_not_made_again_af
 }
 
 #[test]
-fn a_restored_watch_runs_only_if_its_object_has_changed_since_its_last_run() {
+fn a_restored_watch_gets_its_objects_new_version_once_and_no_old_news_of_a_loss() {
     let source = "return {
-        follow = function(_, event) world.watch(event.args, '_see', { max_hz = 0.2 }) end,
-        _see = function(self, event) self.state.trail ..= event.view.state.n end,
+        follow = function(_, event) world.watch(event.args, '_see') end,
+        _see = function(self, event) self.state.trail ..= 'seen '; self.state.version = event.view.version end,
+        _watch_lost = function(self, event) if event.args.code == 'not_found' then self.state.trail ..= 'gone ' end end,
     }";
-    for (change, expected) in [("none", "0"), ("state", "01"), ("items", "00")] {
-        let mut old = world();
-        old.deploy("follower", source).unwrap();
-        let (id, target) = (old.id_on(1, "pet"), old.object_on(3, "keeper", &[("coins", 1)]));
-        old.create(&id, Some("follower"), json!({ "trail": "" }), &[]).unwrap();
-        old.event(&id, "follow", json!(target)).unwrap();
+    let mut old = world();
+    old.deploy("follower", source).unwrap();
+    let (id, target) = (old.id_on(1, "pet"), old.object_on(3, "keeper", &[]));
+    old.create(&id, Some("follower"), json!({ "trail": "" }), &[]).unwrap();
+    for watched in [&*target, "nowhere"] {
+        old.event(&id, "follow", json!(watched)).unwrap();
         old.run_for(200 * MS);
-        match change {
-            "state" => old.set_n(&target, 1),
-            "items" => _ = old.event(&target, "give", json!({ "to": id, "items": { "coins": 1 } })).unwrap(),
-            _ => {}
-        }
-        assert_eq!(old.field(&id, "trail"), "0");
-        let mut new = restored(&mut old);
-        new.run_for(SECOND);
-        let mut newer = restored(&mut new);
-        newer.run_for(SECOND);
-        assert_eq!(newer.field(&id, "trail"), expected, "{change}");
-        // The same state again is a change like any other.
-        newer.set_n(&target, u64::from(change == "state"));
-        newer.run_for(6 * SECOND);
-        assert_eq!(newer.field(&id, "trail").as_str().unwrap().len(), expected.len() + 1);
     }
+    let mut new = restored(&mut old);
+    new.run_for(3 * SECOND);
+    assert_eq!(new.field(&id, "trail"), "seen gone seen ");
+    assert_eq!(new.field(&id, "version"), new.get(&target).unwrap().version);
 }

@@ -54,7 +54,6 @@ pub struct Seen {
     pub age_ms: u32,
     /// The size of the whole state.
     pub bytes: usize,
-    pub items: Items,
 }
 
 pub enum Unready {
@@ -129,7 +128,6 @@ impl Owner {
                 version: contents.version,
                 age_ms,
                 bytes: contents.state.bytes().len(),
-                items: contents.items.clone(),
             }));
         }
         // Only an object itself runs ahead of the log. Readers elsewhere get the saved state, and must not find it
@@ -160,7 +158,7 @@ impl Owner {
         let its_creator = self.store.kind_of(object).creator.clone();
         let part = select(need.part, &object.state, &object.items, its_creator == *creator);
         let (version, bytes) = (object.version, object.state.bytes().len());
-        Ok(Some(Seen { creator: its_creator, part, version, age_ms, bytes, items: object.items.clone() }))
+        Ok(Some(Seen { creator: its_creator, part, version, age_ms, bytes }))
     }
 
     /// Answers a read, or arranges for the reader to be woken when it is worth another look.

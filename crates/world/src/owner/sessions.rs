@@ -52,7 +52,7 @@ pub struct Mark {
 pub struct Session {
     pub address: Address,
     pub heard: u64,
-    /// Only for letters. A client's late copy names its reign, in which it is known to have been overtaken.
+    /// The ledger has it only for letters. A client's late copy names its reign, so no later owner takes that.
     also_heard: Option<Box<AlsoHeard>>,
     pub expires_ms: u64,
     /// What the log has of those two, if it knows the session.
@@ -199,7 +199,9 @@ impl Session {
     #[inline]
     pub fn settle(&mut self, accounts: &mut Accounts) {
         if let Some(account) = &mut self.account {
-            accounts.settle(account, 4_096 + 128 * (self.outcomes.len() + self.answers.len()) + self.outcome_bytes);
+            let listed = self.also_heard.as_ref().map_or(0, |also| size_of_val(&also.except[..]));
+            let kept = 128 * (self.outcomes.len() + self.answers.len()) + self.outcome_bytes;
+            accounts.settle(account, 4_096 + listed + kept);
         }
     }
 
@@ -348,15 +350,15 @@ impl Owner {
         if !is_worth_it || !is_news || !session.forget(&heard) {
             return;
         }
+        session.also_heard = Some(heard.clone());
         session.settle(&mut self.sessions.accounts);
         // There is room now for what was dropped.
         session.full_at = session.full_at.map(|_| 0);
-        if session.expires_ms == NEVER {
-            session.also_heard = Some(heard.clone());
-        } else if session.logged.is_some() {
+        if session.expires_ms != NEVER {
+            if session.logged.is_none() {
+                return;
+            }
             heard.except = session.outcomes.iter().map(|taken| taken.seq).collect();
-        } else {
-            return;
         }
         session.update(id).into_iter().for_each(|update| self.record(update, cx));
         self.record(Effect::AlsoHeard { session: id, heard }, cx);

@@ -20,7 +20,6 @@ use lanternfall_model::backup::Told;
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, Value, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const CHECK_INTERVAL: Micros = 20 * MS;
 /// How long a direct fetch may take before a watch counts as lost: at least, and for a first view.
@@ -76,11 +75,6 @@ pub struct Watches {
 /// Rounds a bound down to two digits, so that no one can give a target a great many groups.
 fn rounded(max_age_ms: u32) -> u32 {
     max_age_ms - max_age_ms % 10u32.pow(max_age_ms.max(10).ilog10() - 1)
-}
-
-fn told_by(seen: &Seen) -> Told {
-    let digest = xxh3_64_with_seed(seen.part.bytes(), xxh3_64(seen.items.0.bytes()));
-    Told { version: seen.version, digest: Some(digest), lost: None }
 }
 
 /// The target, if a watch started this handler.
@@ -333,7 +327,7 @@ impl Owner {
             (watcher.told, group.is_behind, group.next_check) = (Told::default(), true, 0);
             return false;
         };
-        watcher.told = told_by(&seen);
+        watcher.told = Told { version: seen.version, lost: None };
         start.event.view = Some(Box::new(seen.into_view(&target)));
         true
     }
@@ -347,7 +341,7 @@ impl Owner {
         cx: &mut Context,
     ) -> Result<Option<Seen>, Unready> {
         // Until then, its client may come to know of a change that this object has made. Only a later view surely has that.
-        let since = self.shortcuts.last_lapse(id, target).filter(|_| self.store.told(id, target).digest.is_none());
+        let since = self.shortcuts.last_lapse(id, target).filter(|_| self.store.told(id, target).version == 0);
         let since = since.unwrap_or(0);
         if cx.link.now < since {
             return Err(Unready::Held);
@@ -387,26 +381,22 @@ impl Owner {
         let script = script.expect("only a script can have set a watch");
         watcher.is_queued = false;
         // A script that has heard of a loss needs a view to know that it is over, even if nothing has changed.
-        let Told { version, digest, lost } = watcher.told;
+        let Told { version, lost } = watcher.told;
         let is_owed = lost.is_some() && script.has_handler(&WATCH_LOST);
         let event = match seen {
             Ok(Some(seen)) if seen.version <= version && !is_owed => {
                 watcher.told.lost = None;
                 return None;
             }
-            // A restore has only given the object a new version.
-            Ok(Some(seen)) if version == 0 && !is_owed && digest == told_by(&seen).digest => {
-                self.set_told(&id, &target, told_by(&seen), cx);
-                return None;
-            }
             Ok(Some(seen)) => {
-                (watcher.told, watcher.not_before_ms) = (told_by(&seen), self.clock_ms + u64::from(watcher.gap_ms));
+                watcher.told = Told { version: seen.version, lost: None };
+                watcher.not_before_ms = self.clock_ms + u64::from(watcher.gap_ms);
                 let view = Some(Box::new(seen.into_view(&target)));
                 Invocation { object: id, name: watcher.handler.clone(), view, ..Invocation::default() }
             }
             Ok(None) if lost == Some(Code::NotFound) => return None,
             Ok(None) => {
-                (watcher.told.digest, watcher.told.lost) = (None, Some(Code::NotFound));
+                watcher.told.lost = Some(Code::NotFound);
                 self.report_loss(id, kind, &target, Code::NotFound, cx)
             }
             Err(_) => {
