@@ -4,7 +4,8 @@
 
 **Cause.** The only guard looked for a dormant object, and plain objects are never dormant.
 
-**Fix.** A restore first logs a mark in every shard, and clears it last. A marked shard refuses a backup. Both halves of a split keep
+**Fix.** A restore first logs a mark in every shard, and clears it last. A marked shard refuses a backup, and `status` shows it.
+Both halves of a split keep
 the mark, and each request names the slots that it is meant for, so a split cannot leave a shard out.
 
 **Tests.** `no_shard_can_be_backed_up_until_the_restore_has_finished` in `crates/sim/tests/stories/whole_restores.rs`, and

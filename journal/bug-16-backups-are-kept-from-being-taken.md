@@ -9,7 +9,7 @@ captures, and freed one only after a minute.
 **Fix.** Outcomes are paged one by one. `backup` frees its captures on SIGTERM, and a new backup takes the place of a capture that has not
 been read for 3 s.
 
-**Tests.** `the_answers_behind_one_slow_call_fill_many_small_pages` and `backups_that_were_given_up_do_not_keep_the_next_from_being_taken` in
+**Tests.** `answers_that_their_sender_has_not_heard_fill_many_small_pages` and `backups_that_were_given_up_do_not_keep_the_next_from_being_taken` in
 `crates/sim/tests/stories/whole_restores.rs`.
 
 **Cost.** With three backups at once, a very slow one can be pushed out, and starts again.

@@ -820,6 +820,7 @@ components:
         owned: { type: integer, description: Shards. }
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         objects: { type: integer }
+        restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         requests: { type: integer }
         overloaded: { type: integer }
         handlers_run: { type: integer }

@@ -28,6 +28,8 @@ pub struct NodeLoad {
     /// How long work has lately waited for a core.
     pub delay_ms: f64,
     objects: u64,
+    /// A restore has not finished with one of its shards.
+    restoring: bool,
     requests: u64,
     overloaded: u64,
     handlers_run: u64,
@@ -50,6 +52,7 @@ impl NodeLoad {
             owned: status.owned.len(),
             delay_ms: status.strain.delay as f64 / 1e3,
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
+            restoring: status.gauges.restoring_shards > 0,
             requests: counters.requests,
             overloaded: counters.overloaded,
             handlers_run: counters.handlers_run,

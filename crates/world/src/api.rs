@@ -196,6 +196,8 @@ pub struct Gauges {
     pub script_heap_bytes: u64,
     /// What its shards count towards their memory budgets.
     pub shard_bytes: u64,
+    /// Its shards that a restore has begun and not finished with.
+    pub restoring_shards: u64,
     /// The longest that the core has been held since the start. The driver fills it in.
     pub longest_turn_us: u64,
 }

@@ -26,6 +26,7 @@ struct Node {
     id: u32,
     up: bool,
     ready: bool,
+    restoring: bool,
     waiting: u64,
     http: String,
     owned: u64,
@@ -71,6 +72,9 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
     say(format_args!("{up} of {} nodes up, with {objects} objects", nodes.len()));
+    if nodes.iter().any(|node| node.restoring) {
+        say("a restore has not finished: no timer runs, and no backup can be taken");
+    }
     show_machines(machines, rows);
     say("");
     nodes.sort_by_key(|node| (node.up, node.ready, node.id));

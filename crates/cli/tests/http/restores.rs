@@ -1,10 +1,13 @@
 //! `restore` with files that are odd, flawed, piped or replaced, and restores that are cut short.
 
 use crate::backup::{command, succeed};
-use crate::cluster::{Cluster, refusal, wait_for};
+use crate::cluster::{Cluster, lanternfall, refusal, wait_for};
+use crate::library::connect;
+use lanternfall_client::Call;
 use lanternfall_model::backup::file::{Header, Writer};
-use lanternfall_model::backup::{Object, Page, Row, StorePart};
-use lanternfall_model::{Items, Packed};
+use lanternfall_model::backup::{Backup, Object, Page, Row, StorePart};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Items, Packed, slot_of};
 use serde_json::json;
 use std::io::Write;
 use std::path::Path;
@@ -88,4 +91,15 @@ fn a_restore_that_was_killed_is_never_backed_up_over_its_file() {
     let output = command("backup", &new, &file).output().unwrap();
     let kept = std::fs::read_to_string(&file).unwrap().lines().filter(|line| line.starts_with(r#"{"object""#)).count();
     assert_eq!(kept, PURSES + 1, "{output:?}");
+}
+
+#[tokio::test]
+async fn status_says_that_a_restore_has_not_finished() {
+    let new = Cluster::start(4);
+    let begin = Backup::BeginRestore { slots: (slot_of("a"), slot_of("a")), clock_ms: 0, revision: 0 };
+    connect(&new.file).await.request(Call::new("a", Op::Backup(Box::new(begin))).timeout_ms(60_000)).await.unwrap();
+    wait_for("the warning", || {
+        let shown = lanternfall().arg("status").arg("--cluster").arg(new.path()).output().unwrap().stdout;
+        String::from_utf8(shown).unwrap().contains("a restore has not finished").then_some(())
+    });
 }

@@ -360,13 +360,20 @@ fn a_clients_event_that_fails_after_a_restore_is_not_listed_as_a_timer() {
 }
 
 #[test]
-fn the_answers_behind_one_slow_call_fill_many_small_pages() {
-    let mut old = world(1, &["desk", "shelf"]);
-    old.begin_event("desk", "call", json!({ "to": "shelf", "name": "doze" }));
-    old.run_for(10 * MS);
-    let call = event_op("call", json!({ "to": "shelf", "name": "echo", "value": "x".repeat(60_000) }), None, None);
-    (0..30).for_each(|_| _ = old.call_as_another("desk", call.clone()).unwrap());
-    let largest = back_up(&mut old, &mut Rng::with_seed(1)).iter().map(|page| wire::encode(page).len()).max();
+fn answers_that_their_sender_has_not_heard_fill_many_small_pages() {
+    let mut old = world(1, &[]);
+    let (hall, shelf) = (old.id_on(1, "hall"), old.id_on(2, "shelf"));
+    let desks = Vec::from_iter((0..30).map(|number| format!("{hall}:desk{number}")));
+    for id in desks.iter().map(String::as_str).chain([shelf.as_str()]) {
+        old.create(id, Some("hoard"), json!({}), &[]).unwrap();
+    }
+    old.hold(|message| matches!(message, PeerMessage::Receipts { .. }));
+    let call = json!({ "to": shelf, "name": "echo", "value": "x".repeat(60_000) });
+    desks.iter().for_each(|desk| _ = old.begin_event(desk, "call", call.clone()));
+    old.run_for(300 * MS);
+    let pages = back_up(&mut old, &mut Rng::with_seed(1));
+    assert_eq!(pages.iter().map(|page| page.answers.len()).sum::<usize>(), desks.len());
+    let largest = pages.iter().map(|page| wire::encode(page).len()).max();
     assert!(largest < Some(512 << 10), "a page has {largest:?} bytes");
 }
 

@@ -365,6 +365,7 @@ impl Owner {
         gauges.timers += count(totals.timers);
         gauges.waiting_deliveries += count(totals.waiting_deliveries);
         gauges.failed_deliveries += count(totals.failed_deliveries);
+        gauges.restoring_shards += u64::from(self.store.is_restoring);
         gauges.shard_bytes += count(self.shard_bytes());
         gauges.watches += count(self.watches.len());
         OwnedShard { shard: self.shard, objects: count(objects.len()), requests: self.requests }
