@@ -22,3 +22,5 @@ cannot carry, as the Python client does. A command with no key now makes a brief
 
 A command's change leaves a brief key. A key with a control character, or a space at either end, that was given to 62b93f0 by the command line
 or the Rust client is not recognised after the upgrade.
+
+An independent review sent seven kinds of key over HTTP and again by the command line. Each applied once.

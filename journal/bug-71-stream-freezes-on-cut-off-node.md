@@ -23,3 +23,5 @@ Ending a stream whenever one of its objects is out of reach was rejected. One de
 
 Up to nine small questions a second from each node that has a stream. A node that still reaches over a third of the others keeps its streams, and
 says only `missed` for an object that it cannot reach.
+
+An independent review paused one other node, and then all four. Streams went on, and then ended, and new ones opened after the pause.
