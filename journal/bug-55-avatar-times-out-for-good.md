@@ -10,8 +10,9 @@ took a round trip alone. Every newcomer ended early and joined them, and nothing
 
 - Undone turns that need a round trip start again together, in batches of twice as many as have ended since the last batch.
 - One that needs none runs at the head of its queue, before later ones take their votes.
-- A line of 16 or more refuses newcomers as `overloaded` if they would spend over a quarter of their time in it. At a half, one in
+- A line of 8 or more refuses newcomers as `overloaded` if they would spend over a quarter of their time in it. At a half, one in
   twelve still timed out, because the pace of a batch swings.
+- Those that joined before any pace was known are refused from the back once it is. Without that, on slower links a line filled, timed out, emptied and filled again.
 
 Waking all undone turns each time mends the first case too. But where slow and quick events alternate, they keep passing each other,
 and all would run again for each one that ends. Hence the batches, and the refusal.

@@ -19,7 +19,7 @@ const STALL: &str = "
     }";
 const STOCK: u64 = 1_000_000;
 
-/// One avatar at one stall, with 40 ms between nodes.
+/// One avatar at one stall.
 struct Shop {
     cluster: Cluster,
     stall: Name,
@@ -27,12 +27,12 @@ struct Shop {
 }
 
 impl Shop {
-    fn new() -> Shop {
+    fn new(round_trip: Micros) -> Shop {
         let mut cluster = world();
         cluster.deploy("stall", STALL).unwrap();
         let (stall, ada) = (cluster.id_on(1, "stall"), cluster.object_on(3, "ada", &[("coins", STOCK)]));
         cluster.create(&stall, Some("stall"), json!({}), &[("apple", STOCK)]).unwrap();
-        (1..5).for_each(|node| cluster.network.slow(&[node], &Vec::from_iter(node + 1..=5), 20 * MS));
+        (1..5).for_each(|node| cluster.network.slow(&[node], &Vec::from_iter(node + 1..=5), round_trip / 2));
         Shop { cluster, stall, ada }
     }
 
@@ -60,7 +60,7 @@ impl Shop {
 fn an_avatars_events_are_served_again_after_a_fault_while_their_load_goes_on() {
     for (events, hz) in [(&["buy"][..], 25), (&["buy"], 200), (&["look"], 100), (&["buy", "wave"], 100)] {
         for fault in ["a slow event", "the avatar's failover", "the stall's failover"] {
-            let mut shop = Shop::new();
+            let mut shop = Shop::new(40 * MS);
             shop.load(events, hz, SECOND);
             match fault {
                 "a slow event" => _ = shop.send("chat"),
@@ -81,12 +81,15 @@ fn an_avatars_events_are_served_again_after_a_fault_while_their_load_goes_on() {
 
 #[test]
 fn an_avatars_events_that_keep_passing_each_other_are_served_or_refused_and_do_not_all_time_out() {
-    let (mut shop, events) = (Shop::new(), ["stare", "look", "look"]);
-    shop.load(&events, 100, 6 * SECOND);
-    let last = shop.load(&events, 100, 2 * SECOND);
-    shop.load(&events, 100, 2 * SECOND);
-    let codes = Vec::from_iter(shop.outcomes(last).into_iter().map(|outcome| outcome.err().map(|error| error.code)));
-    let count = |code| codes.iter().filter(|it| **it == code).count();
-    assert_eq!(count(None) + count(Some(Code::Overloaded)), codes.len(), "{codes:?}");
-    assert!(count(None) >= 20, "{codes:?}");
+    for round_trip_ms in [20, 40, 60, 80] {
+        let (mut shop, events) = (Shop::new(round_trip_ms * MS), ["stare", "look", "look"]);
+        shop.load(&events, 100, 6 * SECOND);
+        let last = shop.load(&events, 100, 2 * SECOND);
+        shop.load(&events, 100, 2 * SECOND);
+        let codes = Vec::from_iter(shop.outcomes(last).into_iter().map(|outcome| outcome.err().map(|it| it.code)));
+        let count = |code| codes.iter().filter(|it| **it == code).count();
+        let (served, refused) = (count(None), count(Some(Code::Overloaded)));
+        assert_eq!(served + refused, codes.len(), "{served} served at {round_trip_ms} ms");
+        assert!(served as u64 >= 300 / round_trip_ms, "{served} served at {round_trip_ms} ms");
+    }
 }
