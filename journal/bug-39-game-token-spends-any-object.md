@@ -18,6 +18,9 @@ checks for scripts' offers.
 A saved handler does not record its caller's role, and that record cannot change. So the second check also holds for operators. They
 may still offer from an id with a region.
 
+An independent review found no way to spend another object's items. It noted that an event with no offer can still name a creator's bare object as
+`avatar`. That stands: a game server may give any bare name, also of no object, and checking it would make every event wait for another shard.
+
 ## Tests
 
 `a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and

@@ -24,16 +24,20 @@ The owner's check comes before the key's, so its refusal says nothing of an earl
 one. Making, rotating and revoking skip that check, since the register makes its own after the key. Otherwise a slow rotation of the
 caller's own token would lose its answer.
 
+An independent review broke the first version. A node that had been paused during a revocation served peeks and logs to the token as it woke, since
+those pass no owner's check. So a node is also unsure once it has heard no other machine for a second. Its gateway's trust runs out by the clock,
+because that thread may wake before the core. A request waits for the node to be sure again, so a short stall fails nothing.
+
 ## Tests
 
-`a_node_that_was_down_at_a_revocation_never_takes_the_token` in `crates/cli/tests/http/revoked.rs`, and four stories in
-`crates/sim/tests/stories/tokens.rs`: a start while cut off, a start with the directory down, a start of all nodes without it, and the owner's check.
+`a_node_that_was_down_at_a_revocation_never_takes_the_token` in `crates/cli/tests/http/revoked.rs`, its twin for a pause, and five stories in
+`crates/sim/tests/stories/tokens.rs`: a cut, a start while cut off, a start with the directory down, a start of all nodes without it, and the owner's check.
 
 ## Cost
 
 | | |
 |---|---|
 | Protocol | Two messages between nodes, and about 22 bytes in each request from a gateway |
-| Availability | A node takes tokens one round trip later. After a restart of all nodes with the directory down, 10 s later. A node that starts and reaches too few machines serves no token at all, so `status` and `/metrics` do not work there. |
+| Availability | A node takes tokens one round trip later. After a restart of all nodes with the directory down, 10 s later. A node that starts and reaches too few machines serves no token at all, so `status` and `/metrics` do not work there. A node that is cut off serves no peeks. |
 
 An independent review tried a blackout in which the node that had missed the revocation ran alone, and that held. It found that a node which was paused during the revocation served the token from its replicas and logs as it resumed.

@@ -13,6 +13,8 @@ The gateway checked a token once, when the request's head arrived. Any other slo
 The token is checked again after each chunk of a load, and after any other body has arrived. Owners check each line too, since
 [bug 40](bug-40-revoked-token-at-new-node.md). The load stops with 401, and says how far it read.
 
+An independent review tried relatives of the case on real nodes, and found nothing.
+
 ## Tests
 
 `a_request_that_is_open_does_not_outlive_its_token` in `crates/cli/tests/http/revoked.rs`.

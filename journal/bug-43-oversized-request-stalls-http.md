@@ -15,6 +15,8 @@ switch, and sent it again.
 A request is weighed by its encoding unless its kind is listed as fixed in size or counted by hand, so a new kind is safe too. One that is
 too large gets `limit`, and is never sent.
 
+An independent review tried relatives of the case on real nodes, and found nothing.
+
 ## Tests
 
 `any_request_that_is_too_large_for_a_frame_is_refused_unsent` in `crates/client/tests/session/requests.rs`, and

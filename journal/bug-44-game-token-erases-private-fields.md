@@ -13,6 +13,8 @@ An avatar had `profile = {nick, _banned}`. A game server read `profile`, changed
 The write is `denied` if a value that it replaces or removes holds one. Keeping the private fields inside the new value was rejected: a list's
 elements have no names by which to match them.
 
+An independent review tried relatives of the case on real nodes, and found nothing.
+
 ## Tests
 
 `a_game_server_cannot_erase_a_private_field_with_the_value_around_it` in `crates/cli/tests/http/privacy.rs`.

@@ -17,6 +17,9 @@ a branch. Game servers are outsiders. Codes, and the message of `insufficient`, 
 
 A saved handler does not record its client's role. So after a takeover, even its creator gets only the code. The log has the message.
 
+An independent review found one more way: the owner's own refusal of a finished turn, such as a spawn whose id was taken while the turn was preempted.
+Those messages are now hidden too. It found no leak in 25 other kinds of failure.
+
 ## Tests
 
 `only_those_who_control_an_object_get_the_runtimes_messages` in `crates/cli/tests/http/privacy.rs`.

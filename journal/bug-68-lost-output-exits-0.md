@@ -14,6 +14,8 @@ With a closed pipe, `deploy` of three files deployed one. With a full disk, a re
 A failed write is remembered, and the command goes on. One that fails keeps its exit code. One that succeeds exits with the new code 4.
 Code 1 was rejected for that, since a script would take it for a refusal and repeat a mint. Commands that only read end quietly on a closed pipe.
 
+An independent review tried relatives of the case on real nodes, and found nothing.
+
 ## Tests
 
 `a_command_that_cannot_print_does_all_its_work_and_says_so` in `crates/cli/tests/http/commands.rs`.

@@ -15,10 +15,12 @@ use lanternfall_model::{Code, Error, Principal, Role, limits};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Longer than a script's own default, so that a handler that waits out a timeout can still answer.
 const TIMEOUT_MS: u32 = 5_000;
+/// A node that has been held up needs a moment to learn of revocations. A request waits half its time for that.
+const DOUBT_POLL: Duration = Duration::from_millis(10);
 const BOM: &[u8] = "\u{feff}".as_bytes();
 
 /// A request whose token is good.
@@ -45,14 +47,19 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Answer<Caller> {
-        Caller::of(&parts.uri, &parts.headers, gateway)
+        Caller::of(&parts.uri, &parts.headers, gateway).await
     }
 }
 
-pub fn identify(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, TokenId)> {
+/// For what must work on a node that is cut off.
+pub fn identify_by_old_list(headers: &HeaderMap, gateway: &Gateway) -> Answer<(TokenHolder, TokenId)> {
+    identify(headers, |token| gateway.config.tokens.identify_by_old_list(token))
+}
+
+fn identify<T>(headers: &HeaderMap, check: impl FnOnce(&str) -> Result<T, Error>) -> Answer<T> {
     bearer_token(headers)
         .ok_or_else(|| Code::Denied.because("send a token, as `Authorization: Bearer TOKEN`"))
-        .and_then(|token| gateway.config.tokens.identify(token))
+        .and_then(check)
         .map_err(|error| match error.code {
             Code::Denied => Failure { status: StatusCode::UNAUTHORIZED, error },
             _ => error.into(),
@@ -65,9 +72,23 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl Caller {
-    pub fn of(uri: &Uri, headers: &HeaderMap, gateway: &Arc<Gateway>) -> Answer<Caller> {
+    pub async fn of(uri: &Uri, headers: &HeaderMap, gateway: &Arc<Gateway>) -> Answer<Caller> {
         let Query::<Terms>(terms) = Query::try_from_uri(uri).map_err(|bad| Code::Invalid.because(bad.body_text()))?;
-        let (holder, token_id) = identify(headers, gateway)?;
+        let patience =
+            Duration::from_millis(terms.timeout_ms.unwrap_or(TIMEOUT_MS.into()).min(limits::TIMEOUT_MS.into()));
+        let mut began = None;
+        let (holder, token_id) = loop {
+            match identify(headers, |token| gateway.config.tokens.identify(token)) {
+                Err(failure)
+                    if failure.error.code == Code::Refused
+                        && gateway.reach.check().is_ok()
+                        && began.get_or_insert_with(Instant::now).elapsed() < patience / 2 =>
+                {
+                    tokio::time::sleep(DOUBT_POLL).await
+                }
+                outcome => break outcome?,
+            }
+        };
         let grant = Grant::new(holder, token_id)?;
         let timeout_ms = match terms.timeout_ms {
             Some(0) => Err(Code::Invalid.because("timeout_ms must be at least 1"))?,

@@ -17,6 +17,7 @@ mod logs;
 mod machines;
 mod metrics;
 mod objects;
+mod places;
 mod reach;
 mod register;
 mod routes;

@@ -1,5 +1,6 @@
 //! Accepts HTTP connections, with or without TLS, and keeps each one's buffer small.
 
+use crate::places::{Place, Places};
 use crate::routes::Api;
 use futures_util::FutureExt;
 use hyper::server::conn::http1;
@@ -41,18 +42,21 @@ pub async fn accept_for_ever(
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let (listener, api) = (TcpListener::from_std(listener)?, Arc::new(api));
-    let [places, long_places] =
-        [connections.min(CONNECTIONS), LONG_HEADED_CONNECTIONS].map(|count| Arc::new(Semaphore::new(count)));
+    let mut places = Places::new(connections.min(CONNECTIONS));
+    let long_places = Arc::new(Semaphore::new(LONG_HEADED_CONNECTIONS));
     loop {
-        let place = places.clone().acquire_owned().await.expect("the semaphore stays open");
         let Ok((socket, _)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let connection = converse(socket, tls.clone().map(TlsAcceptor::from), api.clone(), long_places.clone());
+        let place = places.take().await;
+        let (tls, api, long_places) = (tls.clone().map(TlsAcceptor::from), api.clone(), long_places.clone());
         tokio::spawn(async move {
-            _ = connection.await;
-            drop(place);
+            tokio::select! {
+                biased;
+                () = place.evicted() => {}
+                _ = converse(socket, tls, api, &place, long_places) => {}
+            }
         });
     }
 }
@@ -61,6 +65,7 @@ async fn converse(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
     api: Arc<Api>,
+    place: &Place,
     long_places: Arc<Semaphore>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
@@ -71,7 +76,12 @@ async fn converse(
     };
     let (is_serving, api) = (&AtomicBool::new(false), &*api);
     let mut metered = Metered { stream: stream.take(0), is_serving, head_bytes: 0, long_places, long_place: None };
+    let is_stranger = AtomicBool::new(true);
     let service = service_fn(|request| {
+        if is_stranger.load(Relaxed) && api.has_good_token(&request) {
+            is_stranger.store(false, Relaxed);
+            place.keep();
+        }
         is_serving.store(true, Relaxed);
         api.answer(request).inspect(|_| is_serving.store(false, Relaxed)).map(Ok::<_, Infallible>)
     });

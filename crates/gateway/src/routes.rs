@@ -1,6 +1,6 @@
 //! The table of routes, and what is done for all of them. `openapi.yaml` describes each one.
 
-use crate::caller::Caller;
+use crate::caller::{Caller, identify_by_old_list};
 use crate::failure::Failure;
 use crate::objects::Id;
 use crate::{Gateway, bulk, cluster, failed, keys, logs, metrics, objects, register, scripts, stores, watch};
@@ -78,13 +78,17 @@ impl Api {
         Api { router: TowerToHyperService::new(router(gateway.clone())), gateway }
     }
 
+    pub fn has_good_token(&self, request: &Request<Incoming>) -> bool {
+        identify_by_old_list(request.headers(), &self.gateway).is_ok()
+    }
+
     /// Also times and counts the request, gives every error the one shape, and returns the caller's key.
     pub async fn answer(&self, request: Request<Incoming>) -> Response {
         let (started, method, uri) = (Instant::now(), request.method().clone(), request.uri().clone());
         let (path, key) = (uri.path(), request.headers().get(keys::HEADER).cloned());
         // Events are most of the traffic, and the router and its extractors cost as much as running one.
         let mut response = match plain_event(&method, path) {
-            Some((id, name)) => match Caller::of(&uri, request.headers(), &self.gateway) {
+            Some((id, name)) => match Caller::of(&uri, request.headers(), &self.gateway).await {
                 Ok(caller) => {
                     let (path, body) = (Path((Id(id.into()), name.into())), Body::new(request.into_body()));
                     objects::event(caller, path, body).await.into_response()

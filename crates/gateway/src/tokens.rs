@@ -6,8 +6,9 @@ use lanternfall_model::tokens::{
 };
 use lanternfall_model::{Code, Error, Map, OPERATOR, Principal, Set};
 use ring::hmac;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
+use std::time::{Duration, Instant};
 
 /// The id that the root token shows.
 const ROOT_SHOWN: u64 = 0;
@@ -40,8 +41,9 @@ pub struct Tokens {
     key: hmac::Key,
     signer: u64,
     revoked: RwLock<Set<u64>>,
-    /// Whether that list can be relied on.
-    is_current: AtomicBool,
+    /// For how many microseconds after `made` that list can be relied on. It is 0 until it first can.
+    current_us: AtomicU64,
+    made: Instant,
     /// Tokens whose signatures were good, since HTTP shows one with every request.
     verified: Mutex<Map<Box<str>, (TokenHolder, TokenId)>>,
 }
@@ -51,12 +53,28 @@ impl Tokens {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
         let signer = *hmac::sign(&key, b"signer").as_ref().first_chunk().expect("a tag has 32 bytes");
         let (revoked, verified) = Default::default();
-        Tokens { key, signer: u64::from_le_bytes(signer), revoked, is_current: true.into(), verified }
+        Tokens {
+            key,
+            signer: u64::from_le_bytes(signer),
+            revoked,
+            current_us: u64::MAX.into(),
+            made: Instant::now(),
+            verified,
+        }
     }
 
-    /// While the list of revocations is not current, every token that could be on it gets `refused`.
-    pub fn set_current(&self, is_current: bool) {
-        self.is_current.store(is_current, Ordering::Release);
+    /// From now on, every token that could be revoked gets `refused`, except while the list is vouched for.
+    pub fn doubt(&self) {
+        self.current_us.store(0, Ordering::Release);
+    }
+
+    /// It runs out by itself, since this thread may wake from a pause before the core's does.
+    pub fn vouch_for(&self, span: Duration) {
+        self.current_us.store((self.made.elapsed() + span).as_micros() as u64, Ordering::Release);
+    }
+
+    pub(crate) fn is_current(&self) -> bool {
+        u128::from(self.current_us.load(Ordering::Acquire)) > self.made.elapsed().as_micros()
     }
 
     /// What an owner needs to check the token again. The nodes' own needs no check.
@@ -106,12 +124,21 @@ impl Tokens {
     }
 
     pub(crate) fn identify(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
+        // Read first, since the list is filled before it is vouched for.
+        self.identify_if(self.is_current(), token)
+    }
+
+    /// Makes do with a list that has been current since the node started.
+    pub(crate) fn identify_by_old_list(&self, token: &str) -> Result<(TokenHolder, TokenId), Error> {
+        self.identify_if(self.current_us.load(Ordering::Acquire) > 0, token)
+    }
+
+    fn identify_if(&self, has_list: bool, token: &str) -> Result<(TokenHolder, TokenId), Error> {
         let (holder, id) = self.read(token)?;
-        // Read first, since the list is filled before it is marked as current.
-        let is_current = self.is_current.load(Ordering::Acquire);
         self.check_unrevoked(id)?;
-        if !is_current && id.number != NODES {
-            return Err(Code::Refused.because("this node has yet to learn from the others which tokens are revoked"));
+        if !has_list && id.number != NODES {
+            let why = "this node has just started or is cut off, and cannot tell which tokens are revoked";
+            return Err(Code::Refused.because(why));
         }
         Ok((holder, id))
     }

@@ -1,11 +1,12 @@
 //! The clients that a node has open. The switch that let one in may be another machine's, and have missed a revocation, and each
 //! machine has its own limits, so the node checks every token and counts every creator again.
 
+use crate::clock;
 use lanternfall_gateway::{Grant, Tokens};
 use lanternfall_grid::{Delivery, StationId};
-use lanternfall_model::{Code, Error, Map, Role};
+use lanternfall_model::{Code, Error, Map, Micros, Role};
 use lanternfall_world::Node;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// A client that ended without a word stays open for a while, so it is the oldest that gives way, not the newest.
 const CLIENTS_PER_CREATOR: usize = 64;
@@ -15,16 +16,19 @@ pub struct Admission {
     /// Each with its place in the order of opening.
     open: Map<StationId, (u64, Grant)>,
     opened: u64,
-    is_current: bool,
+    current_until: Option<Micros>,
 }
 
 impl Admission {
     pub fn new(tokens: Arc<Tokens>) -> Admission {
-        Admission { tokens, open: Map::default(), opened: 0, is_current: false }
+        Admission { tokens, open: Map::default(), opened: 0, current_until: None }
     }
 
     #[inline]
     pub fn pass(&mut self, delivery: Delivery, core: &mut Node) {
+        if self.current_until.is_some() && !core.knows_revocations() {
+            self.close_all_in_doubt(core);
+        }
         let (mut opening, mut displaced) = (0, None);
         match delivery {
             Delivery::Opened { client, .. } => opening = client,
@@ -66,10 +70,19 @@ impl Admission {
     /// For when every revocation that the core has put out has been passed to `revoke`.
     #[inline]
     pub fn follow(&mut self, core: &Node) {
-        if !self.is_current && core.knows_revocations() {
-            self.is_current = true;
-            self.tokens.set_current(true);
+        let until = core.knows_revocations_until();
+        if let Some(until) = until.filter(|_| until != self.current_until) {
+            self.current_until = Some(until);
+            self.tokens.vouch_for(Duration::from_micros(until.saturating_sub(clock::now())));
         }
+    }
+
+    /// They show their tokens again when they come back.
+    #[cold]
+    fn close_all_in_doubt(&mut self, core: &mut Node) {
+        self.current_until = None;
+        let revocable = self.open.extract_if(|_, (_, grant)| grant.asker().is_some());
+        revocable.for_each(|(client, _)| core.close_client(client));
     }
 
     pub fn revoke(&mut self, numbers: &[u64], core: &mut Node) {

@@ -94,7 +94,7 @@ pub fn run(config: Config) -> Result<()> {
     }
     directory.bulletins().into_iter().for_each(|bulletin| core.handle_bulletin(bulletin));
     // The gateway starts before the core's first turn.
-    tokens.set_current(false);
+    tokens.doubt();
     tokens.revoke(directory.revoked.numbers().iter().copied());
     let (read_ms, cluster) = ((clock::now() - started) / 1_000, switch.credentials.cluster_id());
     tracing::info!(node, cluster, switch = switch.address, http = %config.http, read_ms, shard_bytes, "started");

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 const LIMIT: usize = 256;
 
 #[test]
-fn idle_strangers_leave_a_node_the_files_that_its_log_needs() {
+fn idle_strangers_leave_a_node_the_files_that_its_log_needs_and_lock_no_one_out() {
     let mut cluster = Cluster::start(4);
     cluster.kill(4);
     let limited = ["sh", "-c", &format!("ulimit -n {LIMIT} && exec \"$0\" \"$@\"")].map(String::from);
@@ -24,5 +24,5 @@ fn idle_strangers_leave_a_node_the_files_that_its_log_needs() {
         (!(&strangers[0]).read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)).then_some(())
     });
     assert!(most <= LIMIT - 64, "{most} files are open");
-    cluster.ok(1, "PUT", "/v1/objects/ann", "");
+    cluster.ok(4, "PUT", "/v1/objects/ann", "");
 }

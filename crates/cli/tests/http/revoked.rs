@@ -28,7 +28,7 @@ async fn a_node_that_was_down_at_a_revocation_never_takes_the_token() {
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     wait_for("the node to serve", || agent.get(format!("{}/healthz", cluster.node(4).http)).call().ok());
     let [old, operator] = [&leaver, &cluster.file.token].map(|token| Visitor::holding(&cluster, 4, token));
-    let over_http = old.send("GET /v1/whoami", "").status;
+    let over_http = old.send("GET /v1/whoami?timeout_ms=100", "").status;
     let options = Options { machine: Some(cluster.node(4).address.clone()), ..Options::default() };
     let client = Client::connect_with(&cluster.file.with_token(&leaver), options).await;
     let by_the_library = match client {
@@ -47,6 +47,23 @@ async fn a_node_that_was_down_at_a_revocation_never_takes_the_token() {
     });
     node.kill().unwrap();
     node.wait().unwrap();
+}
+
+#[test]
+fn a_node_that_was_paused_at_a_revocation_does_not_take_the_token_as_it_wakes() {
+    let cluster = Cluster::start(4);
+    let leaver = token(&cluster, "operator", "leaver");
+    cluster.pause(4);
+    std::thread::sleep(Duration::from_millis(1_100));
+    revoke(&cluster, &leaver);
+    // With the others paused, it cannot win by hearing of the revocation first.
+    std::thread::sleep(Duration::from_millis(1_100));
+    (1..=3).for_each(|node| cluster.pause(node));
+    cluster.resume(4);
+    let status = Visitor::holding(&cluster, 4, &leaver).send("GET /v1/whoami?timeout_ms=100", "").status;
+    let metrics = Visitor::operator(&cluster, 4).send("GET /metrics", "").status;
+    (1..=3).for_each(|node| cluster.resume(node));
+    assert!(matches!((status, metrics), (401 | 503, 200)), "{status} {metrics}");
 }
 
 struct OpenRequest(BufReader<TcpStream>);

@@ -1,10 +1,11 @@
-//! Revoked tokens at nodes that have been away.
+//! Revoked tokens at nodes that have been away, and transfers that a new creator must not see.
 
 use lanternfall_client::Call;
+use lanternfall_model::backup::{Backup, Transfer};
 use lanternfall_model::directory::Bulletin;
-use lanternfall_model::protocol::{Admin, Op, Supply};
+use lanternfall_model::protocol::{Admin, Op, Reply, Supply, TransferRecord};
 use lanternfall_model::tokens::{Bearer, TokenId, revoked_error};
-use lanternfall_model::{Items, MAP_OBJECT, MS, NodeId, Principal};
+use lanternfall_model::{Items, MAP_OBJECT, MS, NodeId, Principal, Role, SECOND};
 use lanternfall_sim::cluster::{Cluster, Crash, Setup};
 use serde_json::json;
 
@@ -83,4 +84,39 @@ fn an_owner_does_not_take_a_gateways_word_for_a_token() {
     });
     assert_eq!((revoked, live), (Err(revoked_error()), Ok(())));
     assert_eq!(cluster.get("loot").unwrap().items.count(b"coins"), 1);
+}
+
+#[test]
+fn a_node_that_was_cut_off_checks_no_token_until_it_has_caught_up() {
+    let mut cluster = Cluster::ready(Setup::new(12, 1));
+    let keepers = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    let away = (1..=12).find(|node| !keepers.contains(node)).unwrap();
+    cluster.network.cut(&[away], &Vec::from_iter((1..=12).filter(|node| *node != away)));
+    revoke(&mut cluster);
+    cluster.run_for(SECOND);
+    assert!(!checks_tokens_within(&mut cluster, away, 3_000));
+    cluster.network.heal();
+    assert!(checks_tokens_within(&mut cluster, away, 5_000));
+}
+
+#[test]
+fn a_new_creator_of_an_id_gets_no_transfers_that_came_from_a_backup() {
+    let mut cluster = Cluster::ready(Setup::new(5, 1));
+    let mal = cluster.add_client(Principal { role: Role::Creator, name: "mal".into() }, false);
+    cluster.create("fair:restored", None, json!({}), &[]).unwrap();
+    for id in ["fair:gone", "fair:restored"] {
+        let gave = Items::of([("coins", 70)]);
+        let record = TransferRecord { with: "ada".into(), gave, got: Items::NONE, version: 1, unix_ms: 1 };
+        let rows = Backup::RestoreHistory(vec![Transfer { id: id.into(), record }]);
+        cluster.call(id, Op::Backup(Box::new(rows))).unwrap();
+    }
+    for id in ["fair:gone", "fair:restored"] {
+        _ = cluster.call(id, Op::Delete);
+        let [_, rows] = [Op::Create(Box::default()), Op::Transfers { limit: 10 }].map(|op| {
+            let request = cluster.submit(mal, Call::new(id, op));
+            cluster.wait(request).unwrap()
+        });
+        assert_eq!(rows, Reply::Transfers(Vec::new()), "{id}");
+        assert!(matches!(cluster.call(id, Op::Transfers { limit: 10 }), Ok(Reply::Transfers(rows)) if rows.len() == 1));
+    }
 }

@@ -346,10 +346,7 @@ impl Ledger {
             }
             Effect::Delete { id } => {
                 let object = self.objects.remove(&id)?;
-                // One that is as it was made has never traded.
-                if object.version != u64::from(object.life) {
-                    self.history.note_deletion(&id, self.revision, self.unix_ms);
-                }
+                self.history.note_deletion(&id, self.revision, self.unix_ms);
                 if !self.state_versions.is_empty() {
                     self.state_versions.remove(&id);
                 }

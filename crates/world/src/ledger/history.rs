@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
-use lanternfall_model::{Items, Packed, wire};
+use lanternfall_model::{Items, Packed, Set, wire};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -43,6 +43,15 @@ impl History {
         if self.bytes() > 0 {
             self.push(id, id, &Items::NONE, &Items::NONE, version, unix_ms);
         }
+    }
+
+    /// The ids that have rows since their last deletion.
+    pub fn unmarked_ids(&self) -> impl Iterator<Item = &str> {
+        let mut seen = Set::default();
+        let newest_first = self.chunks().rev().flat_map(|chunk| Vec::from_iter(rows_in(chunk)).into_iter().rev());
+        newest_first
+            .filter(move |row| seen.insert(row.0) && !is_deletion(row))
+            .filter_map(|row| str::from_utf8(row.0).ok())
     }
 
     pub fn push(&mut self, id: &str, with: &str, gave: &Items, got: &Items, version: u64, unix_ms: u64) {

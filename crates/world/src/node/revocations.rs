@@ -1,7 +1,8 @@
-//! A node that has started may have missed revocations, so it checks no token until its list is known to be current.
+//! A node that has started, or has been paused or cut off, may have missed revocations. So it checks no token until its list is
+//! known to be current.
 //!
 //! The director's word is enough. So that the directory may be down, so is that of nodes on several other machines. Those
-//! that have just started themselves count only after a while: all of them may have lost the last revocation in one
+//! that are unsure themselves count only after a while: all of them may have lost the last revocation in one
 //! power cut, and the director will soon have it.
 
 use super::Node;
@@ -15,39 +16,82 @@ const ASKED_IN_A_ROUND: usize = 6;
 /// In a small cluster, most of the other machines are enough.
 const MACHINES_NEEDED: usize = 4;
 const UNSURE_COUNT_AFTER: Micros = 10 * SECOND;
+/// A node is unsure again once it has heard no other machine for this long. It begins to ask sooner, in case all is just quiet.
+const SILENCE_MAX: Micros = SECOND;
+const QUIET: Micros = 400 * MS;
 
-pub struct Doubt {
-    since: Micros,
-    pub next_round: Micros,
+/// Whether the node's list of revocations is current.
+pub struct Currency {
+    doubt: Option<Doubt>,
+    /// When a frame last came from another machine.
+    heard_at: Micros,
+    next_round: Micros,
     asked: usize,
+}
+
+struct Doubt {
+    since: Micros,
     /// The addresses of those whose lists it has.
     machines: Set<String>,
 }
 
-impl Doubt {
-    pub fn since(now: Micros) -> Doubt {
-        Doubt { since: now, next_round: now, asked: 0, machines: Set::default() }
+impl Currency {
+    pub fn at_start(now: Micros) -> Currency {
+        Currency {
+            doubt: Some(Doubt { since: now, machines: Set::default() }),
+            heard_at: now,
+            next_round: now,
+            asked: 0,
+        }
+    }
+
+    /// It comes before the frames that have waited through a pause.
+    #[inline]
+    pub fn set_time(&mut self, now: Micros) {
+        if self.doubt.is_none() && now > self.heard_at + SILENCE_MAX {
+            *self = Currency::at_start(now);
+        }
+    }
+
+    pub fn deadline(&self) -> Micros {
+        if self.doubt.is_some() { self.next_round } else { self.next_round.max(self.heard_at + QUIET) }
     }
 }
 
 impl Node {
-    /// Whether its `Output::Bulletin`s so far hold the revocations from before its start. Until then, refuse clients.
+    /// Until when its `Output::Bulletin`s so far can be taken to hold every revocation. Past that, refuse clients.
+    pub fn knows_revocations_until(&self) -> Option<Micros> {
+        self.currency.doubt.is_none().then_some(self.currency.heard_at + SILENCE_MAX)
+    }
+
     pub fn knows_revocations(&self) -> bool {
-        self.doubt.is_none()
+        self.currency.doubt.is_none()
+    }
+
+    #[inline]
+    pub(super) fn note_heard(&mut self, from: NodeId) {
+        let (now, map) = (self.cx.link.now, self.cx.link.routes.map());
+        let address = |node| map.node(node).map(|node| &node.address);
+        if now >= self.currency.heard_at + ROUND_INTERVAL && address(from) != address(self.cx.link.me) {
+            self.currency.heard_at = now;
+        }
     }
 
     pub(super) fn ask_for_revoked(&mut self) {
-        let link = &mut self.cx.link;
-        let Some(doubt) = self.doubt.as_mut().filter(|doubt| link.now >= doubt.next_round) else { return };
-        doubt.next_round = link.now + ROUND_INTERVAL.max(link.crowd_interval());
+        let (link, currency) = (&mut self.cx.link, &mut self.currency);
+        if link.now < currency.deadline() {
+            return;
+        }
         let nodes = &link.routes.map().nodes;
-        let first = nodes.partition_point(|node| node.id <= link.me) + doubt.asked;
-        let peers = (first..first + ASKED_IN_A_ROUND).map(|at| nodes[at % nodes.len()].id);
+        let first = nodes.partition_point(|node| node.id <= link.me) + currency.asked;
+        let step = nodes.len().div_ceil(ASKED_IN_A_ROUND);
+        let peers = (first..first + nodes.len()).step_by(step).map(|at| nodes[at % nodes.len()].id);
         let mut asked = Vec::from_iter(peers.filter(|peer| *peer != link.me));
-        doubt.asked += ASKED_IN_A_ROUND;
         asked.push(link.routes.route(link.routes.shard_of(&MAP_ID)).node);
         asked.sort_unstable();
         asked.dedup();
+        let pause = if currency.doubt.is_some() { ROUND_INTERVAL.max(link.crowd_interval()) } else { QUIET / 2 };
+        (currency.next_round, currency.asked) = (link.now + pause, currency.asked + 1);
         link.send_to_all(&asked, PeerMessage::WantRevoked(self.bulletins.revoked.tally()));
     }
 
@@ -62,7 +106,7 @@ impl Node {
 
     pub(super) fn handle_revoked(&mut self, from: NodeId, numbers: Vec<u64>, source: ListSource) {
         self.handle_bulletin(Bulletin::Revoked(numbers));
-        let (Some(doubt), link) = (&mut self.doubt, &self.cx.link) else { return };
+        let (Some(doubt), link) = (&mut self.currency.doubt, &self.cx.link) else { return };
         let map = link.routes.map();
         let is_other = |address: &&String| map.node(link.me).is_none_or(|own| own.address != **address);
         if source == ListSource::Current || link.now >= doubt.since + UNSURE_COUNT_AFTER {
@@ -70,7 +114,7 @@ impl Node {
         }
         let others = Set::from_iter(map.nodes.iter().map(|node| &node.address).filter(is_other)).len();
         if source == ListSource::Director || doubt.machines.len() >= MACHINES_NEEDED.min(others / 2 + 1) {
-            self.doubt = None;
+            (self.currency.doubt, self.currency.heard_at) = (None, link.now);
         }
     }
 }

@@ -39,6 +39,7 @@ mod keyed_backup;
 mod keys;
 mod lingering;
 mod listing;
+mod old_deletions;
 mod order;
 mod outbox;
 mod pace;
@@ -127,6 +128,7 @@ pub struct Owner {
     sessions: sessions::Sessions,
     keys: keys::Keys,
     listing: listing::Listing,
+    has_marked_deletions: bool,
     queues: queue::Queues,
     throttle: throttle::Throttle,
     order: order::Order,
@@ -173,6 +175,7 @@ impl Owner {
             waiting: Default::default(),
             keys: Default::default(),
             listing: Default::default(),
+            has_marked_deletions: false,
             queues: Default::default(),
             throttle: Default::default(),
             order: Default::default(),

@@ -373,6 +373,7 @@ impl Owner {
     /// Returns the new object's version.
     pub(super) fn create(&mut self, id: &Name, kind: u32, create: &Create, cx: &mut Context) -> u64 {
         let (state, items) = (Packed::EMPTY_MAP.patched(&create.state), Items::NONE.plus(&create.items));
+        self.mark_old_deletions(cx);
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
         let version = self.store.revision;
         if self.scripts.kinds[kind as usize].state_version > 1 {

@@ -168,6 +168,7 @@ impl Owner {
         let revision = transfers.iter().map(|transfer| transfer.record.version).max().unwrap_or(0);
         self.record(Effect::SkipTo { revision }, cx);
         self.record(Effect::History(transfers.to_vec()), cx);
+        self.has_marked_deletions = false;
         Ok(Reply::Version(0))
     }
 
