@@ -11,7 +11,7 @@ vault's script never ran.
 
 ## Fix
 
-A game server may name only a bare id, on both paths. That alone is not enough, since an operator can make a bare name for a creator, and
+A game server may name only a bare id. Offers beside events have since gone, with bug 91. That alone is not enough, since an operator can make a bare name for a creator, and
 only that object's owner knows. So a client's offer from a bare id now carries the operator as `offered_by`, which that owner already
 checks for scripts' offers.
 
@@ -23,8 +23,7 @@ An independent review found no way to spend another object's items. It noted tha
 
 ## Tests
 
-`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and
-`a_game_servers_early_offer_holds_only_an_avatars_items` in `crates/sim/tests/stories/tokens.rs`.
+`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`.
 
 ## Cost
 

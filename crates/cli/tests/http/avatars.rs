@@ -17,7 +17,6 @@ async fn a_game_server_offers_only_avatars_items() {
         cluster.ok(1, "PUT", &path, json!({ "creator": creator, "items": { "coins": 500 } }));
         let body = json!({ "avatar": id, "offer": { "give": { "coins": 10 }, "want": { "apple": 1 } } });
         assert_eq!(visitor.send("POST /v1/objects/market:stall/events/buy", body).failure(), (403, "denied"), "{id}");
-        // After this one, the client sends its offers beside its events.
         client.event("market:stall", "buy", purchase("ann")).await.unwrap();
         assert_eq!(client.event("market:stall", "buy", purchase(id)).await.unwrap_err().code, Code::Denied, "{id}");
         assert_eq!(cluster.ok(1, "GET", &path, "")["items"], json!({ "coins": 500 }));

@@ -65,8 +65,20 @@ fn nodes_that_all_start_without_the_directory_wait_for_it_and_then_trust_each_ot
     for node in (1..=12).filter(|node| !keepers.contains(node) && *node != absent) {
         cluster.host_mut(node).node_mut().unwrap().handle_bulletin(Bulletin::Revoked(vec![REVOKED]));
     }
-    assert!(!checks_tokens_within(&mut cluster, absent, 9_000));
+    assert!(!checks_tokens_within(&mut cluster, absent, 39_000));
     assert!(checks_tokens_within(&mut cluster, absent, 3_000));
+}
+
+#[test]
+fn a_node_that_has_long_been_alone_does_not_trust_those_who_have_just_started() {
+    let (mut cluster, _, absent) = with_an_absentee();
+    let others = Vec::from_iter((1..=12).filter(|node| *node != absent));
+    others.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    cluster.start(absent);
+    cluster.run_for(45 * SECOND);
+    // Their lists are empty, as if the power had failed before they were written.
+    others.iter().for_each(|node| cluster.start(*node));
+    assert!(checks_tokens_within(&mut cluster, absent, 10_000));
 }
 
 #[test]

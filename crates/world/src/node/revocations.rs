@@ -9,13 +9,14 @@ use super::Node;
 use crate::directory::MAP_ID;
 use crate::{ListSource, PeerMessage};
 use lanternfall_model::directory::{Bulletin, Tally};
-use lanternfall_model::{MS, Micros, NodeId, SECOND, Set};
+use lanternfall_model::{MS, Map, Micros, NodeId, SECOND, Set};
 
 const ROUND_INTERVAL: Micros = 50 * MS;
 const ASKED_IN_A_ROUND: usize = 6;
 /// In a small cluster, most of the other machines are enough.
 const MACHINES_NEEDED: usize = 4;
-const UNSURE_COUNT_AFTER: Micros = 10 * SECOND;
+/// From a machine's first answer. It is longer than a shard's members wait for an absent one before they elect an owner.
+const UNSURE_COUNT_AFTER: Micros = 40 * SECOND;
 /// A node is unsure again once it has heard no other machine for this long. It begins to ask sooner, in case all is just quiet.
 const SILENCE_MAX: Micros = SECOND;
 const QUIET: Micros = 400 * MS;
@@ -29,20 +30,17 @@ pub struct Currency {
     asked: usize,
 }
 
+#[derive(Default)]
 struct Doubt {
-    since: Micros,
-    /// The addresses of those whose lists it has.
+    /// When each machine first answered, by its address.
+    met: Map<String, Micros>,
+    /// Those whose lists count.
     machines: Set<String>,
 }
 
 impl Currency {
     pub fn at_start(now: Micros) -> Currency {
-        Currency {
-            doubt: Some(Doubt { since: now, machines: Set::default() }),
-            heard_at: now,
-            next_round: now,
-            asked: 0,
-        }
+        Currency { doubt: Some(Doubt::default()), heard_at: now, next_round: now, asked: 0 }
     }
 
     /// It comes before the frames that have waited through a pause.
@@ -109,8 +107,11 @@ impl Node {
         let (Some(doubt), link) = (&mut self.currency.doubt, &self.cx.link) else { return };
         let map = link.routes.map();
         let is_other = |address: &&String| map.node(link.me).is_none_or(|own| own.address != **address);
-        if source == ListSource::Current || link.now >= doubt.since + UNSURE_COUNT_AFTER {
-            doubt.machines.extend(map.node(from).map(|node| &node.address).filter(is_other).cloned());
+        if let Some(address) = map.node(from).map(|node| &node.address).filter(is_other) {
+            let met = *doubt.met.entry(address.clone()).or_insert(link.now);
+            if source == ListSource::Current || link.now >= met + UNSURE_COUNT_AFTER {
+                doubt.machines.insert(address.clone());
+            }
         }
         let others = Set::from_iter(map.nodes.iter().map(|node| &node.address).filter(is_other)).len();
         if source == ListSource::Director || doubt.machines.len() >= MACHINES_NEEDED.min(others / 2 + 1) {
