@@ -8,8 +8,8 @@ use super::claims::lines;
 use super::{Verdict, serial};
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
-use crate::workload::{Action, Bound, Part, Step};
-use lanternfall_model::{Code, MS, Micros, Name, SECOND, limits};
+use crate::workload::{Action, Bound, Part};
+use lanternfall_model::{MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
     let Some(victim) = &history.victim else { return Ok(()) };
@@ -46,7 +46,7 @@ pub fn check(history: &History) -> Verdict {
         );
         let demanding =
             step.timeout_ms.is_some() || matches!(step.action, Action::Read { bound: Bound::Ms(..250), .. });
-        let is_excused = demanding || !attempt.is_unserved() || lost_to_rivals(history, attempt);
+        let is_excused = demanding || !attempt.is_unserved();
         require!(is_excused, "{} needs no failed node, and got {:?}", name(), attempt.error);
     }
     let (market, has_failed) = (&history.plan.market, |id: &str| is_victims(history, victim, id));
@@ -73,25 +73,6 @@ fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
     let patience = history.scenario.capacities.line_patience;
     let ends_at = |earlier: &Attempt| if earlier.is_in_doubt() { Micros::MAX } else { earlier.ended };
     history.all_attempts().filter(is_ahead).map(|earlier| ends_at(earlier).min(attempt.began + patience)).max()
-}
-
-/// A trade may time out because others keep reserving the same items first. That is no failed node's doing, so long as
-/// trades of its two objects went on succeeding throughout its wait.
-pub fn lost_to_rivals(history: &History, attempt: &Attempt) -> bool {
-    let sides = |attempt: &Attempt| match &history.plan.steps[attempt.tag] {
-        Step { host, action: Action::Trade { with, .. }, .. } => Some([host, with]),
-        _ => None,
-    };
-    let out_of_time = if matches!(attempt.by, Party::Client(_)) { Code::Refused } else { Code::Timeout };
-    let has_waited = attempt.code() == Some(out_of_time) && history.ran_out_of_time(attempt);
-    let Some(own) = sides(attempt).filter(|_| has_waited) else { return false };
-    let is_rival =
-        |it: &&Attempt| it.error.is_none() && sides(it).is_some_and(|ids| ids.iter().any(|id| own.contains(id)));
-    let successes = history.all_attempts().filter(is_rival).map(|rival| rival.ended);
-    let mut times: Vec<_> = successes.filter(|at| (attempt.began..attempt.ended).contains(at)).collect();
-    times.extend([attempt.began, attempt.ended]);
-    times.sort();
-    times.windows(2).all(|pair| pair[1] - pair[0] <= 2 * history.scenario.unhindered())
 }
 
 fn is_victims(history: &History, victim: &Victim, object: &str) -> bool {

@@ -3,7 +3,7 @@
 
 use super::Verdict;
 use super::claims::{self, lines};
-use super::isolation::{first_in_line_at, lost_to_rivals, never_queues};
+use super::isolation::{first_in_line_at, never_queues};
 use crate::history::{Attempt, History};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
@@ -41,7 +41,7 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let mut inside = plan.inside(attempt.tag).map(|tag| plan.action(tag));
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
-    let has_cause = is_hurried || is_in_line || is_demanding || is_slow || lost_to_rivals(history, attempt);
+    let has_cause = is_hurried || is_in_line || is_demanding || is_slow;
     (has_cause || claims::holds_up(history, attempt) || lines::explain_by_callees(history, attempt))
         && history.ran_out_of_time(attempt)
 }

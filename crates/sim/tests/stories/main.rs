@@ -35,6 +35,7 @@ mod resends;
 mod restarts;
 mod restore;
 mod returning;
+mod scarcity;
 mod script_homes;
 mod shares;
 mod slices;

@@ -93,14 +93,21 @@ impl Owner {
         let is_crowded = weight.sum::<usize>() >= self.capacities.holds_per_object / if *wanted { 1 } else { 2 }
             || self.is_log_full();
         let creator = || self.store.objects.get(id).map(|object| &self.store.kind_of(object).creator);
+        let mut is_kept_back = false;
         let is_ready = match &prepare.offered_by {
             Some(by) if creator().is_some_and(|creator| creator != by) => Err(super::access::wrong_offerer(id)),
-            _ if is_crowded => Ok(false),
-            _ => self.can_exchange(id, debit, credit, *wanted),
+            _ if is_crowded => self.wait_for_room(id, cx.link.now),
+            _ => {
+                let is_free = self.can_exchange(id, debit, credit, *wanted);
+                let is_ready = self.in_turn((id, debit, prepare.priority), is_free.clone(), cx.link.now);
+                is_kept_back = is_ready != is_free;
+                is_ready
+            }
         };
         if is_ready != Ok(true) {
             // A hold never waits for anything, but this object's own trades may be waiting for the asker.
-            let release = self.trades.reserved.get(id).is_some_and(|own| own.has_older_trade(prepare.priority));
+            let release =
+                is_kept_back || self.trades.reserved.get(id).is_some_and(|own| own.has_older_trade(prepare.priority));
             return Err(Box::new((prepare, is_ready.map_or_else(Vote::No, |_| Vote::Busy { release }))));
         }
         let Prepare { trade, coordinator, participant: id, debit, credit, .. } = prepare;

@@ -59,6 +59,7 @@ mod restore;
 mod restore_letters;
 mod revocations;
 mod rounds;
+mod scarcity;
 mod scripts;
 mod sessions;
 mod shortcuts;

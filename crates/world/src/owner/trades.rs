@@ -99,6 +99,7 @@ pub struct Trades {
     renumbered: Map<u64, u64>,
     last_number: u64,
     pub reserved: Map<Name, Reserved>,
+    pub scarcity: super::scarcity::Scarcity,
     paused: BTreeSet<(Micros, u64)>,
     /// When each handler's vote lapses, with its trade and its hold. Those that have been taken are here too.
     votes: VecDeque<(Micros, u64, u64)>,
@@ -293,7 +294,8 @@ impl Owner {
         let Prepare { coordinator, debit, credit, .. } = &trade.prepare;
         let is_same = self.life_of(coordinator) == Some(trade.life);
         match if is_same {
-            self.can_exchange(coordinator, credit, debit, true)
+            let is_ready = self.can_exchange(coordinator, credit, debit, true);
+            self.in_turn((coordinator, credit, trade.prepare.priority), is_ready, cx.link.now)
         } else {
             Err(no_such_object(coordinator))
         } {

@@ -1,0 +1,58 @@
+//! Trades that wait for one object are served in time, or refused.
+
+use crate::strangers::code;
+use crate::world::{World, world_of};
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::{Op, Transfer};
+use lanternfall_model::{Code, Items, MS, SECOND};
+use lanternfall_sim::Setup;
+
+fn coins(count: u64) -> Items {
+    Items::of([("coins", count)])
+}
+
+/// Coins keep leaving a bank and coming back, so it always has enough for the large trade, and never enough that are free.
+#[test]
+fn a_large_trade_is_not_starved_by_small_ones() {
+    for is_asked_of_the_bank in [true, false] {
+        let mut cluster = world_of(Setup::new(5, 1));
+        let bank = cluster.object_on(1, "bank", &[("coins", 100)]);
+        let (small, large) = (cluster.object_on(2, "small", &[("coins", 100)]), cluster.object_on(3, "large", &[]));
+        cluster.network.slow(&[1], &[2, 3, 4, 5], 20 * MS);
+        let mut sent = None;
+        for tick in 0..300 {
+            cluster.begin(&bank, Op::Transfer(Transfer { to: small.clone(), give: coins(1), take: coins(1) }.into()));
+            let (from, transfer) = match is_asked_of_the_bank {
+                true => (&bank, Transfer { to: large.clone(), give: coins(99), take: Items::NONE }),
+                false => (&large, Transfer { to: bank.clone(), give: Items::NONE, take: coins(99) }),
+            };
+            sent = sent.or_else(|| (tick == 20).then(|| cluster.begin(from, Op::Transfer(transfer.into()))));
+            cluster.run_for(10 * MS);
+        }
+        assert_eq!(code(cluster.wait(sent.unwrap())), None, "{is_asked_of_the_bank}");
+        assert_eq!(cluster.count(&large, "coins"), 99);
+    }
+}
+
+#[test]
+fn one_object_in_too_many_trades_refuses_the_excess() {
+    let capacities = Capacities { holds_per_object: 256, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let buyer = cluster.object_on(1, "buyer", &[("coins", 1_000_000)]);
+    let stalls = [2, 3, 4].map(|node| cluster.object_on(node, "stall", &[]));
+    cluster.network.slow(&[1], &[2, 3, 4, 5], 50 * MS);
+    cluster.run_for(SECOND);
+    let mut sent = Vec::new();
+    for _ in 0..700 {
+        for stall in &stalls {
+            let transfer = Op::Transfer(Transfer { to: buyer.clone(), give: Items::NONE, take: coins(1) }.into());
+            sent.extend([(); 4].map(|()| cluster.begin(stall, transfer.clone())));
+        }
+        cluster.run_for(2 * MS);
+    }
+    let codes: Vec<_> = sent.into_iter().map(|request| code(cluster.wait(request))).collect();
+    let count = |wanted| codes.iter().filter(|code| **code == wanted).count();
+    let (served, shed) = (count(None), count(Some(Code::Overloaded)));
+    assert!(served > 1_500 && served + shed == codes.len(), "{served} were served and {shed} shed, of {}", codes.len());
+    assert_eq!(cluster.count(&buyer, "coins"), 1_000_000 - served as u64);
+}

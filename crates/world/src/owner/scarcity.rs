@@ -1,0 +1,88 @@
+//! Trades that must wait for an object. Each asks again after a pause, so by itself nothing orders them or bounds their number.
+
+use super::Owner;
+use lanternfall_model::{Code, Error, Items, MS, Map, Micros, Name};
+
+/// A trade that has not asked again for this long has ended.
+const SILENCE: Micros = 250 * MS;
+/// Longer than a trade's longest pause.
+const WINDOW: Micros = 50 * MS;
+/// However few holds an object may have, so many trades may ask for room in a window.
+const ASKS_MIN: usize = 256;
+
+/// The oldest trade that waits for an object's items.
+struct Oldest {
+    priority: u64,
+    debit: Items,
+    /// The shard's, when it began to wait.
+    revision: u64,
+    asked: Micros,
+}
+
+#[derive(Default)]
+pub struct Scarcity {
+    oldest: Map<Name, Oldest>,
+    /// How often each object has had no room for a hold since `window`.
+    asks: Map<Name, usize>,
+    window: Micros,
+}
+
+impl Scarcity {
+    fn forget_old(&mut self, now: Micros) {
+        if now >= self.window + WINDOW {
+            self.window = now;
+            self.asks.clear();
+            self.oldest.retain(|_, oldest| now < oldest.asked + SILENCE);
+        }
+    }
+}
+
+impl Owner {
+    /// The object has no room for a trade's hold. So many may wait as it has holds, and the rest are refused.
+    pub(super) fn wait_for_room(&mut self, id: &Name, now: Micros) -> Result<bool, Error> {
+        let scarcity = &mut self.trades.scarcity;
+        scarcity.forget_old(now);
+        let asks = scarcity.asks.entry(id.clone()).or_default();
+        *asks += 1;
+        if *asks > self.capacities.holds_per_object.max(ASKS_MIN) {
+            return Err(Code::Overloaded.because(format!("too many trades are waiting for {id}; nothing moved")));
+        }
+        Ok(false)
+    }
+
+    /// Takes what `can_exchange` has said of a trade, and keeps it back if it would pass one that is being starved.
+    #[inline]
+    pub(super) fn in_turn(
+        &mut self,
+        (id, debit, priority): (&Name, &Items, u64),
+        is_ready: Result<bool, Error>,
+        now: Micros,
+    ) -> Result<bool, Error> {
+        if self.trades.scarcity.oldest.is_empty() && is_ready != Ok(false) {
+            return is_ready;
+        }
+        self.trades.scarcity.forget_old(now);
+        let all = &mut self.trades.scarcity.oldest;
+        match (all.get_mut(id), &is_ready) {
+            (Some(oldest), Ok(false)) if oldest.priority == priority => oldest.asked = now,
+            (Some(oldest), _) if oldest.priority == priority => _ = all.remove(id),
+            (Some(oldest), Ok(true)) if oldest.priority < priority => return Ok(!self.would_starve(id, debit)),
+            (oldest, Ok(false)) if oldest.as_ref().is_none_or(|oldest| priority < oldest.priority) => {
+                let revision = self.store.revision;
+                all.insert(id.clone(), Oldest { priority, debit: debit.clone(), revision, asked: now });
+            }
+            _ => {}
+        }
+        is_ready
+    }
+
+    /// Whether a newer trade would take what the oldest needs. While a trade from before that one is undecided, it may be
+    /// waiting for a failed server, and so keeps no one back.
+    fn would_starve(&self, id: &Name, debit: &Items) -> bool {
+        let Oldest { priority, debit: needed, revision, .. } = &self.trades.scarcity.oldest[id];
+        let has_older = self.store.holds_on(id).iter().any(|hold| hold.number <= *revision)
+            || self.trades.reserved.get(id).is_some_and(|own| own.has_older_trade(*priority));
+        let is_shared = debit.iter().any(|(item, _)| needed.count(item) > 0);
+        !has_older && is_shared && self.can_exchange(id, &debit.plus(needed), &Items::NONE, true) != Ok(true)
+    }
+}

@@ -1,0 +1,16 @@
+# Bug 66: one buyer in many trades collapsed, and a large trade starved
+
+An object has room for 1,024 holds. Past that every trade was told to ask again, without limit, so the asking crowded out the work and most timed out.
+And a large trade that found its items reserved by small ones never got its turn, since newer small ones kept taking what came free.
+
+Both came from one thing: a trade that must wait only asks again after a pause, and nothing ordered or counted those that did. `owner/scarcity.rs` now does.
+
+- An object that has had no room 1,024 times in 50 ms refuses further trades as `overloaded` for the rest of that time.
+- Each object remembers its oldest waiting trade, and newer ones leave enough for it. That begins only once every trade from before it has its verdict.
+  Until then it may be waiting for a failed server, and would spread that wait to trades that do not need it.
+
+A queue of all waiting trades at the object was not built. It would have to outlive failovers on both sides, or be rebuilt by the same asking.
+
+The tests are in `crates/sim/tests/stories/scarcity.rs`. The simulator no longer excuses a trade that times out while its rivals succeed.
+
+The cost is that small trades wait for a round trip or two behind a large one. If a server fails just then, they wait until the large one times out.
