@@ -19,6 +19,10 @@ shard and not the node, so that what an owner may hold, its heir can load. [Limi
 Each waiting handler holds a charge on its shard, which is given back when it is dropped (`pool.rs`, `owner/suspensions.rs`). A new
 owner charges the handlers that it adopts. A creator's sleepers may also keep only 128 MiB of arguments, notes, locks and code.
 
+Replicas are bounded apart. Watched objects are weighed ten times a second, since they can grow after the watch is set, and a
+creator's watches past its part are lost until it has room (`owner/watches/room.rs`). Other large replicas lapse sooner once they
+crowd their node.
+
 | Considered | Why not |
 |---|---|
 | Letting handlers with effects grow freely | One write and a sleep would then lift the budget. They get a reserve of half the budget |
@@ -40,7 +44,7 @@ broke it in three ways, each of which now has a test beside those below:
 
 In `crates/sim/tests/stories/budget.rs`: `creators_together_stop_at_the_shards_budget_and_the_largest_first`,
 `a_full_shard_still_reads_deletes_and_finishes_what_has_had_effects`, `a_shard_that_is_far_over_its_budget_opens_and_finishes_its_handlers`
-and `sleepers_are_charged_for_their_arguments_and_their_old_code`.
+and `sleepers_are_charged_for_their_arguments_and_their_old_code`. The file's last two tests are of replicas.
 
 ## Cost
 

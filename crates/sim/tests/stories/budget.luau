@@ -63,6 +63,26 @@ function hoarder.lull(_: any, event: any)
     world.send(event.args, "nap", string.rep("x", 20_000))
 end
 
+function hoarder.follow(_: any, event: any)
+    for _, id in event.args do
+        world.watch(id, "_seen")
+    end
+end
+
+function hoarder.unfollow(_: any, event: any)
+    for _, id in event.args do
+        world.unwatch(id)
+    end
+end
+
+function hoarder._seen(self: any, event: any)
+    self.state[event.view.id] = nil
+end
+
+function hoarder._watch_lost(self: any, event: any)
+    self.state[event.args.id] = event.args.code
+end
+
 function hoarder.post(_: any, event: any)
     world.send(event.args, "add", string.rep("x", 20_000))
 end

@@ -251,3 +251,53 @@ fn handlers_that_wait_for_a_failed_shard_among_others_share_one_half() {
     assert_eq!(yard.gauges().suspended_handlers, 4);
     assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": healthy[0] })), Ok(json!(0)));
 }
+
+/// Makes objects on node 2.
+fn shelves(yard: &mut Yard, count: usize) -> Vec<Name> {
+    let region = yard.cluster.id_on(2, "shelves");
+    let ids = Vec::from_iter((0..count).map(|number| format_name!("{region}:{number}")));
+    ids.iter().for_each(|id| _ = yard.cluster.create(id, None, json!({ "n": 0 }), &[]).unwrap());
+    ids
+}
+
+fn swell(yard: &mut Yard, id: &str) {
+    let set = Packed::from_json(&json!({ "load": "x".repeat(50_000) }));
+    yard.cluster.call(id, Op::Write(Write { set, ..Write::default() })).unwrap();
+}
+
+#[test]
+fn watches_of_objects_that_swell_are_lost_until_their_creator_has_room() {
+    let mut yard = Yard::small();
+    let (ann, bob, ids) = (yard.hoarder("ann"), yard.hoarder("bob"), shelves(&mut yard, 32));
+    yard.cluster.event(&ann, "follow", json!(ids[2..])).unwrap();
+    yard.cluster.event(&bob, "follow", json!(ids[..2])).unwrap();
+    ids.iter().for_each(|id| swell(&mut yard, id));
+    let lost = |yard: &mut Yard, id: &str| {
+        yard.cluster.run_for(12 * SECOND);
+        let state = yard.cluster.get(id).unwrap().state.to_json();
+        Vec::from_iter(ids.iter().filter(|id| state[id.as_str()] == "stale"))
+    };
+    let (of_ann, of_bob) = (lost(&mut yard, &ann), lost(&mut yard, &bob));
+    assert_eq!((of_ann.len(), of_bob.len()), (22, 0));
+    assert!(yard.gauges().replicas < 20, "{} replicas", yard.gauges().replicas);
+
+    yard.cluster.fail_over(&ann);
+    yard.cluster.run_for(5 * SECOND);
+    let still_lost = lost(&mut yard, &ann);
+    assert_eq!(still_lost.len(), 22);
+    let spare = ids[2..].iter().filter(|id| !still_lost[..5].contains(id));
+    yard.cluster.event(&ann, "unfollow", json!(Vec::from_iter(spare))).unwrap();
+    assert_eq!(lost(&mut yard, &ann), still_lost[5..], "a watch did not resume");
+}
+
+#[test]
+fn large_replicas_that_are_read_again_and_again_lapse_when_they_crowd_their_node() {
+    let mut yard = Yard::small();
+    let (ann, ids) = (yard.hoarder("ann"), shelves(&mut yard, 200));
+    ids.iter().for_each(|id| swell(&mut yard, id));
+    for id in ids.iter().chain(&ids) {
+        assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": id })), Ok(json!(0)));
+        yard.cluster.run_for(10 * MS);
+        assert!(yard.gauges().replicas < 120, "{} replicas of 50 KB", yard.gauges().replicas);
+    }
+}

@@ -7,6 +7,8 @@
 //!
 //! What a run was told is logged with its first effect, so that no later owner repeats it.
 
+mod room;
+
 use super::Owner;
 use super::handlers::Handler;
 use super::queue::Work;
@@ -59,6 +61,8 @@ struct Group {
     is_lost: bool,
     /// Some watcher is owed a view as soon as there is a young one.
     is_behind: bool,
+    /// While there is no room for its target, and it pins no replica: the size that the target had.
+    crowded_out: Option<usize>,
 }
 
 #[derive(Default)]
@@ -69,6 +73,7 @@ pub struct Watches {
     /// By target.
     pub running: Runs,
     groups_made: Map<usize, usize>,
+    next_weighing: Micros,
     next_check: Micros,
 }
 
@@ -126,7 +131,7 @@ impl Owner {
 
     pub(super) fn unpin_watches(&mut self, cx: &mut Context) {
         for (target, groups) in &self.watches.by_target {
-            groups.iter().for_each(|_| cx.replicas.unpin(target));
+            groups.iter().filter(|it| it.crowded_out.is_none()).for_each(|_| cx.replicas.unpin(target));
         }
     }
 
@@ -181,6 +186,7 @@ impl Owner {
                 has_been_live: false,
                 is_lost: false,
                 is_behind: false,
+                crowded_out: None,
             });
             groups.len() - 1
         });
@@ -198,8 +204,11 @@ impl Owner {
         let (at, mut watcher) = found?;
         watcher.is_queued &= !self.watches.paced.remove(&(watcher.not_before_ms, id.clone(), target.clone()));
         if groups[at].watchers.is_empty() {
-            *self.watches.groups_made.entry(groups.swap_remove(at).maker).or_default() -= 1;
-            cx.replicas.unpin(target);
+            let group = groups.swap_remove(at);
+            *self.watches.groups_made.entry(group.maker).or_default() -= 1;
+            if group.crowded_out.is_none() {
+                cx.replicas.unpin(target);
+            }
         }
         if groups.is_empty() {
             self.watches.by_target.remove(target);
@@ -258,8 +267,10 @@ impl Owner {
             return;
         }
         self.watches.next_check = (now + 1).next_multiple_of(CHECK_INTERVAL);
+        self.weigh_watches(cx);
         for (target, groups) in &mut self.watches.by_target {
-            for group in groups.iter_mut().filter(|group| now >= group.next_check.max(group.rests_until)) {
+            let groups = groups.iter_mut().filter(|group| group.crowded_out.is_none());
+            for group in groups.filter(|group| now >= group.next_check.max(group.rests_until)) {
                 let need = |max_age_ms| Need {
                     reader: None,
                     part: Part::State,
@@ -343,7 +354,7 @@ impl Owner {
         // Until then, its client may come to know of a change that this object has made. Only a later view surely has that.
         let since = self.shortcuts.last_lapse(id, target).filter(|_| self.store.told(id, target).version == 0);
         let since = since.unwrap_or(0);
-        if cx.link.now < since {
+        if cx.link.now < since || self.watches.is_crowded_out(id, target) {
             return Err(Unready::Held);
         }
         let reader = Some((id, cx.link.now));

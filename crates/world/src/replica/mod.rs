@@ -33,6 +33,9 @@ const IDLE: Micros = 10 * SECOND;
 const SWEEP_INTERVAL: Micros = 100 * MS;
 /// Once this much has arrived within one round of sweeps, replicas lapse after a second.
 const CHURN_BYTES: usize = 256 << 20;
+/// Once a node's large replicas take twice a shard's budget, those that are not pinned lapse as soon as this.
+const CROWDED_IDLE: Micros = 100 * MS;
+const LARGE_BYTES: usize = 1 << 10;
 /// How often pinned replicas are checked for a stream that has fallen silent.
 const PIN_CHECK_INTERVAL: Micros = SECOND;
 /// The times between watermarks. Each divides the next, so that their ticks coincide.
@@ -167,6 +170,11 @@ impl Replica {
         }
     }
 
+    /// The size of its view, if that is large.
+    fn large_bytes(&self) -> usize {
+        self.view.as_ref().map(View::bytes).filter(|bytes| *bytes > LARGE_BYTES).unwrap_or(0)
+    }
+
     fn settled(&self, goods: Goods) -> Micros {
         self.settled_goods.iter().filter(|(known, _)| *known == goods).fold(self.settled, |at, (_, own)| at.max(*own))
     }
@@ -210,6 +218,7 @@ pub struct Replicas {
     next_pin_check: Micros,
     sweeps: usize,
     churn_bytes: usize,
+    large_bytes: usize,
     /// Readers whose fetches have come back.
     pub woken: Vec<Waiter>,
     /// Pinned replicas that have a newer view.
@@ -341,7 +350,9 @@ impl Replicas {
             if replica.is_pinned {
                 self.changed.push(view.id.clone());
             }
+            self.large_bytes -= replica.large_bytes();
             replica.view = Some(view);
+            self.large_bytes += replica.large_bytes();
         }
         Some(replica)
     }
@@ -379,16 +390,19 @@ impl Replicas {
     fn sweep(&mut self, link: &mut Link) {
         let pressed = self.churn_bytes > CHURN_BYTES;
         let (idle, interval) = if pressed { (SECOND, SWEEP_INTERVAL / 10) } else { (IDLE, SWEEP_INTERVAL) };
-        self.next_sweep = link.now + interval;
+        let is_crowded = self.large_bytes > 2 * link.capacities.shard_bytes;
+        self.next_sweep = link.now + if is_crowded { MS } else { interval };
         self.sweeps += 1;
         if self.sweeps.is_multiple_of(PARTS) {
             self.churn_bytes = 0;
         }
         self.table.retain_part(self.sweeps, |id, replica| {
+            let idle = if is_crowded && replica.large_bytes() > 0 { CROWDED_IDLE } else { idle };
             let in_use = replica.is_pinned || link.now < replica.last_read.max(replica.not_before) + idle;
             if !in_use {
                 link.counters.prefetches_wasted += u64::from(replica.is_prefetched && replica.last_read == 0);
                 self.upstream.unsubscribe(id, replica.source);
+                self.large_bytes -= replica.large_bytes();
             }
             in_use
         });
