@@ -15,7 +15,8 @@ in "attempt to index nil with 'KEY'".
 Once a handler has begun, an outsider gets a message only if the script wrote it: a table of its own, or text from `error` or `assert`, also in
 a branch. Game servers are outsiders. Codes, and the message of `insufficient`, pass as before.
 
-A saved handler does not record its client's role. So after a takeover, even its creator gets only the code. The log has the message.
+A saved handler does not record its client's role. So after a takeover, even its creator gets only the code. The log has the message. That made about one seed in a thousand
+fail, since the checker reads why a `world.destroy` was refused. Such a conflict names only the object itself, and now passes.
 
 An independent review found one more way: the owner's own refusal of a finished turn, such as a spawn whose id was taken while the turn was preempted.
 Those messages are now hidden too. It found no leak in 25 other kinds of failure.

@@ -27,6 +27,7 @@ function chest.read(self) world.read(self.state._cache) end
 function chest.index(self) return self.state.nothing[self.state._cache] end
 function chest.store(self) self.state._map = { [self.state._cache] = print } end
 function chest.branch(self) world.all({ function() chest.index(self) end }) end
+function chest.smash() world.destroy() end
 function chest.raise() error("it is locked") end
 function chest.insist() assert(false, "it is locked") end
 function chest.coded() error({ code = "denied", message = "it is locked" }) end
@@ -61,6 +62,8 @@ fn only_those_who_control_an_object_get_the_runtimes_messages() {
     for event in ["raise", "insist", "coded", "nested"] {
         assert!(told(&game, "chest", event).contains("it is locked") && overheard(event).contains("locked"), "{event}");
     }
+    operator.send("PATCH /v1/objects/cave:chest", json!({ "mint": { "gems": 1 } })).ok();
+    assert!(told(&game, "chest", "smash").contains("still holds items"));
     assert!(told(&game, "chest", "misspelt").contains("misspelt"));
 }
 
