@@ -23,3 +23,5 @@ Reading the code showed one more: a line of format 2 that mentioned `$vector` lo
 `generated_worlds_come_back_equal_in_one_shard`. `crates/cli/tests/http/restores.rs` restores a file that 62b93f0 wrote with all four values.
 
 **Cost.** `backup` parses its file once, and holds its letters and history in memory meanwhile, as `restore` does.
+
+An independent review restored backups of 62b93f0 and 76422ca, backed those worlds up and restored them again. It also tried files with a BOM, CRLF or no end. All held.

@@ -12,3 +12,5 @@ the mark, and each request names the slots that it is meant for, so a split cann
 `a_restore_that_was_killed_is_never_backed_up_over_its_file` in `crates/cli/tests/http/restores.rs`.
 
 **Cost.** Snapshots have format 4, and the log has one more kind of effect.
+
+An independent review killed restores, and each such cluster refused a backup.

@@ -12,3 +12,5 @@ file that is written over in place stops the restore.
 `crates/cli/tests/http/restores.rs`.
 
 **Cost.** A piped backup needs its size in the temporary folder.
+
+An independent review gave `restore` a cut file on standard input, which was refused.

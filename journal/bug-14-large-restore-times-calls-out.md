@@ -12,3 +12,5 @@ in slices it would leave the same gap, only shorter.
 **Test.** `no_call_times_out_however_far_apart_a_restore_starts_its_objects` in `crates/sim/tests/stories/whole_restores.rs`.
 
 **Cost.** In a cluster whose restore has stopped, no timer fires. Such a cluster already had to be replaced.
+
+An independent review killed nodes during a restore of 150,000 objects, which held.

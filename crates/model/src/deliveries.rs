@@ -76,6 +76,9 @@ pub enum FailedOp {
     Retry(Option<u64>),
     /// With no number, all that have failed. One that is still retried can be picked too, which lets later sends go on.
     Clear(Option<u64>),
+    /// As with no number, but none after this one. Repeating these until the count is 0 does a list of any length once.
+    RetryThrough(u64),
+    ClearThrough(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,10 @@
 
 use super::Common;
 use crate::terminal::{self, say, say_json, say_table};
-use lanternfall_model::deliveries::{Delivery, Failures, Kind, Stage};
+use lanternfall_client::{Call, Client};
+use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
+use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::{Code, Error};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -27,11 +30,17 @@ pub async fn run(Args { id, retry, clear }: Args, common: &Common) -> anyhow::Re
         terminal::note_only_reads();
     }
     if let Some(number) = retry {
-        let count = client.retry_failed(&id, number).await?;
+        let count = match number {
+            None => change_all(&client, &id, FailedOp::RetryThrough).await?,
+            _ => client.retry_failed(&id, number).await?,
+        };
         let scope = if number.is_none() { " that had no effect" } else { "" };
         common.answer(json!({ "count": count }), format!("retrying {count}{scope}"));
     } else if let Some(number) = clear {
-        let count = client.clear_failed(&id, number).await?;
+        let count = match number {
+            None => change_all(&client, &id, FailedOp::ClearThrough).await?,
+            _ => client.clear_failed(&id, number).await?,
+        };
         common.answer(json!({ "count": count }), format!("cleared {count}"));
     } else if common.json {
         say_json(&client.failed(&id).await?);
@@ -39,6 +48,20 @@ pub async fn run(Args { id, retry, clear }: Args, common: &Common) -> anyhow::Re
         show(&id, &client.failed(&id).await?);
     }
     Ok(())
+}
+
+/// One request does only so many. Those that fail again meanwhile have later numbers, and are left alone.
+async fn change_all(client: &Client, id: &str, through: fn(u64) -> FailedOp) -> Result<u64, Error> {
+    let last = client.failed(id).await?.failed.last().map_or(0, |last| last.number);
+    let mut done = 0;
+    loop {
+        match client.request(Call::new(id, Op::Failed(through(last)))).await {
+            Ok(Reply::Count(count @ 1..)) => done += count,
+            Ok(_) => return Ok(done),
+            Err(error) if done == 0 => return Err(error),
+            Err(error) => return Err(Code::Partial.because(format!("{done} were done, and then: {error}"))),
+        }
+    }
 }
 
 fn show(id: &str, Failures { failed, earlier, retrying, waiting }: &Failures) {

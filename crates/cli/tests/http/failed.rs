@@ -64,3 +64,24 @@ fn failed_sends_are_kept_through_a_crash_and_a_restore_and_run_once() {
         assert_eq!(failed(&[]), "yard:depot has no failed sends, timers or watches\n");
     }
 }
+
+#[test]
+fn the_command_retries_and_clears_a_list_that_is_longer_than_one_request_takes() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/depot", SOURCE);
+    cluster.ok(1, "PUT", DEPOT, json!({ "script": "depot", "state": { "is_shut": true } }));
+    let await_failures = |count: u64| {
+        let list = || cluster.ok(1, "GET", &format!("{DEPOT}/failed"), "");
+        wait_for("the failures", || (list()["earlier"] == count - 1_000).then_some(()));
+    };
+    for round in 1..=11 {
+        cluster.ok(1, "POST", &format!("{DEPOT}/events/order"), json!({ "args": vec!["denied"; 1_000] }));
+        await_failures(round * 1_000);
+    }
+    for flag in ["--retry", "--clear"] {
+        await_failures(11_000);
+        let mut failed = lanternfall();
+        failed.args(["failed", "yard:depot", flag, "--timeout-ms", "60000", "--cluster"]).arg(cluster.path());
+        assert_eq!(succeed(failed)["count"], 11_000, "{flag}");
+    }
+}

@@ -25,7 +25,7 @@ mod plan;
 mod restoring;
 
 pub use checks::require;
-pub use plan::{Request, Restore, Stage, is_for_its_record};
+pub use plan::{Request, Restore, Stage, can_go_on_after};
 pub use restoring::{is_restored_key, pieces_of};
 
 use crate::deliveries::Delivery;

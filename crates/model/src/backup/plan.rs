@@ -1,8 +1,8 @@
 //! A restore's requests, stage by stage, from its file. Whoever drives it sends them, and reports those that are refused.
 
 use super::file::{self, Header, Line, SetAside, Summary};
-use super::restoring::{Mail, history_rounds};
-use super::{Backup, Plans, Script, Source, Transfer, address_of, shard_addresses};
+use super::restoring::{Mail, Round, history_rounds};
+use super::{Backup, Key, Plans, Script, Source, Transfer, address_of, shard_addresses};
 use crate::protocol::Op;
 use crate::{Code, Error, Map, Name, Set, ShardMap, Slot, script_object_id};
 use std::collections::VecDeque;
@@ -17,9 +17,13 @@ pub type Request = (Name, Op);
 /// Requests that may go in any order. All must be answered before the next stage begins.
 pub type Stage<'a> = Box<dyn Iterator<Item = io::Result<Request>> + 'a>;
 
-/// Whether a refusal is for what the request holds, so that the restore should go on without it.
-pub fn is_for_its_record(error: &Error) -> bool {
-    matches!(error.code, Code::Invalid | Code::Limit | Code::NotFound | Code::Exists | Code::ScriptError)
+/// Whether a restore goes on after this refusal, through [`Restore::refuse`]. It is for what the request holds, or is a
+/// `conflict` since its shard has split.
+pub fn can_go_on_after(error: &Error) -> bool {
+    matches!(
+        error.code,
+        Code::Invalid | Code::Limit | Code::NotFound | Code::Exists | Code::ScriptError | Code::Conflict
+    )
 }
 
 enum Step {
@@ -53,10 +57,17 @@ pub struct Restore<F> {
     /// The objects that have anything to run, or a store.
     dormant: Set<Name>,
     steps: VecDeque<Step>,
+    /// What the last stage sent to shards that had split.
+    stray_keys: Vec<Key>,
+    stray_transfers: Vec<Transfer>,
 }
 
 fn request(id: Name, request: Backup) -> Request {
     (id, Op::Backup(Box::new(request)))
+}
+
+fn requests_of(round: Round) -> Vec<Request> {
+    round.into_iter().map(|(id, it)| request(id, it)).collect()
 }
 
 /// A script's versions go in the order of their deploys. Its previous and current ones then come to the front.
@@ -145,6 +156,8 @@ impl<F: Read + Seek> Restore<F> {
             belonging_count,
             dormant,
             steps: VecDeque::new(),
+            stray_keys: Vec::new(),
+            stray_transfers: Vec::new(),
         })
     }
 
@@ -162,8 +175,7 @@ impl<F: Read + Seek> Restore<F> {
     pub fn plan(&mut self, map: &ShardMap) -> u64 {
         let deploys = Vec::from_iter(self.scripts.iter().map(|script| deploys_of(script).len()));
         let batches = history_rounds(std::mem::take(&mut self.transfers), map).into_iter().chain(self.mail.rounds());
-        let batches =
-            Vec::from_iter(batches.map(|round| Vec::from_iter(round.into_iter().map(|it| request(it.0, it.1)))));
+        let batches = Vec::from_iter(batches.map(requests_of));
         let others = deploys.iter().sum::<usize>() + batches.iter().map(Vec::len).sum::<usize>() + self.dormant.len();
         self.steps.extend((0..deploys.into_iter().max().unwrap_or(0)).map(Step::Deploys));
         self.steps.extend([Step::StandIns, Step::ObjectsAndKeys, Step::Belongings]);
@@ -172,8 +184,15 @@ impl<F: Read + Seek> Restore<F> {
         others as u64 + self.belonging_count + objects + keys + suspended_handlers
     }
 
-    /// Takes note of a request of the last stage that was refused for its record.
+    /// Takes note of a request of the last stage that was refused. It is sent again, or set aside.
     pub fn refuse(&mut self, (id, op): Request, error: &Error) {
+        if let (Op::Backup(request), Code::Conflict) = (&op, error.code) {
+            match &**request {
+                Backup::RestoreKey(key) => return self.stray_keys.push(key.clone()),
+                Backup::RestoreHistory(transfers) => return self.stray_transfers.extend_from_slice(transfers),
+                _ => {}
+            }
+        }
         if let Op::RestoreScript { source } = &op
             && self.scripts.iter().any(|script| script.source == *source && id_of(script) == id)
         {
@@ -194,7 +213,20 @@ impl<F: Read + Seek> Restore<F> {
         self.set_aside.push(SetAside::of(format!("{part} {id}"), &error.message, &op));
     }
 
+    /// Strays go before anything else, which keeps each object's history in order.
+    fn reroute_strays(&mut self, map: &ShardMap) {
+        if self.stray_keys.is_empty() && self.stray_transfers.is_empty() {
+            return;
+        }
+        let shards = shard_addresses(map);
+        let keys =
+            self.stray_keys.drain(..).map(|it| (address_of(it.slot, &shards, map).clone(), Backup::RestoreKey(it)));
+        let rounds = history_rounds(std::mem::take(&mut self.stray_transfers), map).into_iter().chain([keys.collect()]);
+        rounds.rev().for_each(|round| self.steps.push_front(Step::Batches(requests_of(round))));
+    }
+
     pub fn next_stage(&mut self, map: &ShardMap) -> io::Result<Option<Stage<'_>>> {
+        self.reroute_strays(map);
         let Restore { file, checksum, scripts, refused_scripts, sources, mail, dormant, steps, .. } = self;
         let Some(step) = steps.pop_front() else { return Ok(None) };
         Ok(Some(match step {

@@ -3,7 +3,7 @@
 use super::{Cluster, Crash};
 use fastrand::Rng;
 use lanternfall_model::backup::file::{Header, SetAside, Writer};
-use lanternfall_model::backup::{Page, Request, Restore, is_for_its_record, pieces_of};
+use lanternfall_model::backup::{Page, Request, Restore, can_go_on_after, pieces_of};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, SECOND};
 use std::io::{self, Cursor};
@@ -45,7 +45,7 @@ impl Cluster {
             for request in requests {
                 let id = request.0.clone();
                 match self.send_whole(request.clone()) {
-                    Err(error) if is_for_its_record(&error) => restore.refuse(request, &error),
+                    Err(error) if can_go_on_after(&error) => restore.refuse(request, &error),
                     outcome => outcome?,
                 }
                 if let Some(owner) = self.owner_of(&id).filter(|_| sent == crash_at) {

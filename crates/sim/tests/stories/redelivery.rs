@@ -4,6 +4,7 @@ use crate::restore::{back_up, restore};
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use fastrand::Rng;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::{FailedOp, Failures, Kind, Stage};
 use lanternfall_model::limits::{self, Capacities};
 use lanternfall_model::protocol::{Op, Reply, Write};
@@ -313,4 +314,19 @@ fn full_lists_drop_nothing_and_refuse_new_sends_until_room_is_made() {
     assert!(change_list(&mut cluster, &shop, FailedOp::Clear(None)).unwrap() > 100);
     ship_to(&mut cluster, &shed).unwrap();
     assert_eq!(failure_count(&mut cluster, &shed), 1);
+}
+
+#[test]
+fn a_refused_send_whose_sender_is_gone_can_be_retried() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    cluster
+        .deploy("note", "return { post = function() world.send('no:one', 'pay', 'ada') world.destroy() end }")
+        .unwrap();
+    cluster.create("note", Some("note"), json!({}), &[]).unwrap();
+    cluster.event("note", "post", json!(null)).unwrap();
+    cluster.run_for(SECOND);
+    assert!(cluster.logs.iter().any(|line| line.text.contains(r#"It was `pay`, with "ada""#)));
+    known_bug(111, "no list keeps the send", || {
+        assert_eq!(change_list(&mut cluster, "note", FailedOp::Retry(None)).ok(), Some(1), "no list keeps the send");
+    });
 }

@@ -390,3 +390,33 @@ fn backups_that_were_given_up_do_not_keep_the_next_from_being_taken() {
         capture(take).unwrap();
     }
 }
+
+#[test]
+fn a_restore_goes_on_through_splits() {
+    for join_at in [5, 30] {
+        let (mut old, random) = (world(1, &[]), &mut Rng::with_seed(join_at));
+        for number in 0..25 {
+            let id = format!("purse{number}");
+            old.create(&id, Some("hoard"), json!({}), &[("coins", 100)]).unwrap();
+            let give = event_op("give", json!(if number == 0 { "nobody" } else { "purse0" }), None, None);
+            let request = old.submit(0, Call::new(id, give).key(Key::Caller("order".into())));
+            _ = old.wait(request);
+        }
+        let (pages, mut new, mut sent) = (back_up(&mut old, random), Cluster::ready(Setup::new(5, 1)), 0);
+        let split_once = |new: &mut Cluster| {
+            sent += 1;
+            if sent == join_at {
+                new.nodes().into_iter().for_each(|node| {
+                    if !new.host(node).is_up() {
+                        new.start(node)
+                    }
+                });
+                new.join_five();
+                assert!(new.poll_until(20 * SECOND, |new| new.map().shards.len() == 10 && new.is_ready()));
+            }
+        };
+        assert!(new.restore_file(&file_of(&pages), random, split_once).unwrap().is_empty());
+        assert_eq!(new.map().shards.len(), 10);
+        assert!(contents(&pages) == contents(&back_up(&mut new, random)), "joined at {join_at}");
+    }
+}

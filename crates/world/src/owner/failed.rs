@@ -104,14 +104,18 @@ impl Owner {
         let none = Undelivered::default();
         let kept = self.store.undelivered_of(id).unwrap_or(&none);
         self.queues.charge(20 * (kept.waiting.count + kept.failed.count));
+        let last = if let FailedOp::RetryThrough(last) | FailedOp::ClearThrough(last) = op { last } else { u64::MAX };
+        let failed = || kept.failed().take_while(|it| it.number <= last);
         let picked: Vec<&Delivery> = match op {
             FailedOp::List => {
                 let outcome = Ok(Reply::Failed(Box::new(list(kept, self.clock_ms))));
                 self.queues.charge(outcome_bytes(&outcome));
                 return outcome;
             }
-            FailedOp::Retry(None) => within(PAGES_PER_CHANGE, kept.failed().filter(|it| !it.had_effect)),
-            FailedOp::Clear(None) => within(PAGES_PER_CHANGE, kept.failed()),
+            FailedOp::Retry(None) | FailedOp::RetryThrough(_) => {
+                within(PAGES_PER_CHANGE, failed().filter(|it| !it.had_effect))
+            }
+            FailedOp::Clear(None) | FailedOp::ClearThrough(_) => within(PAGES_PER_CHANGE, failed()),
             FailedOp::Retry(Some(number)) | FailedOp::Clear(Some(number)) => {
                 let found = kept.all().find(|it| it.number == number && it.stage != Stage::Queued);
                 vec![found.ok_or_else(|| Code::NotFound.because(format!("{id} has no failed delivery {number}")))?]
@@ -120,7 +124,7 @@ impl Owner {
         let mut done = 0;
         for delivery in picked.into_iter().cloned().collect::<Vec<_>>() {
             let result = match op {
-                FailedOp::Retry(_) => self.retry_failed(id, delivery, cx),
+                FailedOp::Retry(_) | FailedOp::RetryThrough(_) => self.retry_failed(id, delivery, cx),
                 _ => self.clear_failed(id, &delivery, cx),
             };
             match result {

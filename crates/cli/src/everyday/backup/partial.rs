@@ -4,7 +4,7 @@ use super::aside;
 use anyhow::{Context, bail};
 use lanternfall_model::backup::Restore;
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 /// Only its owner can read it, which private fields need. It is removed if it is dropped.
@@ -12,6 +12,17 @@ pub struct Partial(NamedTempFile);
 
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// The file that a backup to `path` replaces. A link stays, and leads to the new file.
+pub fn destination(path: &Path) -> anyhow::Result<PathBuf> {
+    const LINKS_FOLLOWED: usize = 40;
+    if path.exists() && !path.is_file() {
+        bail!("{} is not a regular file; a backup must be read back before it counts", path.display());
+    }
+    let follow = |link: &PathBuf| link.read_link().ok().map(|target| folder_of(link).join(target));
+    let end = std::iter::successors(Some(path.into()), follow).take(LINKS_FOLLOWED).find(|it| !it.is_symlink());
+    end.with_context(|| format!("{} is a loop of links", path.display()))
 }
 
 impl Partial {
@@ -56,6 +67,19 @@ mod tests {
         writer.write_page(Page { rows, ..Page::default() })?;
         writer.finish()?;
         partial.replace(path)
+    }
+
+    #[test]
+    fn a_backup_goes_where_its_link_leads_and_never_over_what_is_no_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let [link, file, socket] = ["latest", "world.jsonl", "socket"].map(|name| folder.path().join(name));
+        std::os::unix::fs::symlink("world.jsonl", &link).unwrap();
+        for creator in ["cleo", "dan"] {
+            save(&destination(&link).unwrap(), creator).unwrap();
+            assert!(link.is_symlink() && std::fs::read_to_string(&file).unwrap().contains(creator));
+        }
+        let _listener = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+        assert!(destination(&socket).is_err() && destination(folder.path()).is_err());
     }
 
     #[test]

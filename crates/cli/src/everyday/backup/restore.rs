@@ -43,9 +43,12 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         }
         loop {
             let Some(stage) = restore.next_stage(&client.map())? else { break };
-            for (call, error) in send_all(&client, stage.map(|request| request.map(call_of)), &progress).await? {
-                restore.refuse((call.object, call.op), &error);
+            let refused = send_all(&client, stage.map(|request| request.map(call_of)), &progress).await?;
+            // The map that tells of a split is on its way.
+            if refused.iter().any(|(_, error)| error.code == Code::Conflict) {
+                tokio::time::sleep(PAUSE_BETWEEN_TRIES).await;
             }
+            refused.into_iter().for_each(|(call, error)| restore.refuse((call.object, call.op), &error));
         }
         progress.finish_and_clear();
         // Once the restore has finished, a backup may replace the only other copy of these.

@@ -5,7 +5,7 @@ use crate::everyday::window::Window;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanternfall_client::{Call, Client, Pipeline};
-use lanternfall_model::backup::{Request, is_for_its_record, pieces_of};
+use lanternfall_model::backup::{Request, can_go_on_after, pieces_of};
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, Map, limits};
 use std::io;
@@ -52,8 +52,8 @@ impl Pieces {
     }
 }
 
-/// Makes all the calls, in any order, and repeats for a while those that were not done for load. Returns those that
-/// were refused for what they hold.
+/// Makes all the calls, in any order, and repeats for a while those that were not done for load. Returns the
+/// refusals that a restore can go on after.
 pub async fn send_all(
     client: &Client,
     calls: impl Iterator<Item = io::Result<Call>>,
@@ -84,7 +84,7 @@ pub async fn send_all(
             };
             match outcome {
                 Err(error) if is_patient && may_repeat(&error) => sent[&tag].0.submit(tag, &mut pipeline),
-                Err(error) if !is_for_its_record(&error) => {
+                Err(error) if !can_go_on_after(&error) => {
                     return Err(error).with_context(|| sent[&tag].0.whole.object.clone());
                 }
                 outcome => {

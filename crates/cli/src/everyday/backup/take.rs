@@ -1,6 +1,6 @@
 //! Taking a backup: freeze every shard, capture each, and then read the captures at leisure.
 
-use super::partial::Partial;
+use super::partial::{Partial, destination};
 use super::{ask_all, call, count, progress, register, unexpected};
 use crate::everyday::Common;
 use crate::everyday::window::Window;
@@ -44,6 +44,7 @@ struct Attempt<'a> {
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
+    let path = destination(&args.file)?;
     let (client, timeout_ms) = (common.client().await?, common.timeout_ms as u32);
     let taken_with = Some(super::tokens::fingerprint(&common.cluster_file()?.token));
     // A restore is more cautious without it, so a gateway that is down stops no backup.
@@ -58,7 +59,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         let take = getrandom::u64().expect("the system has randomness");
         let attempt = Attempt { client: &client, shards: shard_addresses(&client.map()), take, timeout_ms, header };
         let saved = tokio::select! {
-            saved = attempt.save(&args.file, freeze_ms) => saved,
+            saved = attempt.save(&path, freeze_ms) => saved,
             _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
             _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
         };
