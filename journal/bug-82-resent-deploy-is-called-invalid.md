@@ -12,4 +12,5 @@ of a success that did not happen.
 
 **Test.** `a_resent_deploy_gets_its_first_answer_whatever_has_become_of_its_module` in `crates/cli/tests/http/deploys.rs`.
 
-**Cost.** A new variant on the wire. A key under which 62b93f0 took a script with modules over HTTP gives `invalid` for a resend after the upgrade.
+**Cost.** A new variant on the wire. An independent review found that a deploy with modules that 62b93f0 had taken was then `invalid` when it was resent after the upgrade. The owner
+now knows that form too (`crates/sim/tests/stories/resent_deploys.rs`). Only such a key, in its 24 hours, still has the bug if a module changes.

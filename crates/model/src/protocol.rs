@@ -342,6 +342,13 @@ impl Op {
         }
     }
 
+    /// The same deploy with its modules in its source, as release 62b93f0 keeps it under a key.
+    pub fn as_bundled(&self) -> Option<Op> {
+        let Op::Revise(revision) = self else { return None };
+        let Wanted::Gathered { text, modules: Ok(modules) } = &revision.to else { return None };
+        Some(Revision { to: Wanted::Source(format!("{text}{modules}")), replaces: revision.replaces.clone() }.into_op())
+    }
+
     /// About how many bytes its variable parts take. A client must never send more than it has counted.
     #[inline]
     pub fn payload_bytes(&self) -> usize {

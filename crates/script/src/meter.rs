@@ -96,6 +96,8 @@ pub struct Usage {
     pub longest_string: usize,
     /// By the clock alone.
     pub timed: u64,
+    /// Releases did not count the stacks of the handlers that they began.
+    pub has_free_stacks: bool,
     /// None unless it is traced.
     pub trace: Option<TraceUsage>,
 }
@@ -166,7 +168,7 @@ impl Meter {
         let spent = self.spent.get() - trace.zip(before.trace).map_or(0, |(now, before)| now.cost - before.cost);
         let (turn_cost, cost, timed) = (before.turn_cost + spent, before.cost + spent, before.timed + self.timed.get());
         let (bytes, strings, longest_string) = (self.bytes.get(), self.strings.get(), self.longest_string.get());
-        Usage { turn_cost, cost, bytes, strings, longest_string, timed, trace }
+        Usage { turn_cost, cost, bytes, strings, longest_string, timed, trace, ..before }
     }
 
     pub fn is_trace_given_up(&self) -> bool {
@@ -291,6 +293,12 @@ impl Meter {
             } else if !self.allows_block(block_bytes) {
                 self.stop(Stop::Block);
             }
+        }
+    }
+
+    pub fn stack_grew(&self, block_bytes: usize) {
+        if !self.before.get().has_free_stacks || !self.allows_block(block_bytes) {
+            self.allocated(block_bytes, false);
         }
     }
 

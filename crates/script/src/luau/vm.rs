@@ -175,8 +175,10 @@ unsafe extern "C-unwind" fn on_allocate(
     kind: c_int,
     _tag: c_int,
 ) {
-    if size > old_size && (category == SCRIPT_MEMORY || (category == THREAD_MEMORY && old_size > 0)) {
+    if size > old_size && category == SCRIPT_MEMORY {
         unsafe { stack_of(raw) }.meter().allocated(size, kind == ffi::LUA_TSTRING);
+    } else if size > old_size && category == THREAD_MEMORY && old_size > 0 {
+        unsafe { stack_of(raw) }.meter().stack_grew(size);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Handlers that a release suspended after it had refused a write.
 
 use crate::rig::*;
+use lanternfall_model::Code;
 use serde_json::{Value as Json, json};
 
 /// Another changes `list[1]` during the first sleep. The handler runs under the rules of `lived`, and is replayed in its
@@ -73,4 +74,36 @@ fn a_handler_of_62b93f0_keeps_that_releases_guard() {
         assert_eq!(kept(&body, FORMAT, FORMAT), false, "{passed}");
         assert_eq!(kept(&body, THIRD_FORMAT, THIRD_FORMAT), true, "{passed}");
     }
+}
+
+/// Releases counted neither, so their handlers may have passed today's budget already.
+#[test]
+fn a_releases_handler_is_not_charged_for_stacks_or_ids() {
+    for work in [
+        "local function dive(depth) if depth > 0 then dive(depth - 1) end end
+        for _ = 1, 50 do world.all({ function() dive(3000) end }) end",
+        "local ids = table.create(1000, 'arcade:' .. string.rep('x', 120)); for _ = 1, 300 do pcall(world.read_all, ids) end",
+    ] {
+        for format in [FORMAT, THIRD_FORMAT] {
+            let mut rig = Rig::new(&format!("world.sleep(1); {work}; return 'done'"), json!({}));
+            rig.host.finds_nothing = true;
+            let handler = rig.start().waits();
+            let handler = rig.as_format(handler, Some(format));
+            assert_eq!(rig.resume(handler, 0).outcome().is_ok(), format == THIRD_FORMAT, "{work}");
+        }
+    }
+}
+
+#[test]
+fn its_stack_still_has_a_limit() {
+    let source = "local function dive(depth, rows) if depth == 0 then rows.n = 1 else dive(depth - 1, rows) end end
+        return { go = function(self)
+            local rows = self.state.rows
+            world.sleep(1)
+            for more = 0, 79 do pcall(dive, 17000 + more, rows) end
+        end }";
+    let mut rig = Rig::module(source, json!({"rows": {}}));
+    let handler = rig.start().waits();
+    let handler = rig.as_format(handler, Some(THIRD_FORMAT));
+    assert_error(rig.resume(handler, 0).outcome(), Code::Limit, "call stack");
 }

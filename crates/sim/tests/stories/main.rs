@@ -32,6 +32,7 @@ mod remade;
 mod repeats;
 mod replicas;
 mod resends;
+mod resent_deploys;
 mod restarts;
 mod restore;
 mod returning;
