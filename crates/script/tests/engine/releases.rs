@@ -81,7 +81,7 @@ fn a_handler_of_62b93f0_keeps_that_releases_guard() {
 fn a_releases_handler_is_not_charged_for_stacks_or_ids() {
     for work in [
         "local function dive(depth) if depth > 0 then dive(depth - 1) end end
-        for _ = 1, 50 do world.all({ function() dive(3000) end }) end",
+        for _ = 1, 120 do world.all({ function() dive(3000) end }) end",
         "local ids = table.create(1000, 'arcade:' .. string.rep('x', 120)); for _ = 1, 300 do pcall(world.read_all, ids) end",
     ] {
         for format in [FORMAT, THIRD_FORMAT] {
