@@ -125,3 +125,21 @@ fn a_slow_call_from_before_a_split_holds_up_no_other() {
     assert_eq!((it.cluster.map().shards.len(), it.cluster.field(&it.trap, "trail")), (10, json!(trail(40))));
     it.cluster.wait(slow).unwrap();
 }
+
+#[test]
+fn a_start_is_given_up_though_a_timer_waits_for_it() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let first = "return { arm = function() world.after(0, '_blink') end, _blink = function() world.sleep(2000) end }";
+    let second =
+        "return { state_version = 2, _upgrade = function(self) self.state.n = 1; world.sleep(1); error('no') end }";
+    cluster.deploy("sound", "return { state_version = 2, _blink = function(self) self.state.n = 2 end }").unwrap();
+    cluster.deploy("lamp", first).unwrap();
+    cluster.create("lamp", Some("lamp"), json!({ "n": 0 }), &[]).unwrap();
+    cluster.event("lamp", "arm", json!(null)).unwrap();
+    cluster.deploy("lamp", second).unwrap();
+    assert_eq!(cluster.event("lamp", "arm", json!(null)).unwrap_err().code, Code::ScriptError);
+    cluster.run_for(5 * SECOND);
+    cluster.call("lamp", Op::SetScript { script: "sound".into(), init: true }).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.field("lamp", "n"), 2);
+}

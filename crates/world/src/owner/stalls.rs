@@ -10,6 +10,9 @@
 //! | In the outbox | Has had no receipt, so it may still apply | Waits for that same letter |
 //! | `SPENT` | Had an effect, and then failed | Gets the same error |
 //!
+//! A plain write may change what a saved turn has read, and then every try would raise `conflict`. So the next one is
+//! replayed on the fields as they are now, and goes on with those if its saved turns would have been the same.
+//!
 //! An error that no `pcall` would catch is not given to the start at all. Inside `world.all` it would be saved, and
 //! raised at every later try.
 
@@ -24,6 +27,13 @@ use lanternfall_script::{self as script, Answer, Engine, Host, Ticket};
 
 const NOT_AGAIN: &str = "that call has had effects, and is not made again: deploy code that catches its error, or \
                          start over with `set-script --init`";
+
+/// For a start that has failed with `conflict`.
+pub enum Renewal {
+    Wanted,
+    /// It is being replayed on other notes than these, which are the log's.
+    Tried(Vec<u8>),
+}
 
 impl Wait {
     fn may_yet_apply(&self) -> bool {
@@ -53,6 +63,11 @@ impl Owner {
         if !self.must_go_on(handler) {
             return false;
         }
+        if let Some(Renewal::Tried(notes)) = handler.renewal.take().map(|renewal| *renewal) {
+            handler.notes = notes;
+            self.wake_all(handler);
+            return true;
+        }
         if handler.script.hash != handler.start.script {
             handler.script = self.store.scripts.get(&handler.start.script).expect("a handler's code is kept").clone();
             let name = &handler.start.event.name;
@@ -61,6 +76,7 @@ impl Owner {
             self.wake_all(handler);
             return true;
         }
+        handler.renewal = (error.code == Code::Conflict).then(|| Box::new(Renewal::Wanted));
         let opening = handler.recall.opening.take();
         self.close_draft(handler, cx);
         if let Some(opening) = opening {
@@ -120,6 +136,9 @@ impl Owner {
         if !self.must_go_on(handler) {
             return true;
         }
+        if handler.is_retried && self.renew_reads(handler, cx) {
+            return false;
+        }
         if std::mem::take(&mut handler.is_retried) {
             self.make_failed_calls_again(handler, cx);
         }
@@ -135,6 +154,21 @@ impl Owner {
             self.stall_at_call(handler, error, cx);
         }
         false
+    }
+
+    /// A retried start has been replayed. Says whether it must be replayed once more.
+    fn renew_reads(&mut self, handler: &mut Handler, cx: &mut Context) -> bool {
+        let (Some(renewal), Frame::Suspended(frame)) = (handler.renewal.take(), &handler.frame) else { return false };
+        if let Renewal::Tried(_) = *renewal {
+            handler.logged.bytes = 0;
+            return false;
+        }
+        let state = &self.object_of(handler).expect("it must go on").state;
+        let Some(notes) = frame.notes_on(state, &handler.notes) else { return false };
+        handler.renewal = Some(Box::new(Renewal::Tried(std::mem::replace(&mut handler.notes, notes))));
+        handler.drop_frame(cx);
+        self.wake_all(handler);
+        true
     }
 
     fn await_same_letter(&mut self, handler: &mut Handler, ticket: Ticket, cx: &mut Context) {
