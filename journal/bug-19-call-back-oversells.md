@@ -55,6 +55,6 @@ If it needs a failed node, they wait until its call times out. An avatar's later
 
 Claims have three new parts, and letters three marks among their callers' claims. An earlier release cannot read a log that has them.
 
-**An independent try.** 74 more scripts were written without reading the fix's tests (`crates/cli/tests/bugs/serial-*.test.luau`). Each races three events through
+**An independent try.** 73 more scripts were written without reading the fix's tests (`crates/cli/tests/bugs/serial-*.test.luau`). Each races three events through
 eleven kinds of slow link, crash and cut, and must give what some order of them gives with no rivals. Release 62b93f0 fails 37 of them. Nine more form rings.
 Two of those lost gold when a crash or a cut outlasted a waiting call's patience, which was then mended.

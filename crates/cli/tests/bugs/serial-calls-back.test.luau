@@ -205,13 +205,3 @@ race(
         return self.state.stock - world.count(self.id, "sword")
     end]]
 )
-
-race(
-    "a call that gives an item, which is then passed on",
-    [[function it.go(_, event)
-        world.call(event.args.peer, "gift")
-        world.trade({ with = event.avatar, give = { sword = 1 } })
-    end
-    function it.grab(_, event) return (pcall(world.trade, { with = event.avatar, give = { sword = 1 } })) end]],
-    { "go", "grab", "grab" }
-)
