@@ -23,6 +23,9 @@ any membership that claimed to have removed it. A switch kept the highest versio
   and that is sent only to the disk that a committed change has seated. A removal is not believed from a disk that is known not to be its
   node's, nor from anyone but the owner while there is one.
 
+An independent review showed that an earlier world's joiner is refused too. It also left one folder full when founding a new world: the blank founders
+joined that world and waited, with no word of why. Their log now says so, and what to do.
+
 ## What remains
 
 Two worlds that were both founded by 62b93f0 or earlier share an id, so the earlier one's map can still spread. Giving such a world an id later

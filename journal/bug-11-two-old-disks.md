@@ -16,8 +16,11 @@ Three members are a quorum, and a member cannot know that its disk has gone back
 A vote says whether its member has caught up with an owner since it started. A candidate counts at most one that has not, unless the fourth
 agrees too or has said that its copy is lost (`log`'s `group/tally.rs`). With all four, only the longest log wins.
 
-After 30 s they stop waiting, say so, and skip 1,024 terms, so that their entries cannot pass for the fourth's. A member whose committed entries an owner
+When three have agreed for 30 s they stop waiting, say so, and skip 1,024 terms, so that their entries cannot pass for the fourth's. A member whose committed entries an owner
 contradicts takes no further part, keeps its files, and says so.
+
+An independent review broke the first version, which counted the 30 s from each node's start: two old disks that booted early had used
+up their wait before the third came. `the_wait_for_the_fourth_begins_when_the_third_is_there` holds that.
 
 ## What remains
 

@@ -7,7 +7,7 @@ use crate::{
     message::Health,
     patience::Patience,
     returns::Returns,
-    timing::{DISK_SLOW, DOUBT, PAUSE, PROMISE},
+    timing::{DISK_SLOW, PAUSE, PROMISE},
 };
 use lanternfall_model::{Incidents, Micros, NodeId, ShardId};
 use std::collections::VecDeque;
@@ -18,12 +18,13 @@ const NOTES_MAX: usize = 64;
 pub struct Context {
     pub node: NodeId,
     pub now: Micros,
-    /// Until when restarted members wait for the fourth, if they do.
-    pub doubts_until: Option<Micros>,
+    pub trusts_disk: bool,
     /// An earlier boot may have made a promise just before it ended.
     pub promised_until: Micros,
     pub snapshot_after_bytes: u64,
     pub is_retiring: bool,
+    /// When this clock was last found to have stood still.
+    pub lost_time_at: Micros,
     pub links: Links,
     pub wal: Wal,
     /// Holds back the snapshots that only shorten the log.
@@ -43,10 +44,11 @@ impl Context {
         Context {
             node: config.node,
             now,
-            doubts_until: Some(now + DOUBT),
+            trusts_disk: false,
             promised_until: now + PROMISE,
             snapshot_after_bytes: config.snapshot_after_bytes,
             is_retiring: false,
+            lost_time_at: 0,
             links: Links::new(boot),
             wal,
             rest: Rest::default(),

@@ -186,6 +186,8 @@ pub struct Appended {
     pub term: u64,
     /// The newest stamp heard in this term, or 0.
     pub stamp: Micros,
+    /// The follower's own.
+    pub clock: Micros,
     pub index: u64,
     /// If nothing was appended after `index`, where the two logs might agree.
     pub refusal: Option<Position>,
@@ -207,6 +209,8 @@ pub struct Beat {
 pub struct Echo {
     pub term: u64,
     pub stamp: Micros,
+    /// The follower's own.
+    pub clock: Micros,
     /// The beat's `sent`, unless answers to appends are still waiting for the disk.
     pub sent: Option<u64>,
 }
@@ -236,17 +240,8 @@ pub struct Ballot {
     pub term: u64,
     pub granted: bool,
     pub commit: Position,
-    pub proof: Proof,
-}
-
-/// How sure a member can be that its disk has not gone back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Proof {
-    /// It has not caught up with an owner since its node started.
-    Restarted,
-    /// Nor has it in a long wait.
-    Overdue,
-    Current,
+    /// It has caught up with an owner since its node started, so its disk has not gone back.
+    pub is_proven: bool,
 }
 
 /// What a node has of a shard. It also answers anything addressed to a seat that the node does not hold.

@@ -38,6 +38,8 @@ pub const RESCUE_AFTER: Micros = 3 * SECOND;
 pub const STANDING_LIFE: Micros = 5 * SECOND;
 /// Members that have restarted wait this long for the fourth, which may have what their disks have forgotten.
 pub const DOUBT: Micros = 30 * SECOND;
+/// The wait begins again if they have not agreed for this long.
+pub const DOUBT_GAP: Micros = 5 * SECOND;
 
 /// The first in line starts to load the shard after this much silence.
 pub const PRELOAD: Micros = 160 * MS;

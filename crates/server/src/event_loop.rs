@@ -188,6 +188,10 @@ impl EventLoop {
                 Some(group) if group.leader.is_some() && group.caught_up => continue,
                 Some(group) if group.leader.is_some() => "its copy to catch up",
                 Some(group) if group.term > 0 => "an owner",
+                _ if self.core.world().is_whole => {
+                    "a copy, since this folder has joined an existing world; to found a new one instead, stop all nodes, \
+                     joiners too, and empty all their folders"
+                }
                 _ => "a copy, or for all the founders",
             };
             tracing::warn!(shard = shard.id, members = ?shard.members, waits_for, "not ready");

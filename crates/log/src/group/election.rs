@@ -115,6 +115,7 @@ impl Group {
         // An owner that has handed over still sends its last entries.
         self.election.vacancy.take_if(|_| self.election.succession.is_none());
         self.election.reports.clear();
+        self.tally.end_wait();
         self.election.later_membership = None;
         self.await_owner(cx);
     }
@@ -279,7 +280,7 @@ impl Group {
     }
 
     pub(super) fn on_ballot(&mut self, cx: &mut Context, from: Replica, ballot: Ballot) {
-        let Ballot { is_trial, term, granted, commit, proof } = ballot;
+        let Ballot { is_trial, term, granted, commit, is_proven } = ballot;
         let was_candidate = self.raft.state == StateRole::Candidate;
         let has_asked = self.logged == (self.raft.term, self.raft.vote)
             && self.raft.raft_log.persisted == self.last_index()
@@ -297,7 +298,7 @@ impl Group {
         let kind = if is_trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
         let campaign = if is_trial { StateRole::PreCandidate } else { StateRole::Candidate };
         if granted && self.raft.state == campaign && (is_trial || term == self.raft.term) {
-            self.count_vote(cx, from, proof, term);
+            self.count_vote(cx, from, is_proven, term);
         } else {
             self.step_raft(cx, from, kind, message);
         }

@@ -51,7 +51,8 @@ impl Group {
         self.raft.msgs.pop_if(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
         if self.heard_owner(cx, from, beat.term, beat.stamp, beat.commit) {
             let has_answered_all = self.held.is_empty() && self.raft.msgs.is_empty() && cx.disk_stall() < DISK_STUCK;
-            let echo = Echo { term: beat.term, stamp: beat.stamp, sent: has_answered_all.then_some(beat.sent) };
+            let echo =
+                Echo { term: beat.term, stamp: beat.stamp, clock: cx.now, sent: has_answered_all.then_some(beat.sent) };
             self.send(cx, from, Body::Echo(echo));
         }
     }

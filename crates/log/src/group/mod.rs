@@ -7,6 +7,7 @@ mod follower;
 mod handover;
 mod levelling;
 mod loading;
+mod lost_time;
 mod owner;
 mod pieces;
 mod reconfigure;
@@ -181,6 +182,11 @@ impl Group {
 
     pub fn holds_lease(&self, now: Micros) -> bool {
         now < self.lease_until
+    }
+
+    /// The newest stamp that a quorum has echoed in this reign.
+    pub fn confirmed_at(&self) -> Micros {
+        self.lease_until.saturating_sub(crate::timing::LEASE)
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -404,8 +410,9 @@ impl Group {
         let commit = Position { term: message.commit_term, index: message.commit };
         let canvass =
             |round| Body::Canvass(Canvass { round, term, last: position, commit, is_rescue: self.needs_rescue(cx) });
-        let ballot =
-            |is_trial| Body::Ballot(Ballot { is_trial, term, granted: !message.reject, commit, proof: self.proof(cx) });
+        let ballot = |is_trial| {
+            Body::Ballot(Ballot { is_trial, term, granted: !message.reject, commit, is_proven: self.is_proven(cx) })
+        };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.iter().map(store::from_raft).collect();
@@ -414,6 +421,7 @@ impl Group {
             MessageType::MsgAppendResponse => Body::Appended(Appended {
                 term,
                 stamp: if self.heard_stamp.0 == term { self.heard_stamp.1 } else { 0 },
+                clock: cx.now,
                 index: message.index,
                 refusal: message.reject.then_some(Position { term: message.log_term, index: message.reject_hint }),
             }),

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     disk::{RecoveredLog, SnapshotMeta},
     membership::{Membership, Replica},
-    message::{Body, ChunkAck, Health, Position, Proof},
+    message::{Body, ChunkAck, Health, Position},
     transfer::Sending,
 };
 use bytes::Bytes;
@@ -222,7 +222,7 @@ impl Group {
         if is_new {
             child.start_new(cx, self.is_reigning().then_some(FORK_GRACE));
             // A disk that has gone back to before the split meets it again.
-            child.is_new = self.proof(cx) == Proof::Current;
+            child.is_new = self.is_proven(cx);
         }
         child
     }

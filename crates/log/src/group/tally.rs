@@ -8,9 +8,10 @@ use super::Group;
 use crate::{
     context::Context,
     membership::{Member, Replica},
-    message::{Append, Proof},
+    message::Append,
+    timing::{DOUBT, DOUBT_GAP},
 };
-use lanternfall_model::VOTERS;
+use lanternfall_model::{Micros, VOTERS};
 use raft::{
     StateRole,
     eraftpb::{self, MessageType},
@@ -23,9 +24,12 @@ const TERMS_SKIPPED: u64 = 1 << 10;
 pub struct Tally {
     /// The term that the votes are for, and whether in its trial.
     round: (u64, bool),
-    grants: Vec<(Replica, Proof)>,
+    /// Each with whether its copy is proven.
+    grants: Vec<(Replica, bool)>,
     /// The term whose trial has left no doubt of this log.
     cleared_term: u64,
+    /// Since when a quorum has agreed but for its doubts, and when it last did.
+    waiting: Option<(Micros, Micros)>,
     has_skipped_terms: bool,
 }
 
@@ -33,41 +37,48 @@ impl Tally {
     pub fn begin_trial(&mut self) {
         self.grants.clear();
     }
+
+    pub fn end_wait(&mut self) {
+        (self.waiting, self.has_skipped_terms) = (None, false);
+    }
+
+    /// For how long the three have waited together. The time that any of them was alone does not count.
+    fn wait(&mut self, now: Micros) -> Micros {
+        let since = self.waiting.filter(|&(_, last)| now < last + DOUBT_GAP).map_or(now, |(since, _)| since);
+        self.waiting = Some((since, now));
+        now - since
+    }
 }
 
 impl Group {
-    pub(super) fn proof(&self, cx: &Context) -> Proof {
-        match cx.doubts_until.filter(|_| !self.is_caught_up && !self.is_new) {
-            None => Proof::Current,
-            Some(end) if cx.now < end => Proof::Restarted,
-            Some(_) => Proof::Overdue,
-        }
+    /// Whether this copy cannot have forgotten anything that matters.
+    pub(super) fn is_proven(&self, cx: &Context) -> bool {
+        self.is_caught_up || self.is_new || cx.trusts_disk
     }
 
-    /// Whether each set of voters has agreed as a whole, or by a quorum with at most one whose proof is below `least`.
-    fn is_beyond_doubt(&self, cx: &Context, least: Proof) -> bool {
+    /// Whether a set of voters has agreed as a whole, or by a quorum of which so many are proven.
+    fn have_agreed(&self, cx: &Context, voters: &[Member], proven: usize) -> bool {
         let proof_of = |voter: &Member| {
             let grant = self.tally.grants.iter().find(|(from, _)| *from == voter.replica);
-            if voter.replica == self.me { Some(self.proof(cx)) } else { grant.map(|(_, proof)| *proof) }
+            if voter.replica == self.me { Some(self.is_proven(cx)) } else { grant.map(|(_, is_proven)| *is_proven) }
         };
-        self.membership.voter_sets().all(|voters| {
-            let (granted, proven) = (voters.iter().filter_map(proof_of), |proof: &Proof| *proof >= least);
-            (granted.clone().count() >= VOTERS - 1 && granted.filter(proven).count() >= VOTERS - 2)
-                || voters.iter().all(|voter| proof_of(voter).is_some() || self.lost_for(cx, voter).is_some())
-        })
+        let granted = voters.iter().filter_map(proof_of);
+        (granted.clone().count() >= VOTERS - 1 && granted.filter(|is_proven| *is_proven).count() >= proven)
+            || voters.iter().all(|voter| proof_of(voter).is_some() || self.lost_for(cx, voter).is_some())
     }
 
     /// Takes a vote for the campaign that is under way, and gives raft-rs those that count.
-    pub(super) fn count_vote(&mut self, cx: &mut Context, from: Replica, proof: Proof, term: u64) {
+    pub(super) fn count_vote(&mut self, cx: &mut Context, from: Replica, is_proven: bool, term: u64) {
         let state = self.raft.state;
         let is_trial = state == StateRole::PreCandidate;
         if std::mem::replace(&mut self.tally.round, (term, is_trial)) != (term, is_trial) {
             self.tally.grants.clear();
         }
         self.tally.grants.retain(|(earlier, _)| *earlier != from);
-        self.tally.grants.push((from, proof));
-        if (is_trial || self.tally.cleared_term != term) && !self.is_beyond_doubt(cx, Proof::Current) {
-            if !self.is_beyond_doubt(cx, Proof::Overdue) {
+        self.tally.grants.push((from, is_proven));
+        let agree = |proven| self.membership.voter_sets().all(|voters| self.have_agreed(cx, voters, proven));
+        if (is_trial || self.tally.cleared_term != term) && !agree(VOTERS - 2) {
+            if !agree(0) || self.tally.wait(cx.now) < DOUBT {
                 return;
             } else if !std::mem::replace(&mut self.tally.has_skipped_terms, true) {
                 cx.note(format!("shard {} has restarted, and waits no longer for its fourth member", self.shard));

@@ -79,6 +79,18 @@ fn three_that_have_restarted_wait_for_the_fourth() {
 }
 
 #[test]
+fn the_wait_for_the_fourth_begins_when_the_third_is_there() {
+    let mut sim = with_two_old_disks();
+    sim.kill(3);
+    sim.run_for(40 * SECOND);
+    sim.start(3);
+    sim.run_for(25 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.start(2);
+    sim.settle();
+}
+
+#[test]
 fn three_that_have_restarted_go_on_without_a_dead_fourth() {
     let mut sim = four(1);
     (0..4).for_each(|id| sim.cut_power(id));

@@ -42,6 +42,7 @@ mod survival;
 mod timers;
 mod transfers;
 mod turns;
+pub mod upkeep;
 mod watches;
 
 use crate::history::History;

@@ -17,6 +17,7 @@ mod foresight;
 mod fuzz;
 mod grid;
 mod growth;
+mod hidden_pause;
 mod keys;
 mod lines;
 mod needs;

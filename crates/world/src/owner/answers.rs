@@ -86,9 +86,11 @@ impl Owner {
             session.outcomes[at].is_unlogged = true;
             if session.outcomes[at].is_read_behind && !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
                 self.prepare_to_log(id, Some(at), cx);
-                return self.store.emit(Gated::Answer { session: id, seq, outcome });
+                return self.store.emit_read(cx.link.now, u64::MAX, Gated::Answer { session: id, seq, outcome });
             }
-            if needs > self.store.saved_revision() {
+            if !outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded) {
+                return self.store.emit_read(cx.link.now, needs, Gated::Answer { session: id, seq, outcome });
+            } else if needs > self.store.saved_revision() {
                 return self.store.emit(Gated::Answer { session: id, seq, outcome });
             }
             return session.add_answer(id, seq, outcome, &mut self.sessions.answering);

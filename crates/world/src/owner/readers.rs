@@ -146,6 +146,7 @@ impl Readers {
 
 impl Owner {
     pub fn handle_fetch(&mut self, from: NodeId, fetch: Fetch, now: Micros) {
+        *self.store.wants_confirmation() |= fetch.is_fresh;
         self.readers.fetches.push((from, fetch, now, self.store.saved_revision()));
     }
 
@@ -194,7 +195,7 @@ impl Owner {
     }
 
     /// Needs the lease.
-    pub(super) fn serve_readers(&mut self, cx: &mut Context) {
+    pub(super) fn serve_readers(&mut self, confirmed_at: Micros, cx: &mut Context) {
         let (Readers { fetches, followed, marked, joined, joining, .. }, store, link) =
             (&mut self.readers, &self.store, &mut cx.link);
         let now = link.now;
@@ -202,7 +203,7 @@ impl Owner {
             fetch.settle.is_none_or(|goods| store.saved_row(&fetch.id).is_settled_up_to(revision, goods))
         };
         let is_done = |(_, fetch, since, revision): &mut (NodeId, Fetch, Micros, u64)| {
-            is_settled(fetch, *revision) || now >= *since + FETCH_LIFE
+            (!fetch.is_fresh || *since <= confirmed_at) && (is_settled(fetch, *revision) || now >= *since + FETCH_LIFE)
         };
         for (to, fetch, _, revision) in fetches.extract_if(.., is_done) {
             if is_settled(&fetch, revision) {

@@ -181,6 +181,17 @@ impl Store {
         if needs <= self.saved_revision { self.gate.hold_for_lease(output) } else { self.emit(output) }
     }
 
+    /// The same for an output that tells how things are `now`, and logs nothing.
+    #[inline]
+    pub fn emit_read(&mut self, now: Micros, needs: u64, output: Gated) {
+        self.gate.hold_read(now, (needs > self.saved_revision).then_some(self.ledger.revision), output);
+    }
+
+    /// Whether something waits for a confirmation that the followers have not been asked for.
+    pub fn wants_confirmation(&mut self) -> &mut bool {
+        &mut self.gate.wants_confirmation
+    }
+
     /// The same for an output of a turn whose own record is still to come, in this entry.
     pub fn emit_with_turn(&mut self, output: Gated) {
         self.gate.hold_with_turn(output);
@@ -202,8 +213,8 @@ impl Store {
 
     /// The next output that may leave, provided that the lease holds.
     #[inline]
-    pub fn next_output(&mut self) -> Option<Gated> {
-        self.gate.next(self.saved_revision)
+    pub fn next_output(&mut self, confirmed_at: Micros) -> Option<Gated> {
+        self.gate.next(self.saved_revision, confirmed_at)
     }
 
     pub fn gate(&self) -> &Gate {

@@ -118,7 +118,8 @@ impl Fetches {
                     let oldest = flight.map_or_else(|| link.sent(), |flight| flight.oldest);
                     wanted.flights.insert(settle, Flight { oldest, latest: now });
                     let boot = *self.boot.get_or_insert_with(|| link.random.u32(..));
-                    let fetch = Fetch { id: id.clone(), stamp: now, boot, settle };
+                    let is_fresh = wanted.waiters.iter().any(|(miss, ..)| miss.is_fresh);
+                    let fetch = Fetch { id: id.clone(), stamp: now, boot, settle, is_fresh };
                     link.counters.fetches += 1;
                     link.send_to_shard(link.routes.shard_of(&id), PeerMessage::Fetch(fetch));
                 }

@@ -117,11 +117,13 @@ pub struct Miss {
     pub settle: Option<Goods>,
     /// The replica is young enough, but lacks a change that the reader has made since.
     pub lacks_own: bool,
+    /// It has no bound to spare, so the owner must be confirmed.
+    pub is_fresh: bool,
 }
 
 impl Miss {
     pub fn since(since: Micros) -> Miss {
-        Miss { since, settle: None, lacks_own: false }
+        Miss { since, settle: None, lacks_own: false, is_fresh: false }
     }
 }
 
@@ -214,6 +216,8 @@ pub struct Replicas {
     upstream: Upstream,
     fetches: Fetches,
     raises: Raises,
+    /// Nothing that was vouched for before this is served, since the clock has lost time.
+    pub not_before: Micros,
     next_sweep: Micros,
     next_pin_check: Micros,
     sweeps: usize,
@@ -250,7 +254,7 @@ impl Replicas {
         }
         replica.last_read = now.max(1);
 
-        let since = need.since.max(replica.not_before);
+        let since = need.since.max(replica.not_before).max(self.not_before);
         let contents = replica.view.as_ref().and_then(|view| view.object.as_ref());
         let settle = contents.filter(|contents| need.part.is_in(&contents.held)).map(|_| need.part.goods());
         let vouched = settle.map_or_else(|| replica.vouched(&self.upstream), |it| replica.settled(it).max(settled));
@@ -271,7 +275,12 @@ impl Replicas {
             _ => {
                 // A fetch that is already out will do, if half the bound is left for its answer to arrive.
                 let young = need.max_age_ms.map_or(0, |bound| now.saturating_sub(u64::from(bound) * MS / 2));
-                Err(Miss { since: since.max(young).max(own_since), settle, lacks_own: is_young })
+                Err(Miss {
+                    since: since.max(young).max(own_since),
+                    settle,
+                    lacks_own: is_young,
+                    is_fresh: need.max_age_ms.is_none(),
+                })
             }
         }
     }

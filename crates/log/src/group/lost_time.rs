@@ -1,0 +1,45 @@
+//! How an owner finds that its clock has stood still, as in a guest that a hypervisor has frozen.
+//!
+//! A follower's answer holds its own clock, read after the stamp that it echoes was taken and before the answer arrives. That
+//! bounds the difference of the two clocks from both sides. If a later upper bound is below an earlier lower one, this clock has lost
+//! time or that one has jumped. Two followers settle which, and no step is confirmed by fewer.
+
+use super::Group;
+use crate::{context::Context, membership::Replica};
+use lanternfall_model::{MS, Micros, SECOND};
+
+/// Two clocks that are each within 1% of true time part by less than one in this many.
+const DRIFT: Micros = 40;
+const SLACK: Micros = 2 * MS;
+
+#[derive(Default)]
+pub struct Difference {
+    /// The least that this clock was ahead of the peer's, and as of when.
+    least: Option<(i128, Micros)>,
+    broken_at: Option<Micros>,
+}
+
+impl Difference {
+    fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros) {
+        let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
+        let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);
+        if self.least.take_if(|least| ahead(now + SLACK) < by_now(*least)).is_some() {
+            self.broken_at = Some(now);
+        }
+        self.least = self.least.into_iter().chain([(ahead(stamp), stamp)]).max_by_key(|least| by_now(*least));
+    }
+}
+
+impl Group {
+    /// What an owner has read of replicas since the pause is older than it thinks, so its unsent answers go with its reign.
+    pub(super) fn compare_clocks(&mut self, cx: &mut Context, from: Replica, term: u64, stamp: Micros, theirs: Micros) {
+        let Some(owner) = self.owner.as_mut().filter(|it| it.term == term && (1..=cx.now).contains(&stamp)) else {
+            return;
+        };
+        owner.peer_mut(from).into_iter().for_each(|peer| peer.difference.note(cx.now, stamp, theirs));
+        if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
+            cx.lost_time_at = cx.now;
+            self.abdicate(cx, "this node's clock has stood still");
+        }
+    }
+}

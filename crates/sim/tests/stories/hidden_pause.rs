@@ -1,0 +1,104 @@
+//! A machine is frozen as a hypervisor freezes a guest: it takes no packets, and its clock stands still.
+
+use crate::world::{World, world_of};
+use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
+use lanternfall_model::protocol::{Key, Op, Reply};
+use lanternfall_model::{MS, Micros, Principal, SECOND};
+use lanternfall_sim::cluster::{Address, ClientIndex, event_op};
+use lanternfall_sim::{Cluster, Setup};
+use serde_json::json;
+
+fn cut(cluster: &mut Cluster, one: Address, other: Address) {
+    cluster.network.cut_one_way(one, other);
+    cluster.network.cut_one_way(other, one);
+}
+
+/// A client that reaches machine 1 alone, as that machine's HTTP gateway does.
+fn client_on_machine_1(cluster: &mut Cluster, id: &str) -> ClientIndex {
+    loop {
+        let client = cluster.add_client(Principal::operator(), false);
+        let request = cluster.submit(client, Call::new(id, Op::Get { items: false }));
+        cluster.wait(request).unwrap();
+        if cluster.ways_of(client).contains(&1) {
+            return client;
+        }
+    }
+}
+
+fn freeze(cluster: &mut Cluster, client: ClientIndex, span: Micros, is_hidden: bool, meanwhile: impl Fn(&mut Cluster)) {
+    let until = cluster.now() + span;
+    cluster.set_drift(1, if is_hidden { -999_999 } else { 0 });
+    cluster.pause_machine(1, 60 * SECOND);
+    for other in (2..=5).map(Address::Machine) {
+        cut(cluster, Address::Machine(1), other);
+        cut(cluster, Address::Client(client), other);
+    }
+    meanwhile(cluster);
+    cluster.run_to(until);
+    cluster.network.heal();
+    cluster.set_drift(1, 0);
+    cluster.resume_switch(1);
+    cluster.resume(1);
+}
+
+fn world(seed: u64) -> Cluster {
+    // The check of stamps would end the run before the wrong answer does.
+    world_of(Setup { seed, checks_contract: false, ..Setup::new(5, 1) })
+}
+
+fn old_answers_of_a_deposed_owner(is_hidden: bool) -> usize {
+    let is_old = |seed: &u64| {
+        let cluster = &mut world(*seed);
+        let id = cluster.object_on(1, "vault", &[]);
+        let client = client_on_machine_1(cluster, &id);
+        cluster.run_for(SECOND);
+        freeze(cluster, client, 5 * SECOND, is_hidden, |cluster| {
+            cluster.run_for(3 * SECOND);
+            cluster.set_n(&id, 1);
+        });
+        let request = cluster.submit(client, Call::new(&*id, Op::Get { items: false }));
+        matches!(cluster.wait(request), Ok(Reply::Object(view)) if view.state.to_json()["n"] == json!(0))
+    };
+    (0..10).filter(is_old).count()
+}
+
+/// `logs` has the answer saved under a key, as if the handler had changed something.
+fn reads_past_their_bound(is_hidden: bool, logs: bool) -> usize {
+    let is_old = |seed: &u64| {
+        let cluster = &mut world(*seed);
+        let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(3, "key", &[]));
+        let client = client_on_machine_1(cluster, &reader);
+        cluster.warm(&reader, &target);
+        cluster.read_n(&reader, &target, json!({ "max_age_ms": 150 })).unwrap();
+        cluster.run_for(SECOND);
+        freeze(cluster, client, 180 * MS, is_hidden, |cluster| {
+            let began = cluster.now();
+            cluster.set_n(&target, 1);
+            assert!(cluster.now() < began + 20 * MS);
+        });
+        let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 150 } }), None, None);
+        let call = Call::new(&*reader, read);
+        let request = cluster.submit(client, if logs { call.key(Key::Caller("once".into())) } else { call });
+        cluster.wait_for_result(request) == Ok(json!(0))
+    };
+    (0..10).filter(is_old).count()
+}
+
+#[test]
+fn a_deposed_owner_gives_no_old_answer_after_a_hidden_pause() {
+    assert_eq!([false, true].map(old_answers_of_a_deposed_owner), [0, 0], "of 10 seeds: [control, hidden]");
+}
+
+#[test]
+fn a_replica_keeps_its_bound_after_a_hidden_pause() {
+    assert_eq!([false, true].map(|is_hidden| reads_past_their_bound(is_hidden, false)), [0, 0]);
+}
+
+#[test]
+fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
+    assert_eq!(reads_past_their_bound(false, true), 0);
+    known_bug(34, "past their bound", || {
+        assert_eq!(reads_past_their_bound(true, true), 0, "reads are past their bound")
+    });
+}
