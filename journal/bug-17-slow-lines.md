@@ -38,3 +38,7 @@ At 5 Mbit/s, with the default timeouts, a world of 9 MB loads in 23 s, is backed
 
 **Cost.** A snapshot takes four more round trips to reach its full window. If its sender dies half-way, another may have to wait 5 s to take its place,
 and not 1.5 s. The log's wire has one more field.
+
+**What remains.** An independent review found the floors. A `get` of 450 KB works down to 1 Mbit/s, and not at 0.5. A rebuild works at 10 Mbit/s, and
+made no copy at 3: one chunk of each of sixteen transfers is then 3 s of the line, and a machine's frames are given up after 1 s. Such a machine could
+not keep its leases under any load either. The manual's limits name both.

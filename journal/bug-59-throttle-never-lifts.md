@@ -12,3 +12,5 @@ second, or a limit begins and falls to that. A fixed bound on blame was rejected
 **Test.** `ways::a_slower_network_is_put_up_with_though_a_shard_has_fallen_quiet` in the simulator's stories.
 
 **Cost.** None.
+
+An independent review tried a neighbour at a steady 100 or 200 a second, with bursts and with blips. Refusals ended within 20 s each time.

@@ -16,6 +16,8 @@ const SLOW_LOOKS: u32 = 3;
 /// One silent machine is only down: a shard that still serves has three members.
 const STRANDED_MACHINES: usize = 2;
 const STRANDED_TIME: Micros = SECOND;
+/// A stranded client may draw other machines that are cut off, so it makes this many moves with no rest between them.
+const QUICK_MOVES: u32 = 8;
 /// How long a slow machine is avoided. It is also the longest rest between moves.
 const MEMORY: Micros = 60 * SECOND;
 
@@ -26,6 +28,9 @@ pub struct SlowWays {
     left_at: Map<StationId, Micros>,
     rests_until: Micros,
     stranded_since: Option<Micros>,
+    /// The most machines that have been silent in this spell, and the moves that are left since that last rose.
+    most_silent: usize,
+    quick_moves: u32,
 }
 
 pub enum Reach {
@@ -64,7 +69,10 @@ impl SlowWays {
 
     /// Takes how many machines have let an acknowledgement become late.
     pub fn judge_reach(&mut self, now: Micros, silent_machines: usize) -> Reach {
-        if silent_machines < STRANDED_MACHINES || now < self.rests_until {
+        if silent_machines < STRANDED_MACHINES || silent_machines > self.most_silent {
+            (self.most_silent, self.quick_moves) = (silent_machines, QUICK_MOVES);
+        }
+        if silent_machines < STRANDED_MACHINES || (self.quick_moves == 0 && now < self.rests_until) {
             self.stranded_since = None;
             return Reach::Enough;
         }
@@ -80,6 +88,7 @@ impl SlowWays {
 
     pub fn leave(&mut self, now: Micros, way: StationId) {
         self.slow_looks.clear();
+        (self.stranded_since, self.quick_moves) = (None, self.quick_moves.saturating_sub(1));
         self.shun(now, way);
         // There may be no better machine to find.
         self.rests_until = now + (SECOND << self.left_at.len().min(6)).min(MEMORY);

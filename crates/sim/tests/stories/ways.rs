@@ -13,29 +13,39 @@ fn get(id: &str) -> Call {
     Call::new(id, Op::Get { items: false })
 }
 
+/// Cuts this many of twelve machines off from the others, the client's two among them. The client then reads a healthy
+/// object once a second. Returns how many seconds passed until the last read that failed.
+fn stranded_seconds(seed: u64, machines: usize) -> usize {
+    let cluster = &mut world_of(Setup { seed, ..Setup::new(12, 1) });
+    let ways = cluster.ways_of(0);
+    let is_healthy = |members: &[u32]| members.iter().all(|member| !ways.contains(member));
+    let shard = cluster.map().shards.iter().find(|shard| is_healthy(&shard.members)).unwrap().clone();
+    let others = (1..=12).filter(|machine| !ways.contains(machine) && !shard.members.contains(machine));
+    let cut_off = Vec::from_iter(ways.iter().copied().chain(others).take(machines));
+    let id = cluster.id_in(shard.id, "door");
+    cluster.create(&id, None, json!({}), &[]).unwrap();
+    for one in cut_off.iter().copied().map(Address::Machine) {
+        for other in (1..=12).filter(|machine| !cut_off.contains(machine)).map(Address::Machine) {
+            cluster.network.cut_one_way(one, other);
+            cluster.network.cut_one_way(other, one);
+        }
+    }
+    let reads = [(); 120].map(|()| {
+        let read = cluster.submit(0, get(&id));
+        cluster.run_for(SECOND);
+        read
+    });
+    reads.iter().rposition(|read| cluster.wait(*read).is_err()).map_or(0, |at| at + 1)
+}
+
 #[test]
 fn a_client_leaves_machines_that_are_cut_off_from_the_cluster() {
-    for seed in 0..3 {
-        let cluster = &mut world_of(Setup { seed, ..Setup::new(12, 1) });
-        let cut_off = cluster.ways_of(0);
-        let is_healthy = |members: &[u32]| members.iter().all(|member| !cut_off.contains(member));
-        let shard = cluster.map().shards.iter().find(|shard| is_healthy(&shard.members)).unwrap().id;
-        let id = cluster.id_in(shard, "door");
-        cluster.create(&id, None, json!({}), &[]).unwrap();
-        for one in cut_off.iter().copied().map(Address::Machine) {
-            for other in (1..=12).filter(|machine| !cut_off.contains(machine)).map(Address::Machine) {
-                cluster.network.cut_one_way(one, other);
-                cluster.network.cut_one_way(other, one);
-            }
+    // It may draw other machines that are cut off, and needs a second and a half to find that out of each.
+    for (machines, seconds_max) in [(2, 3), (8, 9)] {
+        for seed in 0..6 {
+            let seconds = stranded_seconds(seed, machines);
+            assert!(seconds <= seconds_max, "seed {seed}: with {machines} cut off, reads failed for {seconds} s");
         }
-        let reads = [(); 120].map(|()| {
-            let read = cluster.submit(0, get(&id));
-            cluster.run_for(SECOND);
-            read
-        });
-        // Each is sent again until its deadline, so only the first can be lost while the client finds out.
-        let failed = reads[3..].iter().filter(|read| cluster.wait(**read).is_err()).count();
-        assert_eq!(failed, 0, "seed {seed}: reads of a healthy object failed");
     }
 }
 
