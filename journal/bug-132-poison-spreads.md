@@ -7,7 +7,7 @@ not help. Mending those holes would not stop the next one.
 
 **Fix.** The engine says which script each piece of its work is for (`running.rs`). A thread beside the core (`sentry.rs`) acts when the core
 aborts, faults or panics in such a piece, or spends 2 s of CPU time in it. It writes the script's hash to the node's folder and starts the program
-again in the same process. The node then refuses that hash, and keeps telling all others (`node/condemned.rs`).
+again in the same process. The node then refuses that hash to that creator, and keeps telling all others (`node/condemned.rs`).
 
 | Choice | Reason |
 |---|---|
@@ -16,6 +16,7 @@ again in the same process. The node then refuses that hash, and keeps telling al
 | CPU time, counted a little at each look | A paused or starved node uses none, and a hypervisor's pause counts once |
 | A signal from another process blames no one | An operator may ask for a core dump at any moment |
 | By hash | Any changed version runs at once, and handlers that wait in the old one stay refused |
+| For one creator, and for all once it has struck for two | An independent review found that a hash alone let one creator stop a shared script, or another's copy of the text. With no second step, a shared script would strike once for each of its users |
 | Others only remember it for a minute | There is no list to merge, and lifting it needs only the nodes that were struck |
 
 An heir that takes over from a stuck owner is stuck too, until its own sentry acts. So a shard can be without an owner for about three seconds.
@@ -27,4 +28,4 @@ endless loop were also planted in `print` on a cluster of five, behind repeating
 another creator's 24 doors answered within 1.6 s, or 3.2 s for the loop. They did after a restart of all nodes too.
 
 **Cost.** A message between nodes, a file, a thread, and an uncontended lock for each load and slice. A crash that is not the script's fault, such
-as a failed allocation, condemns the script that was running. A condemned handler that has had an effect ends half-way.
+as a failed allocation, condemns the script that was running. Two creators together can still condemn a shared script. A condemned handler that has had an effect ends half-way.

@@ -43,6 +43,7 @@ struct Join {
 pub struct Run {
     pub object: Name,
     pub script: Name,
+    pub creator: Name,
     pub handlers: Ref,
     pub max_age_ms: u32,
     pub turn: u32,

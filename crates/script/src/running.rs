@@ -1,12 +1,40 @@
 //! Says which script the engine is working for, so that another thread can name it if that work never ends.
 
-use lanternfall_model::{Code, Error, Name};
+use lanternfall_model::{Code, Error, Map, Name};
+use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+/// One version of a script, as one creator's objects run it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Culprit {
+    pub hash: u128,
+    pub creator: Name,
+}
+
+/// By hash, the creator to whom a script is refused. One creator cannot take a shared script from the others. Once it has
+/// struck for two it is refused to all (`None`), or it would strike for each of its users in turn.
+#[derive(Default)]
+pub(crate) struct Refused(Map<u128, Option<Name>>);
+
+impl Refused {
+    pub fn new(culprits: impl Iterator<Item = Culprit>) -> Refused {
+        let mut refused = Refused::default();
+        for Culprit { hash, creator } in culprits {
+            refused.0.entry(hash).or_insert_with(|| Some(creator.clone())).take_if(|first| *first != creator);
+        }
+        refused
+    }
+
+    #[inline]
+    pub fn covers(&self, hash: u128, creator: &Name) -> bool {
+        self.0.get(&hash).is_some_and(|only| only.as_ref().is_none_or(|only| only == creator))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Suspect {
-    pub hash: u128,
+    pub culprit: Culprit,
     pub script: Name,
     pub object: Name,
 }

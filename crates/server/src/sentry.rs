@@ -5,7 +5,7 @@
 
 use crate::{files::write_private, spawn_essential};
 use anyhow::{Context, Result};
-use lanternfall_script::{Running, Suspect};
+use lanternfall_script::{Culprit, Running, Suspect};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 use std::{env, fs, io, mem, ptr, thread};
 
-/// In the node's folder. A line for each script: its hash, its name and the object.
+/// In the node's folder. A line for each script: its hash, the creator, its name and the object.
 const FILE: &str = "condemned";
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Of the core's own CPU time, so that a paused or starved node blames no one. A sound piece of work takes a few milliseconds.
@@ -27,8 +27,8 @@ static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
 
 /// The core's thread keeps it for as long as it runs scripts, so that a panic passes it.
 pub struct Sentry {
-    /// The hashes of the scripts that have struck this node.
-    pub condemned: Vec<u128>,
+    /// The scripts that have struck this node.
+    pub condemned: Vec<Culprit>,
 }
 
 impl Sentry {
@@ -39,12 +39,14 @@ impl Sentry {
             Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
             read => String::from_utf8_lossy(&read.with_context(|| format!("cannot read {}", path.display()))?).into(),
         };
-        let hash_in = |line: &str| {
-            let hash = u128::from_str_radix(line.trim_start_matches('\u{feff}').split_whitespace().next()?, 16).ok()?;
+        let culprit_in = |line: &str| {
+            let mut words = line.trim_start_matches('\u{feff}').split_whitespace();
+            let culprit =
+                Culprit { hash: u128::from_str_radix(words.next()?, 16).ok()?, creator: words.next()?.into() };
             tracing::warn!(script = line, file = %path.display(), "this script has crashed or hung the node, and is refused");
-            Some(hash)
+            Some(culprit)
         };
-        let condemned = lines.lines().filter_map(hash_in).collect();
+        let condemned = lines.lines().filter_map(culprit_in).collect();
         let watch = Watch { core_clock: own_cpu_clock()?, program: env::current_exe()?, path, lines };
         spawn_essential("sentry", move || watch.run())?;
         CORE_THREAD.store(rustix::thread::gettid().as_raw_nonzero().get(), Ordering::Relaxed);
@@ -98,8 +100,12 @@ impl Watch {
     }
 
     /// To the disk and the other nodes, this is a kill and a restart.
-    fn start_again(&self, Suspect { hash, script, object }: &Suspect, how: &str) -> Result<std::convert::Infallible> {
-        let line = format!("{hash:032x} {script} {object}");
+    fn start_again(
+        &self,
+        Suspect { culprit, script, object }: &Suspect,
+        how: &str,
+    ) -> Result<std::convert::Infallible> {
+        let line = format!("{:032x} {} {script} {object}", culprit.hash, culprit.creator);
         tracing::error!(script = line, "the core has {how} in a script, so the node starts again and refuses it");
         write_private(&self.path, &self.lines.lines().chain([&*line, ""]).collect::<Vec<_>>().join("\n"))?;
         let mut words = env::args_os();

@@ -44,6 +44,9 @@ impl Host for Faulty {
     fn has_had_effect(&self) -> bool {
         false
     }
+    fn creator(&self) -> &str {
+        "ada"
+    }
     fn prefetch(&mut self, _: &[Name]) {}
     fn unix_ms(&mut self) -> u64 {
         0
@@ -58,7 +61,7 @@ fn be_the_node(fault: &str) {
     let sentry = Sentry::start(env::var(FOLDER).unwrap().as_ref()).unwrap();
     let mut engine = Engine::new(None);
     engine.show_work_in(&RUNNING);
-    engine.refuse(sentry.condemned.iter().copied().collect());
+    engine.refuse(sentry.condemned.iter().cloned());
     let event = Invocation { object: "yard:gate".into(), name: "go".into(), ..Invocation::default() };
     for (name, body) in [("sound", ""), ("faulty", &format!("print('{fault}')")), ("sound", "")] {
         if fault == "outside" && name == "faulty" {
@@ -96,7 +99,7 @@ fn main() {
                     (Some(0), lives),
                     "{fault}"
                 );
-                assert!(list.ends_with(" faulty yard:gate\n") && list.lines().count() == 1, "{fault}: {list}");
+                assert!(list.ends_with(" ada faulty yard:gate\n") && list.lines().count() == 1, "{fault}: {list}");
             });
         }
         for (fault, signal) in [("pause", None), ("kill", Some(libc::SIGABRT)), ("outside", Some(libc::SIGABRT))] {

@@ -233,7 +233,7 @@ impl Rig {
     }
 
     pub fn replay(&mut self, script: &Script, notes: &[u8]) -> Result<Handler, Error> {
-        let slice = self.engine.replay(script, &self.event, notes);
+        let slice = self.engine.replay(script, &self.host.creator().into(), &self.event, notes);
         self.finish_replay(slice)
     }
 
@@ -269,7 +269,7 @@ impl Rig {
         if handler.needs_trace(&self.host.state, |_, key| self.host.store.get(key)) {
             self.engine.take_notes(&mut handler, &mut self.notes);
             self.engine.discard(handler);
-            let slice = self.engine.replay_traced(&self.script, &self.event, &self.notes);
+            let slice = self.engine.replay_traced(&self.script, &self.host.creator().into(), &self.event, &self.notes);
             handler = self.finish_replay(slice).unwrap();
         }
         let (ticket, call) = self.host.waiting.remove(position);

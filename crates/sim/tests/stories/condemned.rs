@@ -1,13 +1,40 @@
 //! A script that has crashed or hung one node is run by none.
 
-use crate::strangers::{Plaza, event};
+use crate::strangers::{Plaza, event, made_by};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, SECOND};
+use lanternfall_model::{Code, OPERATOR, SECOND};
+use lanternfall_script::Culprit;
+use lanternfall_sim::Cluster;
 use serde_json::json;
 
 const POISON: &str = "return { ask = function() return 1 end, linger = function(self)
     self.state.began = true; world.sleep(2000); self.state.ended = true
 end }";
+
+/// As if the script had struck node 3 for each of these creators.
+fn condemn(cluster: &mut Cluster, hash: &str, creators: &[&str]) {
+    let hash = u128::from_str_radix(hash, 16).unwrap();
+    let culprits = creators.iter().map(|&creator| Culprit { hash, creator: creator.into() }).collect();
+    cluster.host_mut(3).node_mut().unwrap().condemn(culprits);
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn a_shared_script_is_taken_from_other_creators_only_once_it_has_struck_for_two() {
+    let mut plaza = Plaza::new();
+    let [cleo, dan, eve] = ["cleo", "dan", "eve"].map(|creator| (creator, plaza.id(creator)));
+    let cluster = &mut plaza.cluster;
+    let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
+    for (creator, id) in [&cleo, &dan, &eve] {
+        cluster.call(id, Op::Create(Box::new(made_by(creator, "poison", json!({}))))).unwrap();
+    }
+    let answers =
+        |cluster: &mut Cluster| [&cleo, &dan, &eve].map(|it| cluster.event(&it.1, "ask", json!(null)).is_ok());
+    condemn(cluster, &hash, &["cleo", "cleo"]);
+    assert_eq!(answers(cluster), [false, true, true]);
+    condemn(cluster, &hash, &["cleo", "dan"]);
+    assert_eq!(answers(cluster), [false; 3]);
+}
 
 #[test]
 fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
@@ -15,14 +42,10 @@ fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
     let (vat, neighbour) = (plaza.id("vat"), plaza.object("cleo", "neighbour", json!({})));
     let cluster = &mut plaza.cluster;
     let Ok(Reply::Deployed { hash }) = cluster.deploy("poison", POISON) else { panic!("it is sound") };
-    let condemn = |cluster: &mut lanternfall_sim::Cluster, hashes| {
-        cluster.host_mut(3).node_mut().unwrap().condemn(hashes);
-        cluster.run_for(SECOND);
-    };
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
     let lingering = cluster.begin(&vat, event("linger", json!(null)));
     cluster.run_for(SECOND / 10);
-    condemn(cluster, vec![u128::from_str_radix(&hash, 16).unwrap()]);
+    condemn(cluster, &hash, &[OPERATOR]);
 
     let refusal = cluster.event(&vat, "ask", json!(null)).unwrap_err();
     assert!(refusal.code == Code::ScriptError && refusal.message.contains("crashed or hung"), "{refusal}");
@@ -39,7 +62,7 @@ fn a_condemned_script_fails_on_every_node_until_it_is_changed_or_lifted() {
 
     cluster.call(&vat, Op::Delete).unwrap();
     cluster.create(&vat, Some("poison"), json!({}), &[]).unwrap();
-    condemn(cluster, Vec::new());
+    condemn(cluster, &hash, &[]);
     cluster.run_for(61 * SECOND);
     assert_eq!(cluster.event(&vat, "ask", json!(null)), Ok(json!(1)));
 }

@@ -7,16 +7,16 @@
 use super::Node;
 use crate::PeerMessage;
 use lanternfall_model::{MS, Map, Micros, NodeId, SECOND};
-use lanternfall_script::Running;
+use lanternfall_script::{Culprit, Running};
 
 const TELLING_INTERVAL: Micros = 200 * MS;
 const HEARSAY_LIFE: Micros = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Condemned {
-    witnessed: Vec<u128>,
+    witnessed: Vec<Culprit>,
     /// Each with the time when it is forgotten.
-    heard: Map<u128, Micros>,
+    heard: Map<Culprit, Micros>,
     next_check: Micros,
 }
 
@@ -32,15 +32,15 @@ impl Node {
         self.engine.show_work_in(running);
     }
 
-    /// The hashes of the scripts that have struck this node.
-    pub fn condemn(&mut self, hashes: Vec<u128>) {
-        self.condemned.witnessed = hashes;
+    /// The scripts that have struck this node.
+    pub fn condemn(&mut self, culprits: Vec<Culprit>) {
+        self.condemned.witnessed = culprits;
         self.refuse_condemned();
     }
 
-    pub(super) fn hear_of_condemned(&mut self, hashes: Vec<u128>) {
+    pub(super) fn hear_of_condemned(&mut self, culprits: Vec<Culprit>) {
         let until = self.cx.link.now + HEARSAY_LIFE;
-        self.condemned.heard.extend(hashes.into_iter().map(|hash| (hash, until)));
+        self.condemned.heard.extend(culprits.into_iter().map(|culprit| (culprit, until)));
         self.refuse_condemned();
     }
 
@@ -60,6 +60,6 @@ impl Node {
 
     fn refuse_condemned(&mut self) {
         let Condemned { witnessed, heard, .. } = &self.condemned;
-        self.engine.refuse(witnessed.iter().chain(heard.keys()).copied().collect());
+        self.engine.refuse(witnessed.iter().chain(heard.keys()).cloned());
     }
 }

@@ -23,7 +23,8 @@ impl Owner {
     /// Says whether the handler now waits for its trade, and what that cost.
     pub(super) fn trade_ahead(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
         let object = self.object_of(handler).expect("its event has just found it");
-        let (call, cost) = engine.first_trade(&handler.script, &handler.start.event, &object.state);
+        let creator = &self.store.kinds[handler.start.kind as usize].creator;
+        let (call, cost) = engine.first_trade(&handler.script, creator, &handler.start.event, &object.state);
         let revision = object.revision;
         cx.usage.scripts[self.scripts.kinds[handler.start.kind as usize].usage].cpu_ns += cost;
         let Some(ref trade @ Call::Trade { ref with, ref give, ref take, .. }) = call else { return (false, cost) };

@@ -82,7 +82,8 @@ impl Owner {
     /// Ends a call that has done nothing, and tells its caller whether it could have called back.
     #[cold]
     pub fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let (may_call, cost) = engine.may_call(&handler.script, &handler.start.event.name);
+        let creator = &self.store.kinds[handler.start.kind as usize].creator;
+        let (may_call, cost) = engine.may_call(&handler.script, creator, &handler.start.event.name);
         let word = if may_call { MAY_CALL } else { NEVER_CALLS };
         self.end(handler, Err(Code::Conflict.because(word)), cx);
         (false, cost)
