@@ -16,8 +16,11 @@ What is not proved harmless waits.
    `world.write`. A caller that has only read allows the callee one turn, and starts again if it is turned away. Any other asks first, with its turn undone.
 5. Objects that call each other can still form a circle. A tracer follows the calls, and one holder with nothing left to do lets go.
 
-If the search in 4 or 5 is wrong, or the callee is redeployed between the question and the call, the use that was not foreseen raises `conflict`.
+If the search in 4 or 5 is wrong, or a caller that could wait no longer has guessed wrong, or the callee is redeployed between the question and the call, the use that was not foreseen raises `conflict`.
 The exception is a caller that has used nothing: it holds no claim, so such calls back run as handlers of their own.
+
+An independent review wrote 83 more scripts, and judged each against every serial order under cuts and crashes. It also showed that a callee's gift to a caller
+that has not counted its items lands as any transfer does. That is unchanged, and the manual now says so.
 
 Claims that an earlier release logged count as sharing the gate, so they keep new holders out until they end.
 
@@ -28,6 +31,9 @@ Claims that an earlier release logged count as sharing the gate, so they keep ne
 | The gate for every "count, call, return" | Three objects in a ring got `conflict` after a debit. A failed callee held up its caller's calls to healthy ones. |
 | Only a holder that is calling the waiter's sender lets go | Mends two objects, and not three. It remains for waits behind `_init` and locks, which a tracer does not follow. |
 | Every call from a holder gives up early | An independent review lost a gift in a ring to a cut of 300 ms. A caller with nothing left to do cannot make up for that, so its call now waits. |
+| A question holds no one back | An independent record showed a client's later events passing its "count, call, return", 1,123 times in 121,508. They now stand behind it. So that a failed callee delays them only 100 ms, the caller then goes by what its script's other callees of that name have said. If it has heard from none, it takes the gate, and those that then wait for its claim can be passed. |
+| Only the whitelist lets a handler go early | A stall with reads under `pcall` after its record ran one at a time, and 60% of an independent load was refused. The search may now say that only reads are left, if the handler has not been told its own id. A read of its own object is then refused if that has changed. |
+| Any call back may come to a holder that has let go | In seed 9400180 one took the gate with nothing used, and after a failover used what rivals had changed. It must now end in one turn. |
 | A claim that blocks no one, and that a rival's change spoils (not built) | Of ten rivals that reserve, call, and are confirmed by a call back, nine would get `conflict` after their effects. |
 
 ## Tests
@@ -51,7 +57,7 @@ handler takes the gate only when it must, apart from the bounds on time in `isol
 | Price, call, count, with `pcall` | 82 | 821 |
 
 Any handler that is not plain and has work left, and any caller of a handler that calls or writes, now runs one at a time with its object's other waiting handlers.
-If it needs a failed node, they wait until its call times out. An avatar's later events wait while a call may still be turned away, or a question is open.
+If it needs a failed node, they wait until its call times out. An avatar's later events wait while a call may still be turned away, and a client's for up to 100 ms while a question is open.
 
 Claims have three new parts, and letters three marks among their callers' claims. An earlier release cannot read a log that has them.
 

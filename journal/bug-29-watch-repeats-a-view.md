@@ -17,3 +17,5 @@ and items. An independent check then found watchers that never had the newest ve
 
 **Cost.** A few bytes and two ids of log for each run with an effect. Snapshots have a new table, and a backup's watches a new field.
 Earlier releases kept none of this, so each watch runs once more after the upgrade, as it did at any restart.
+
+**Independent review.** 336 runs of 12 styles of handler, each with two crashes, paid once for each version.

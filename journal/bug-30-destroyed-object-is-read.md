@@ -10,3 +10,5 @@ the version from before, which the caller's replica already had.
 **Test.** `crates/cli/tests/bugs/destroyed-objects.test.luau`.
 
 **Cost.** None. The answer to an event that destroys its object now has a higher `version`.
+
+**Independent review.** 21 ways to destroy an object and look again all found it gone.

@@ -20,3 +20,5 @@ Logging every parked send at once is simpler. But a call would then pass earlier
 
 **Cost.** Sends past an object's 16 MiB used to wait at their sender, and now need `failed --retry`. A call may pass sends that have been logged, and
 those go with their object if it is deleted.
+
+**Independent review.** 108 runs of sends to a start that waits or fails, with crashes, delivered each once and in order.

@@ -58,7 +58,7 @@ pub enum Obstacle {
     Precedent,
     /// The new code, while the earlier serves its object.
     Upgrade,
-    /// Word of whether the handler that it calls may call back.
+    /// Word of whether the handler that it calls may call back, or an earlier event of its client that waits for such word.
     Callee,
 }
 

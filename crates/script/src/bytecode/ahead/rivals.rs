@@ -55,7 +55,7 @@ impl<'a> Analysis<'a> {
                 if self.ends_turn(step.own, behind) {
                     let module = self.program.parts[self.program.functions[id as usize]].0;
                     let has_used = self.uses.members(behind).any(|it| !matches!(it, Use::Waits(_)));
-                    let is_proved = only_returns || (is_plain && !self.waits(ahead));
+                    let is_proved = only_returns || self.only_reads(ahead) || (is_plain && !self.waits(ahead));
                     let mut clashes = self.clashes(behind, ahead);
                     // An offer uses all of the object's items.
                     let has_offer = [Use::Waits(Wait::Call), Use::Trades].iter().all(|it| self.uses.has(step.own, *it));

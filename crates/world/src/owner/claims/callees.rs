@@ -5,6 +5,8 @@
 //! asks, with its turn undone. It holds nothing meanwhile, so a callee that has failed delays none of its rivals.
 
 use super::callers::Mark;
+use super::places::GRACE_MS;
+use crate::Letter;
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
 use crate::owner::Owner;
@@ -37,8 +39,22 @@ pub enum Word {
 #[derive(Default)]
 pub struct Questions {
     heard: Vec<(Callee, Word)>,
-    /// For the last of them: the letter that asks, and when its time runs out.
-    open: Option<(u64, u64)>,
+    /// For the last of them.
+    open: Option<Open>,
+}
+
+struct Open {
+    letter: u64,
+    /// When it stops asking if others stand behind it, and when it does in any case.
+    deadlines_ms: [u64; 2],
+}
+
+/// A turn needs the gate only if this callee may call back.
+pub struct Question {
+    pub callee: Callee,
+    pub timeout_ms: u32,
+    /// The turn has changed its object, and would have ended with no wait.
+    pub keeps_place: bool,
 }
 
 impl Word {
@@ -113,55 +129,90 @@ impl Owner {
         self.wind_back(handler, cx);
         handler.needs = self.store.revision;
         self.handlers.precedents.carry_over(handler);
+        self.handlers.claims.places.note(handler.start.script, &refusal.0.1, refusal.1);
         handler.draft.get_or_insert_default().standing.questions.heard.push(refusal);
         self.first_turn_again(handler, engine, cx)
     }
 
     /// The turn has been undone. Its vote goes, which would hold another's items for as long as the callee is silent.
-    pub fn ask(&mut self, handler: &mut Handler, callee: Callee, timeout_ms: u32, cx: &mut Context) -> Lived {
+    pub fn ask(&mut self, handler: &mut Handler, question: Question, cx: &mut Context) -> Lived {
+        let Question { callee, timeout_ms, keeps_place } = question;
         if let Err(error) = self.may_suspend(handler) {
             self.fail(handler, error, None, cx);
             return (false, 0);
         }
         self.drop_calls(handler, cx);
         self.leave_contest(handler, cx);
-        self.keep_turn_in_order(handler, cx);
+        // A line would keep its avatar's later events from starting, and so from taking their places behind it.
+        if keeps_place && handler.session.is_some() {
+            self.keep_open(handler, cx);
+        } else {
+            self.keep_turn_in_order(handler, cx);
+        }
         let letter = self.post_marked(&handler.start, handler.id, &callee, Mark::Question.after(Vec::new()), cx);
-        let due_ms = self.due_in(timeout_ms.into());
-        self.handlers.deadlines.insert((due_ms, handler.id, RUN_AGAIN));
+        let deadlines_ms = [GRACE_MS, timeout_ms.into()].map(|ms| self.due_in(ms));
+        self.handlers.deadlines.extend(deadlines_ms.map(|due_ms| (due_ms, handler.id, RUN_AGAIN)));
+        if keeps_place {
+            self.take_place(handler);
+        }
         let draft = handler.draft.get_or_insert_default();
         draft.obstacle = Some(Obstacle::Callee);
         draft.standing.questions.heard.push((callee, Word::Silence));
-        draft.standing.questions.open = Some((letter, due_ms));
+        draft.standing.questions.open = Some(Open { letter, deadlines_ms });
         (true, 0)
     }
 
     /// Takes the receipt of a marked letter. Any other error will also be the call's, which may as well have the gate.
-    pub fn hear(&mut self, id: u64, letter: u64, outcome: &Outcome) {
-        let Some(draft) = self.handlers.by_id.get_mut(&id).and_then(|handler| handler.draft.as_mut()) else { return };
-        let Questions { heard, open } = &mut draft.standing.questions;
-        if let (Some((_, due_ms)), Some((_, word))) = (open.take_if(|(open, _)| *open == letter), heard.last_mut()) {
-            *word = outcome.as_ref().err().and_then(Word::of).unwrap_or(Word::MayCall);
-            self.handlers.deadlines.remove(&(due_ms, id, RUN_AGAIN));
+    pub fn hear(&mut self, id: u64, (number, letter): (u64, &Letter), outcome: &Outcome) {
+        let Some(handler) = self.handlers.by_id.get_mut(&id) else { return };
+        let said = outcome.as_ref().err().and_then(Word::of);
+        if let (Some(word), Op::Event { name, .. }) = (said, &letter.op) {
+            self.handlers.claims.places.note(handler.start.script, name, word);
+        }
+        let Some(Questions { heard, open }) = handler.draft.as_mut().map(|it| &mut it.standing.questions) else {
+            return;
+        };
+        if let (Some(open), Some((_, word))) = (open.take_if(|open| open.letter == number), heard.last_mut()) {
+            *word = said.unwrap_or(Word::MayCall);
+            self.forget_deadlines(id, &open);
             self.wake(id, RUN_AGAIN);
         }
     }
 
-    /// Runs the turn again, if its question has its answer or has had its time.
+    /// Runs the turn again, if its question has its answer or has had its time, and no earlier one is open.
     pub fn stop_asking(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
-        let draft = handler.draft.as_mut().expect("it asks");
-        if draft.standing.questions.open.is_some_and(|(_, due_ms)| due_ms > self.clock_ms) {
+        let places = &self.handlers.claims.places;
+        if places.is_behind(handler) {
+            self.take_place(handler);
             return (true, 0);
+        }
+        let keeps_others_back = places.keeps_others_back(handler);
+        let draft = handler.draft.as_mut().expect("it asks");
+        let Questions { heard, open } = &mut draft.standing.questions;
+        if let Some([grace_ms, _]) = open.as_ref().map(|it| it.deadlines_ms).filter(|ms| ms[1] > self.clock_ms) {
+            if !keeps_others_back || grace_ms > self.clock_ms {
+                return (true, 0);
+            }
+            let ((Callee(_, name), word), open) = heard.last_mut().zip(open.take()).expect("it has asked");
+            *word = places.guess(handler.start.script, name);
+            self.forget_deadlines(handler.id, &open);
+            // A late answer still tells later callers.
+            handler.marked_letter.replace(open.letter).into_iter().for_each(|earlier| self.remove_letter(earlier, cx));
         }
         draft.obstacle = None;
         self.forget_question(handler, cx);
         self.run_again(handler, engine, cx)
     }
 
+    fn forget_deadlines(&mut self, handler: u64, open: &Open) {
+        open.deadlines_ms.iter().for_each(|due_ms| _ = self.handlers.deadlines.remove(&(*due_ms, handler, RUN_AGAIN)));
+    }
+
     pub(super) fn forget_question(&mut self, handler: &mut Handler, cx: &mut Context) {
-        if let Some((letter, due_ms)) = handler.draft.as_mut().and_then(|draft| draft.standing.questions.open.take()) {
-            self.handlers.deadlines.remove(&(due_ms, handler.id, RUN_AGAIN));
-            self.remove_letter(letter, cx);
+        self.leave_place(handler);
+        if let Some(open) = handler.draft.as_mut().and_then(|draft| draft.standing.questions.open.take()) {
+            self.forget_deadlines(handler.id, &open);
+            self.remove_letter(open.letter, cx);
         }
     }
 }

@@ -25,6 +25,12 @@ const LOOKS: usize = 2_000;
 type Path = Vec<(u64, u32)>;
 
 impl Handler {
+    /// A turn has been recorded, and has left its object at this version.
+    #[inline]
+    pub fn note_letting_go(&mut self, version: u64) {
+        self.done_at = (self.role() == Some(Role::Done)).then(|| self.done_at.unwrap_or(version));
+    }
+
     fn is_under(&self, token: u64) -> bool {
         self.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| *above == token)
     }
@@ -54,7 +60,7 @@ impl Owner {
         (!waiter.is_under(blocker.progress.claim.as_ref()?.token)).then_some(blocker)
     }
 
-    /// Whether a holder waits for one call, and the search for the code ahead finds nothing after it.
+    /// Whether a holder waits for one call with no call back under way, and the search for the code ahead finds nothing after it.
     fn seems_done(&mut self, id: u64, engine: &Engine) -> bool {
         let holder = &self.handlers.by_id[&id];
         let (Frame::Suspended(frame), [Wait { letter: Some(_), .. }], None) =
@@ -63,6 +69,11 @@ impl Owner {
             return false;
         };
         if frame.is_replaying() || !holder.is_placed() || self.open_callee(holder).is_none() {
+            return false;
+        }
+        let token = holder.progress.claim.as_ref().expect("it is placed").token;
+        let object = self.handlers_of(&holder.start.event.object);
+        if object.take(LOOKS).any(|call_back| call_back.is_placed() && call_back.is_under(token)) {
             return false;
         }
         let (cost, is_empty) = (engine.search_ahead(frame), engine.ahead(frame).is_empty());
@@ -127,7 +138,7 @@ impl Owner {
             path.push(step);
             let letter = self.post_marked(&handler.start.clone(), id, &callee, Mark::Tracer.after(path), cx);
             // The new one goes the same way, and none may pile up for a callee that has failed.
-            let earlier = self.handlers.by_id.get_mut(&id).expect("just seen").tracer.replace(letter);
+            let earlier = self.handlers.by_id.get_mut(&id).expect("just seen").marked_letter.replace(letter);
             earlier.into_iter().for_each(|earlier| self.remove_letter(earlier, cx));
         }
     }
@@ -148,12 +159,21 @@ impl Owner {
     /// Whether a turn comes too late to use this, since its handler or one of its `callers` has let rivals in.
     pub(super) fn is_too_late(&self, handler: &Handler, callers: &[u64], used: &Uses) -> bool {
         let all = callers.iter().map(|caller| &*self.handlers.by_id[caller]).chain([handler]);
+        let only_reads = used.0.iter().all(|(_, mode)| matches!(mode, Mode::Reads | Mode::ReadsSome));
+        let version = self.object_of(handler).map(|object| object.version);
         let mut done = all.filter(|it| it.role() == Some(Role::Done));
         done.any(|done| match self.contest(handler).and_then(|contest| contest.passed.get(&done.id)) {
             Some(passed) => passed.clashes_with(used),
+            None if only_reads && done.done_at.is_some() && done.done_at == version => false,
             // A call back with a claim has kept its rivals out by itself.
             None => !handler.is_placed(),
         })
+    }
+
+    /// A call back to a holder that has let go must end in one turn. A later one might be refused after its effects.
+    pub(super) fn is_too_late_to_wait(&self, handler: &Handler) -> bool {
+        let has_let_go = |caller: &u64| self.handlers.by_id[caller].role() == Some(Role::Done);
+        !handler.is_placed() && !handler.progress.had_effect && self.enclosing(handler).iter().any(has_let_go)
     }
 
     /// A turn stands, and so has passed all that have let go, apart from its own handler and its `callers`.
