@@ -3,7 +3,7 @@
 //! The run's record is cut back to what the backup must hold. Clients resend their keyed requests to the restored
 //! cluster, and the same checkers then judge it as the end of that shorter run.
 
-use crate::cast::{BOOK, DEPOT, ERRAND, INBOX, OBSERVER, REGISTER, kind_of, partner};
+use crate::cast::{OBSERVER, REGISTER};
 use crate::check::{Fate, History, Report, check};
 use crate::driver::{Ask, Driver};
 use crate::load::{Lane, Mix};
@@ -12,7 +12,7 @@ use crate::record::{Backup, Call, Entry, Fault};
 use crate::run::{conclude, settle};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use lanternfall_model::{Set, protocol::Op};
+use lanternfall_model::protocol::Op;
 use rustix::process::Signal;
 use std::path::Path;
 use std::time::Duration;
@@ -20,18 +20,6 @@ use tokio::process::Command;
 
 /// One in so many of the keyed requests that were answered before the backup is sent again too.
 const OLD_KEYS: u64 = 20;
-
-/// A client's changes to two regions during a backup may be kept in either order. The load's scripts count on a book's
-/// inbox and an errand's depot having been made first.
-pub fn suits_the_load(backup: &Backup) -> bool {
-    let Ok(objects) = &backup.objects else { return false };
-    let held: Set<_> = objects.iter().map(|(id, ..)| id).collect();
-    held.iter().all(|id| match kind_of(id) {
-        BOOK => held.contains(&partner(id, INBOX)),
-        ERRAND => held.contains(&partner(id, DEPOT)),
-        _ => true,
-    })
-}
 
 /// What was asked before the backup ended, and what was answered before it began.
 fn record_until(entries: &[Entry], &Backup { began, done, .. }: &Backup) -> Vec<Entry> {

@@ -166,7 +166,7 @@ async fn restore_some(
     count: usize,
 ) -> Result<Vec<(String, Report)>> {
     let taken = |entry: &Entry| match entry {
-        Entry::Backup(backup) if restore::suits_the_load(backup) => Some(backup.clone()),
+        Entry::Backup(backup) if backup.objects.is_ok() => Some(backup.clone()),
         _ => None,
     };
     let backups = lane.rng.choose_multiple(lane.driver.record.entries().iter().filter_map(taken), count);

@@ -2,7 +2,6 @@
 
 use crate::check::{Fate, History, is_expired, is_final};
 use crate::record::Entry;
-use crate::restore;
 use lanternfall_model::{MS, SECOND};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,8 +24,6 @@ pub struct Summary {
     remembered_s: Vec<u64>,
     backups: usize,
     failed_backups: usize,
-    /// Those that `--restores` passes over.
-    crossed_backups: usize,
 }
 
 impl Summary {
@@ -64,10 +61,7 @@ impl Summary {
                             .or_default() += 1;
                     }
                 }
-                Entry::Backup(backup) if backup.objects.is_ok() => {
-                    summary.backups += 1;
-                    summary.crossed_backups += usize::from(!restore::suits_the_load(backup));
-                }
+                Entry::Backup(backup) if backup.objects.is_ok() => summary.backups += 1,
                 Entry::Backup(_) => summary.failed_backups += 1,
                 Entry::Forwarded { count } => summary.forwarded = *count,
                 _ => {}
@@ -88,11 +82,7 @@ impl fmt::Display for Summary {
         let (oldest, expired) = (self.remembered_s.iter().max().unwrap_or(&0), self.expired_s.len());
         let youngest = self.expired_s.iter().min().map(|age_s| format!(", from {age_s} s old")).unwrap_or_default();
         writeln!(f, "node-made keys were answered until {oldest} s old, and {expired} had expired{youngest}")?;
-        let Summary { backups, failed_backups, crossed_backups, .. } = self;
-        writeln!(
-            f,
-            "{backups} backups ({crossed_backups} with two creations crossed), and {failed_backups} that failed"
-        )?;
+        writeln!(f, "{} backups, and {} that failed", self.backups, self.failed_backups)?;
         writeln!(f, "{} bundles were forwarded since the switches last started", self.forwarded)?;
         writeln!(f, "handlers suspended when their owner was killed: {ambushed:?}")
     }

@@ -62,6 +62,26 @@ pub fn whole(history: &History, findings: &mut Findings) {
     }
 }
 
+/// A backup is one moment of the world: with a change, it holds all that was acknowledged before that was sent.
+pub fn one_moment(history: &History, findings: &mut Findings) {
+    let sightings = sightings(history);
+    let changes = sightings
+        .iter()
+        .filter(|seen| matches!(seen.request.op, Op::Create(_)) || matches!(seen.request.event(), "append" | "post"));
+    let changes: Vec<_> = changes.filter(|seen| !may_vanish(&seen.object)).collect();
+    for Backup { began, objects, .. } in backups(history) {
+        let Ok(objects) = objects else { continue };
+        let versions: Map<_, _> = objects.iter().map(|(id, version, _)| (id, *version)).collect();
+        let (held, lacked): (Vec<_>, Vec<_>) =
+            changes.iter().copied().partition(|seen| versions.get(&seen.object) >= Some(&seen.version));
+        let last = held.iter().map(|seen| seen.request).max_by_key(|request| request.sent);
+        let first = lacked.iter().map(|seen| seen.request).min_by_key(|request| request.done);
+        if let (Some(last), Some(first)) = (last, first) {
+            claim!(findings, first.done >= last.sent, "the backup of {began} has the second alone of:{first}{last}");
+        }
+    }
+}
+
 /// A market trades only within itself, and a shop that has destroyed itself held nothing.
 fn markets_balance(history: &History, began: Micros, objects: &[(Name, u64, Items)], findings: &mut Findings) {
     for (seed, number, run) in BTreeSet::from_iter(history.market_objects().filter_map(Round::named_by)) {

@@ -2,12 +2,11 @@
 
 use super::backups::backups;
 use super::liveness::{TAKEOVER, faults, went_unserved};
-use super::reads::sightings;
 use super::{Fate, Findings, History, Request};
-use crate::cast::{ATTIC, SEEDLING, kind_of, may_vanish};
+use crate::cast::{ATTIC, SEEDLING, kind_of};
 use crate::record::{Backup, Entry, Greed};
 use lanternfall_model::protocol::{Op, Reply};
-use lanternfall_model::{Code, Map, Micros};
+use lanternfall_model::{Code, Micros};
 
 /// The last time that the event was sent to the object at rest.
 fn last_at_rest<'h>(history: &'h History, object: &str, event: &str) -> Option<&'h Request<'h>> {
@@ -29,27 +28,6 @@ pub fn values(history: &History, findings: &mut Findings) {
             _ => false,
         };
         claim!(findings, holds, "{attic} shows {:.300} after:{keep}", format!("{shown:?}"));
-    }
-}
-
-/// A backup is one moment of the world: with a change, it holds all that was acknowledged before that was sent.
-pub fn one_moment(history: &History, findings: &mut Findings) {
-    let sightings = sightings(history);
-    let changes = sightings.iter().filter(|seen| {
-        matches!(seen.request.op, Op::Create(_) | Op::Write(_) | Op::Supply(_))
-            || matches!(seen.request.event(), "append" | "post")
-    });
-    let changes: Vec<_> = changes.filter(|seen| !may_vanish(&seen.object)).collect();
-    for Backup { began, objects, .. } in backups(history) {
-        let Ok(objects) = objects else { continue };
-        let versions: Map<_, _> = objects.iter().map(|(id, version, _)| (id, *version)).collect();
-        let (held, lacked): (Vec<_>, Vec<_>) =
-            changes.iter().copied().partition(|seen| versions.get(&seen.object) >= Some(&seen.version));
-        let last = held.iter().map(|seen| seen.request).max_by_key(|request| request.sent);
-        let first = lacked.iter().map(|seen| seen.request).min_by_key(|request| request.done);
-        if let (Some(last), Some(first)) = (last, first) {
-            claim!(findings, first.done >= last.sent, "the backup of {began} has the second alone of:{first}{last}");
-        }
     }
 }
 

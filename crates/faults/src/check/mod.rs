@@ -27,7 +27,6 @@ mod serial;
 mod tests;
 mod trades;
 
-use crate::cast::{ATTIC, kind_of};
 use crate::record::Entry;
 pub use history::{Fate, History, Request, is_expired, is_final};
 pub use liveness::GRACE;
@@ -41,7 +40,7 @@ pub struct Findings {
 
 type Checker = fn(&History, &mut Findings);
 
-const CHECKERS: [(&str, Checker); 26] = [
+const CHECKERS: [(&str, Checker); 27] = [
     ("saved-once", books::saved_once),
     ("one-outcome", books::one_outcome),
     ("keys", books::keys),
@@ -65,6 +64,7 @@ const CHECKERS: [(&str, Checker); 26] = [
     ("timers", handlers::timers),
     ("watches", handlers::watches),
     ("backups", backups::whole),
+    ("one-moment", backups::one_moment),
     ("no-hangs", liveness::no_hangs),
     ("carries-on", liveness::carries_on),
     ("progress", liveness::progress),
@@ -84,11 +84,7 @@ pub fn check(entries: &[Entry]) -> Report {
         (name, findings)
     };
     let extras = EXTRA_CHECKERS.into_iter().map(run).filter(|(_, findings)| findings.claims > 0);
-    let mut report = Report(CHECKERS.into_iter().map(run).chain(extras).collect());
-    if history.objects().any(|object| kind_of(object) == ATTIC) {
-        report.0.push(run(("one-moment", extras::one_moment)));
-    }
-    report
+    Report(CHECKERS.into_iter().map(run).chain(extras).collect())
 }
 
 impl Report {
