@@ -43,3 +43,45 @@ option. On the release each shows the bug that it was written for:
 Three tries missed bug 3. Long absences of later machines moved the shard back to its founders. And blackouts that began with any other four
 machines let the founders found it with no client looking, after which they knew that it had left. So the fault now has one long absence,
 starts that machine's fellow founders first, and reads through them.
+
+## 5 January 2027, after the first fixes
+
+### The history check
+
+Seed 8101, on "Free the outcomes that were heard behind an open request": all nine parts, on eight cores. They made 1,308,383 requests through 239 faults.
+No acknowledged change was lost or doubled, and every check objected to its doctored record.
+
+| Part | Requests | Faults | Broke |
+|---|---|---|---|
+| `near` | 171,155 | 28 | `early-answers-once`, 1,123 times |
+| `far` | 173,352 | 22 | The same, 6,856 times; `healed-cluster-serves`, 11 of 1,121 |
+| `grid` | 254,335 | 54 | `early-answers-once`, 1,637 times |
+| `cuts` | 76,140 | 27 | The same, 1,636 times; `bystanders-are-not-delayed`, 2 of 10,085 |
+| `rivals-near` | 201,194 | 29 | `restore-keeps-the-rules`, 33 times; `new-followers-miss-nothing`, 3 of 722 |
+| `rivals-far`, `rivals-cuts`, `rivals-lone` | 189,722; 137,578; 104,907 | 38; 33; 8 | `restore-keeps-the-rules`, 24, 34 and 20 times |
+| `scenes` | | | Seven scenes of isolation: bugs 86, 88 and 90 to 94, which were not yet fixed |
+
+The checks of bugs 15, 19, 21, 29, 30, 40, 55, 72, 84 and 89 held. Three failures were new, and each came from a fix:
+
+| Check | What happened | From |
+|---|---|---|
+| `early-answers-once` | With no fault, a client's event that changed state and then called was passed by its later events. Its turn was undone while it asked whether the callee could call back. | The fix of bug 19 |
+| `healed-cluster-serves`, and probably the two slow bystanders | Bookings that read after their trade went one at a time. At 40 ms, 8,504 got `overloaded`. The release refuses none on the same seed, and passes. | The same |
+| `restore-keeps-the-rules` | A restored watch skipped its first view, and so never ended on the newest version. | The fix of bug 29 |
+
+`new-followers-miss-nothing` was a part of bug 73 that its fix had missed: a stream that joined while its client's follow was interrupted got the old view, and no `Missed`.
+
+A first run of `rivals-far` ended after 30 s and judged nothing. One machine's three processes got SIGHUP while they were paused, at the moment when the shell
+that had started the check ended. The product sends no such signal, and later runs were started with `setsid`.
+
+### The harness
+
+On "Race 83 independently written scripts against every serial order": 473,011 requests in ten runs. Every backup may now be restored, and each is judged by `one-moment`.
+
+| Seed | `local` with | Requests | Result |
+|---|---|---|---|
+| 8201 | `--extras values,starts`, 8 faults and 3 restores | 57,078 | Held, but for `starts`: all 14 starts that catch an error, sleep and raise it again never ended. That is the open part of bug 60 |
+| 8202 | Each usual fault, `--abandon` and 2 restores | 101,113 | Held |
+| 8203, 8204 | `two-old-disks` and `two-empty-disks`, twice each | 5,547; 4,243 | Held |
+| 8211, 8212 | `replace-disks`; `replace-disks-and-boot` | 87,007; 75,967 | Held |
+| 8221 to 8224 | `--extras trap`, `runaway`, `hoard` and `sleepers`, for 17 to 53 s with no fault | 48,133; 13,454; 32,287; 48,182 | Held |
