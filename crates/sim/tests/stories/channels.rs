@@ -2,9 +2,10 @@
 
 use crate::restore::restored;
 use crate::world::{World, world_of};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::protocol::{Create, Op, Reply};
 use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
@@ -142,4 +143,35 @@ fn a_start_is_given_up_though_a_timer_waits_for_it() {
     cluster.call("lamp", Op::SetScript { script: "sound".into(), init: true }).unwrap();
     cluster.run_for(SECOND);
     assert_eq!(cluster.field("lamp", "n"), 2);
+}
+
+#[test]
+fn a_stalled_init_keeps_no_earlier_handler_from_finishing() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let first = "return { nap = function(self) self.state.n += 1; world.sleep(3000); self.state.n += 1 end }";
+    let second = "return { _init = function(self) self.state.n += 10; world.call('nowhere', 'ping'); self.state.n += 10 end }";
+    cluster.deploy("first", first).unwrap();
+    cluster.deploy("second", second).unwrap();
+    cluster.create("lamp", Some("first"), json!({ "n": 0 }), &[]).unwrap();
+    let nap = cluster.begin_event("lamp", "nap", json!(null));
+    cluster.run_for(100 * MS);
+    cluster.call("lamp", Op::SetScript { script: "second".into(), init: true }).unwrap();
+    cluster.wait(nap).unwrap();
+    cluster.create("nowhere", Some("kit"), json!({}), &[]).unwrap();
+    cluster.deploy("kit", "return { ping = function() end }").unwrap();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.field("lamp", "n"), 22);
+}
+
+#[test]
+fn sends_that_another_creator_is_slow_to_take_hold_up_no_call() {
+    let mut it = Shards::new(Capacities { guest_line: 4, ..Capacities::default() }, 1);
+    it.cluster.deploy("slow", "return { note = function() for _ = 1, 3000000 do end end }").unwrap();
+    let (slow, creator) = (format!("{}-slow", it.trap), Some("mallory".into()));
+    let create = Create { script: Some("slow".into()), creator, ..Create::default() };
+    it.cluster.call(&slow, Op::Create(Box::new(create))).unwrap();
+    it.cluster.event(&it.teller, "tell", json!({ "to": slow, "first": 1, "last": 400 })).unwrap();
+    known_bug(141, "the call waited behind the sends", || {
+        assert_eq!(it.ask_lamp(), Ok(json!(true)), "the call waited behind the sends");
+    });
 }

@@ -91,6 +91,15 @@ impl Owner {
     }
 
     fn note_stall(&mut self, handler: &mut Handler, error: &Error, cx: &mut Context) {
+        // After a `set-script`, earlier handlers must finish however long this lasts, so it lets them in as a sleep does.
+        // With none, the claim stays, since calls back are known by it.
+        let token = handler.progress.claim.as_ref().map(|claim| claim.token);
+        let is_inside = |other: &Handler| {
+            other.progress.callers.iter().flat_map(|callers| &callers.claims).any(|(above, _)| token == Some(*above))
+        };
+        if !self.handlers_of(&handler.start.event.object).all(is_inside) {
+            self.set_claim(handler, None);
+        }
         self.log_turns(handler, handler.progress.clone(), cx);
         self.start_failed(&handler.start.event.object, timer_for(&handler.start), error, cx);
     }

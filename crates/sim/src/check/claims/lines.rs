@@ -47,33 +47,6 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
 }
 
-/// Whether a call lasted only as long as a handler further down its chain of calls could not begin, with rivals at work.
-pub fn explain_by_callees(history: &History, call: &Attempt) -> bool {
-    let (course, plan) = (Course::of(history), history.plan);
-    let Action::Call { handler } = *plan.action(call.tag) else { return false };
-    let is_in_chain =
-        |it: &Tag| matches!(plan.action(*it), Action::Call { .. } | Action::Handler(_) | Action::All { .. });
-    let is_awaited = |callee: &Tag| plan.ancestors(*callee).take_while(|it| *it != handler).all(|it| is_in_chain(&it));
-    let kept_out = |callee: Tag| {
-        let (from, until) = (course.asked_at(callee)?, course.began_at(callee).unwrap_or(call.ended).min(call.ended));
-        let rivals = course.handlers_of(&plan.steps[callee].host).filter(|rival| *rival != callee);
-        // A call back waits for no handler that waits for it.
-        let waited_until = |rival: Tag| {
-            let chain = Vec::from_iter(plan.ancestors(callee).take_while(|above| *above != rival));
-            let is_above = plan.ancestors(callee).any(|above| above == rival) && chain.iter().all(is_in_chain);
-            let calls = chain.into_iter().filter(|it| is_above && matches!(plan.action(*it), Action::Call { .. }));
-            calls.filter_map(|it| history.attempts[it].iter().map(|it| it.ended).min()).min().unwrap_or(0)
-        };
-        let activity = |rival| {
-            let since = waited_until(rival);
-            course.activity(rival).filter(move |it| it.1 >= since).map(move |it| (it.0.max(since), it.1))
-        };
-        covers(history, rivals.flat_map(activity), (from, until)).then_some((from, until))
-    };
-    let callees = plan.inside(handler).filter(|it| *it != handler && plan.handler(*it).is_some()).filter(is_awaited);
-    covers(history, callees.filter_map(kept_out), (call.began, call.ended))
-}
-
 /// Whether the event's `conflict` came after as long as any handler waits for claims, and with nothing applied.
 pub fn explain_giving_up(history: &History, event: &Attempt) -> bool {
     let first_sent = history.attempts[event.tag].iter().fold(event.began, |first, it| first.min(it.began));
