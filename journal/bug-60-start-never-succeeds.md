@@ -1,6 +1,7 @@
 # Bug 60: an `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up
 
 **Partly fixed.** A start that catches an outage's error, saves a turn and then raises the error again still fails until its creator acts.
+So, since the fix of bug 27, does one whose callee had an effect and then failed.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -16,6 +17,9 @@ A start that has acted on the old value, or has listed the whole state, keeps it
 `ok, why = pcall(call); amount *= 100; world.sleep(1); assert(ok, why)` that multiplies twice. Going back is sound only if those turns did nothing but
 assign and sleep, and the call's letter would have to stay open until the start ends. That was designed, and not built. A deploy or `set-script --init` ends it.
 
-**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the last case is marked, and two on starts in the stories' `channels.rs`.
+A start whose callee had an effect and then failed used to recover, by repeating that effect. It now stays closed, which is the lesser bug. No answer exists
+for it to go on with, as [bug 27](bug-27-start-repeats-a-call.md) explains.
+
+**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the last two cases are marked, and two on starts in the stories' `channels.rs`.
 
 **Cost.** None.

@@ -85,3 +85,19 @@ test(
         expect(sim.send("hill:pet", "ping"), "ready")
     end)
 )
+
+test(
+    "an _init whose callee paid and then timed out starts once the fault has healed, and is paid once",
+    known_bug(60, "is not made again", function()
+        local join = 'world.trade({ with = event.from, give = { coins = 10 } }); return world.read("sky:calendar").state.day'
+        sim.deploy("registry", `return \{ join = function(_, event) {join} end }`)
+        sim.spawn("town:registry", { script = "registry", items = { coins = 100 } })
+        sim.spawn("sky:calendar", { state = { day = 7 } })
+        sim.cut("sky:calendar")
+        pet('world.call("town:registry", "join", nil, { timeout_ms = 5000 })')
+        sim.advance(5000)
+        sim.heal()
+        sim.advance(30000)
+        expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").items.coins }, { "ready", 10 })
+    end)
+)

@@ -42,8 +42,7 @@ fn is_excused(history: &History, attempt: &Attempt) -> bool {
     let is_slow = inside.any(|it| matches!(it, Action::Lock { .. } | Action::Sleep { .. } | Action::Bump { .. }));
     let is_in_line = step.timeout_ms.is_some() && attempt.ended < first_in_line_at(history, attempt) + unhindered;
     let has_cause = is_hurried || is_in_line || is_demanding || is_slow;
-    (has_cause || claims::holds_up(history, attempt))
-        && history.ran_out_of_time(attempt)
+    (has_cause || claims::holds_up(history, attempt)) && history.ran_out_of_time(attempt)
 }
 
 /// A read of items may wait for the verdicts of their object's trades, until its view is past its bound.

@@ -149,7 +149,8 @@ fn a_start_is_given_up_though_a_timer_waits_for_it() {
 fn a_stalled_init_keeps_no_earlier_handler_from_finishing() {
     let mut cluster = world_of(Setup::new(5, 1));
     let first = "return { nap = function(self) self.state.n += 1; world.sleep(3000); self.state.n += 1 end }";
-    let second = "return { _init = function(self) self.state.n += 10; world.call('nowhere', 'ping'); self.state.n += 10 end }";
+    let second =
+        "return { _init = function(self) self.state.n += 10; world.call('nowhere', 'ping'); self.state.n += 10 end }";
     cluster.deploy("first", first).unwrap();
     cluster.deploy("second", second).unwrap();
     cluster.create("lamp", Some("first"), json!({ "n": 0 }), &[]).unwrap();

@@ -3,8 +3,10 @@
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{MS, SECOND};
+use lanternfall_model::{Code, MS, SECOND};
 use lanternfall_sim::Setup;
+use lanternfall_sim::cluster::Fate;
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 /// `give` gets its vote just as all the others have been woken.
@@ -38,5 +40,33 @@ fn a_busy_creators_gift_keeps_no_avatar_from_being_read() {
         let gave = cluster.field(&rogue, "gave").as_bool().unwrap();
         assert!(gave || timeout_ms == 100);
         assert_eq!([cluster.count(&ada, "coins"), cluster.count(&rogue, "coins")], [gave.into(), u64::from(!gave)]);
+    }
+}
+
+#[test]
+fn a_trade_beside_a_slow_read_outlasts_its_timeout_unless_its_partner_falls_silent() {
+    let source = "return { go = function(_, event)
+        world.all({
+            function() world.trade({ with = event.args.to, give = { coins = 1 } }) end,
+            function() world.read(event.args.far, { fresh = true, timeout_ms = 9000 }) end,
+        })
+    end }";
+    for is_silent in [false, true] {
+        let mut cluster = world_of(Setup::new(5, 1));
+        cluster.deploy("giver", source).unwrap();
+        let (giver, ada) = (cluster.id_on(1, "giver"), cluster.object_on(3, "ada", &[]));
+        let far = cluster.object_on(4, "far", &[]);
+        cluster.create(&giver, Some("giver"), json!({}), &[("coins", 1)]).unwrap();
+        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+        let gift = cluster.begin_event(&giver, "go", json!({ "to": ada, "far": far }));
+        cluster.run_for(3 * SECOND);
+        let fate = if is_silent { Fate::Drop } else { Fate::Pass };
+        cluster.steer(move |it| if matches!(it, PeerMessage::Prepare(_)) { fate } else { Fate::Pass });
+        cluster.run_for(400 * MS);
+        cluster.release_held();
+        let began = cluster.now();
+        let error = cluster.wait(gift).err().map(|error| error.code);
+        assert!(cluster.now() - began < 3 * SECOND);
+        assert_eq!((error, cluster.count(&ada, "coins")), if is_silent { (Some(Code::Timeout), 0) } else { (None, 1) });
     }
 }

@@ -60,12 +60,15 @@ struct Trade {
     has_lapsed: bool,
     /// Its time ran out while it had a vote.
     is_late: bool,
+    /// Its vote has lapsed while another branch was reading, which is no fault of the trade. It has until then at least.
+    spared_until: Option<Micros>,
 }
 
 impl Trade {
-    /// A handler's trade has its wait's deadline instead.
+    /// A handler's trade has its wait's deadline instead, unless it has been spared that.
     fn is_overdue(&self, now: Micros) -> bool {
         matches!(self.asker, Asker::Transfer { deadline, .. } if now >= deadline)
+            || (self.is_late && self.spared_until.is_some_and(|until| now >= until))
     }
 }
 
@@ -280,7 +283,16 @@ impl Owner {
             offered_by,
             priority: cx.link.unix_ms << 16 | u64::from(cx.link.random.u16(..)),
         };
-        let trade = Trade { prepare, life, stage: Stage::Paused, asker, pause: MS, has_lapsed: false, is_late: false };
+        let trade = Trade {
+            prepare,
+            life,
+            stage: Stage::Paused,
+            asker,
+            pause: MS,
+            has_lapsed: false,
+            is_late: false,
+            spared_until: None,
+        };
         // Its handler is still in its turn and cannot be told of a failure yet, so that waits for the next step.
         if let Some(trade) = self.try_prepare(number, trade, cx).err().map(|failed| failed.0) {
             self.trades.paused.insert((cx.link.now, number));
@@ -349,7 +361,7 @@ impl Owner {
     pub(super) fn give_up_trade(&mut self, number: u64, cx: &mut Context) {
         let Some(trade) = self.trades.live.get_mut(&number) else { return };
         trade.is_late = true;
-        if !matches!(trade.stage, Stage::Voted { .. }) {
+        if !matches!(trade.stage, Stage::Voted { .. }) && trade.spared_until.is_none_or(|until| cx.link.now >= until) {
             let trade = self.withdraw(number, cx).expect("just seen");
             let code = if matches!(trade.asker, Asker::Handler(..)) { Code::Timeout } else { Code::Refused };
             let message =
@@ -411,11 +423,14 @@ impl Owner {
             }
             self.trades.votes.pop_front();
             // A preempted turn that has been told of its trade is at the head of its queue.
-            let is_taken = |id| self.handlers.by_id.get(&id).is_some_and(|it| it.recall.trade == Some(number));
-            if trade.is_some_and(|trade| matches!(trade.asker, Asker::Handler(id, _) if !is_taken(id))) {
+            let Some(&Trade { asker: Asker::Handler(id, _), .. }) = trade else { continue };
+            let handler = self.handlers.by_id.get(&id);
+            if handler.is_none_or(|it| it.recall.trade != Some(number)) {
+                let is_reading = handler.is_some_and(|it| it.is_reading());
                 let trade = self.withdraw(number, cx).expect("just seen");
-                let is_late = trade.is_late;
-                self.trades.begin_anew(number, Trade { has_lapsed: true, ..trade }, cx);
+                let spared_until = is_reading.then(|| cx.link.now + u64::from(limits::DEFAULT_TIMEOUT_MS) * MS);
+                let (is_late, spared_until) = (trade.is_late, spared_until.or(trade.spared_until));
+                self.trades.begin_anew(number, Trade { has_lapsed: true, spared_until, ..trade }, cx);
                 if is_late {
                     self.give_up_trade(number, cx);
                 }
