@@ -13,6 +13,9 @@ does not begin while some sleep would outlast it.
 handler, and the only way to make one is to turn new ones away for as long as the longest sleep. For a sleep of days that is worse than the old code.
 Timers in place of long sleeps avoid it.
 
+The first version served with the code of the handler that had ended the wait, also after the ledger had forgotten that code. A takeover then
+panicked. It now takes the code of a handler that is still there.
+
 **Tests.** `crates/cli/tests/bugs/upgrades-come.test.luau`, where the case of seven minutes is marked.
 
 **Cost.** While an object drains, its events that wait for anything are delayed, and time out if it takes long.

@@ -34,12 +34,7 @@ pub const LOOK_COST: usize = 50;
 pub struct Upgrades {
     /// Since when each object's upgrade has waited, and until when it may.
     waiting: Map<Name, (u64, u64)>,
-    put_off: Map<Name, PutOff>,
-}
-
-struct PutOff {
-    script: Arc<Script>,
-    stage: Stage,
+    put_off: Map<Name, Stage>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,15 +67,15 @@ impl Handler {
 }
 
 impl Owner {
-    /// The earlier code, if it serves the object for now.
+    /// The earlier code, if it serves the object for now. It is a holder's, since the ledger keeps no other.
     pub(super) fn lingering_code(&self, id: &Name) -> Option<Arc<Script>> {
-        let put_off = self.upgrades.put_off.get(id)?;
-        self.holding_up_upgrade(id).next().map(|_| put_off.script.clone())
+        self.upgrades.put_off.get(id)?;
+        self.holding_up_upgrade(id).next().map(|holder| holder.script.clone())
     }
 
     /// The upgrade's timer has fired, and there are holders.
     pub(super) fn wait_for_holders(&mut self, id: &Name, kind: u32, cx: &mut Context) {
-        let (now_ms, parked) = (self.clock_ms, &self.queues.parked[id]);
+        let (now_ms, parked) = (self.clock_ms, self.queues.park(id));
         let patience = |work: &Work| match work {
             Work::Request(Job { caller: Caller::Script { is_send: false, .. }, .. }) => Some(now_ms + CALL_PATIENCE_MS),
             Work::Request(job) => job.due_ms.map(|due_ms| due_ms.saturating_sub(MARGIN_MS)),
@@ -106,8 +101,7 @@ impl Owner {
         let name = handler_of(&holder.start.event.name);
         let text = format!("_upgrade waits for a run of {name} to end, and until then the earlier code serves {id}");
         self.log_line(kind, id, true, text, cx);
-        let put_off = PutOff { script: holder.script.clone(), stage: Stage::Lingering { holder: holder.id } };
-        self.upgrades.put_off.insert(id.clone(), put_off);
+        self.upgrades.put_off.insert(id.clone(), Stage::Lingering { holder: holder.id });
         self.open_object(id, cx);
     }
 
@@ -136,7 +130,7 @@ impl Owner {
     }
 
     fn advance_upgrade(&mut self, id: &Name, cx: &Context) {
-        let Some(stage) = self.upgrades.put_off.get(id).map(|put_off| put_off.stage) else { return };
+        let Some(stage) = self.upgrades.put_off.get(id).copied() else { return };
         let kind = self.store.objects.get(id).expect("it is forgotten with its object").kind;
         let first = self.holding_up_upgrade(id).next().filter(|_| self.has_other_version(id, kind));
         let Some(first) = first.map(|holder| holder.id) else {
@@ -160,7 +154,7 @@ impl Owner {
                 outlasting.map_or(Stage::Draining { until_ms }, |holder| Stage::Lingering { holder: holder.id })
             }
         };
-        self.upgrades.put_off.get_mut(id).expect("just seen").stage = stage;
+        self.upgrades.put_off.insert(id.clone(), stage);
     }
 
     /// Whether a first turn that has ended must wait for the new code: it could become a holder, or only that has its handler.
@@ -176,7 +170,7 @@ impl Owner {
         };
         let (name, newest) = (handler_of(&handler.start.event.name), &self.scripts.kinds[kind as usize].script);
         let is_new = !handler.script.has_handler(name) && newest.as_ref().is_some_and(|it| it.has_handler(name));
-        let would_hold = matches!((put_off.stage, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. }));
+        let would_hold = matches!((put_off, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. }));
         // A holder may be waiting for its call back.
         (is_new || would_hold) && self.enclosing(handler).is_empty()
     }
