@@ -4,3 +4,5 @@ A cheque debited one purse, its expiry destroyed it, and the other purse was nev
 
 Under [the gate](bug-19-call-back-oversells.md#the-fix), every handler that waits claims its object's existence, unless its script never names `world.destroy`.
 The tests are `20-cheque.test.luau` and `20-courier.test.luau` in `crates/cli/tests/bugs`. The cost is that a `world.destroy` waits for the object's waiting handlers.
+
+An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).

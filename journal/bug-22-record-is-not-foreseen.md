@@ -4,3 +4,5 @@ The last item sold twice if the record was a call to the object by an id from it
 
 Claims no longer rest on that search. A handler takes [the gate](bug-19-call-back-oversells.md#the-fix) unless a whitelist proves what it can still use, and a wait for a computed id is not on it.
 The tests are `22-*.test.luau` and `19-styles.test.luau` in `crates/cli/tests/bugs`. The cost is that of the gate.
+
+An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).

@@ -4,3 +4,5 @@ A handler took coins in a call back and meant to refund them. Gains were credite
 
 Gains are no longer counted. Under [the gate](bug-19-call-back-oversells.md#the-fix) a trade claims its whole item, for its handler and for each caller that it runs inside.
 The test is `crates/cli/tests/bugs/25-deposit.test.luau`. The cost is that other trades of that item wait for a handler that has traded it and has work left, however many there are.
+
+An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).

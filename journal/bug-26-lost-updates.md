@@ -35,3 +35,5 @@ What holds: each stretch between sleeps and locks is atomic, and overwriting an 
 
 Some handlers now get `conflict` where they overwrote in silence. A view of `self` logs the whole state with its handler. A `world.all` with a trade and changes runs up to three
 times, with one vote. Handlers' notes have format 5, and older ones replay by their own rules.
+
+An independent try ran three races across a sleep, and one between branches through slow links, crashes and cuts. Each gave what some serial order gives.

@@ -7,3 +7,5 @@ A call's answer now says whether its handler drew, or was told of a draw, and th
 A draw that is left in another object's state and read from there is not followed.
 
 The cost is that an offer with `want` is denied after a call to any handler that draws, whatever for. Receipts and handlers' notes each have a new variant.
+
+An independent try held for five ways in which a callee can draw. It found that a callee that draws and then raises passed no mark to its caller.

@@ -8,3 +8,5 @@ Plain transfers pass all claims, so a count that has been made again for its who
 A count after an effect is no draft and gets no such claim. Beside the same stream it raises `timeout` on time, as it did before.
 
 The tests are `crates/cli/tests/bugs/62-count.test.luau` and the story `a_count_that_transfers_keep_outdating_times_out`. The cost is that such trades wait for a few round trips, and 2 s at most.
+
+An independent try ran one race that counts its partner and trades through slow links, crashes and cuts. Each gave what some serial order gives.
