@@ -42,3 +42,6 @@ including a restore under the old credentials. The second world has another id, 
 - Availability: a new world serves nothing until all its founders are up. Before, the shards whose four members were up served.
 - Format: the log's files are version 2, with a `World` record. Earlier programs refuse them by name.
 - Protocol: four bytes on each frame between nodes, and two messages at a founding.
+
+An independent review upgraded a world of 62b93f0 with joiners while two disks were replaced, which held. It found that blank founders enter the world of one folder that
+was not emptied, and then wait until all are emptied again. Their log now says so.

@@ -42,3 +42,5 @@ A client that connects to the stranger's own switch, in the moment before that n
 ## Cost
 
 That of bug 3. A switch whose nodes have all left no longer keeps a newer map than they bring back.
+
+An independent review started an earlier world's joiner beside a restored world. It exited by name, harmed nothing, and joined again with an empty folder.

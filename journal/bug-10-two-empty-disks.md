@@ -34,3 +34,5 @@ at 40 moments of a rescue. `random_faults_with_two_bad_disks_lose_nothing_and_he
 ## Cost
 
 A flag in each request for votes. A shard with three bad disks, one of them old, used to wait, and may now go on from the old one's state.
+
+An independent review gave two machines empty or old disks 66 times on real processes under load, with power cuts and a member behind. Nothing was lost, and all became ready.

@@ -41,3 +41,6 @@ The wait hides the log's older guards from the histories that are aimed at them.
 
 A shard waits up to 30 s if two of its three running members have restarted and not caught up, as after a power cut that one machine does not survive.
 A start of all four waits for the last of them, where three were enough. One byte in each vote.
+
+An independent review lost every write when the two old disks had been up alone for 32 s, since the wait counted from each node's start. That case now holds, as
+do 66 rounds of two bad disks under load. After a blackout that one machine did not survive, all was served in 32 s.

@@ -36,3 +36,5 @@ Leases and ages rested on the node's own clock alone.
 
 A read at the owner, a fresh read and an event that changes nothing take one more round trip, to the second nearest follower, with no disk. Each step
 that has any sends three heartbeats for the shard. An acknowledgement is about 6 bytes longer. The cost in throughput has not been measured.
+
+An independent review paused nodes and switches 40 times under reads and writes. No read was old, and no clock was blamed. It could not stop a real clock.
