@@ -8,8 +8,8 @@ use super::claims::lines;
 use super::{Verdict, serial};
 use crate::faults::Victim;
 use crate::history::{Attempt, History, Party};
-use crate::workload::{Action, Bound, Part};
-use lanternfall_model::{MS, Micros, Name, SECOND, limits};
+use crate::workload::{Action, Bound, COINS, Part};
+use lanternfall_model::{Items, MS, Micros, Name, SECOND, limits};
 
 pub fn check(history: &History) -> Verdict {
     let Some(victim) = &history.victim else { return Ok(()) };
@@ -34,9 +34,12 @@ pub fn check(history: &History) -> Verdict {
         if needs_victim(history, victim, &step.action, &step.host) {
             continue;
         }
-        let due = || first_in_line_at(history, attempt) + unhindered;
+        // A count may wait for the verdicts of the trades that it finds under way.
+        let is_count =
+            matches!(step.action, Action::Read { part: Part::Count(_), bound: Bound::Fresh | Bound::Default, .. });
+        let due = || first_in_line_at(history, attempt) + unhindered * if is_count { 3 } else { 1 };
         require!(
-            !never_queues(&step.action)
+            !(is_count || never_queues(&step.action))
                 || attempt.ended <= due()
                 || (!by_client && lines::explain_lateness(history, attempt, due())),
             "{} took {} ms from {} ms, and needs no failed node",
@@ -98,21 +101,31 @@ fn deadline(history: &History, attempt: &Attempt) -> Option<Micros> {
 
 fn needs_victim(history: &History, victim: &Victim, action: &Action, host: &Name) -> bool {
     let failed = |object: &Name| is_victims(history, victim, object);
-    // Items that a failed node's trade has reserved are its business too.
-    let trades_with_failed = |object: &Name| {
-        history.plan.steps.iter().any(|step| match &step.action {
-            Action::Trade { with, .. } => {
-                (step.host == *object && failed(with)) || (with == object && failed(&step.host))
+    // The items of an object that a failed node's trade may have reserved are that node's business too.
+    let reserved = |object: &Name| {
+        let trades = history.plan.steps.iter().filter_map(|step| match &step.action {
+            Action::Trade { with, give, take } => {
+                let is_with_failed = (step.host == *object && failed(with)) || (with == object && failed(&step.host));
+                is_with_failed.then(|| give.plus(take))
             }
-            _ => false,
-        })
+            _ => None,
+        });
+        trades.fold(Items::NONE, |all, items| all.plus(&items))
     };
+    let is_reserved = |object: &Name, item: &[u8]| reserved(object).count(item) > 0;
     match action {
-        Action::Read { ids, part, .. } => {
-            ids.iter().any(|id| failed(id) || (*part != Part::State && trades_with_failed(id)))
+        Action::Read { ids, part, .. } => ids.iter().any(|id| {
+            failed(id)
+                || match part {
+                    Part::State => false,
+                    Part::Count(item) => is_reserved(id, item.as_bytes()),
+                    Part::Items | Part::Whole => !reserved(id).is_empty(),
+                }
+        }),
+        Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && is_reserved(id, COINS.as_bytes())),
+        Action::Trade { with, give, take } => {
+            failed(with) || give.plus(take).iter().any(|(item, _)| is_reserved(with, item) || is_reserved(host, item))
         }
-        Action::Write { id, coins, .. } => failed(id) || (*coins != 0 && trades_with_failed(id)),
-        Action::Trade { with, .. } => failed(with) || trades_with_failed(with) || trades_with_failed(host),
         // These can queue behind any handler of their object. Their own steps are judged one by one, and a visit's
         // wait by the claims that it clashes with.
         Action::Call { .. } | Action::Lock { .. } | Action::Handler(_) | Action::Visit(_) => true,
