@@ -40,6 +40,18 @@ broke it in three ways, each of which now has a test beside those below:
 | One creator grew its objects by `world.write` into the reserve, and no other could then grow at all | What one holds past three quarters does not count against the others, nor what the operators hold past a half |
 | Large results filled the reserve, and all keyed requests were refused for a day | Lasting memory, passing memory and keys each have a reserve of their own, and large results have none |
 
+Its second try found three more:
+
+| It found | Now |
+|---|---|
+| An operator's handler that passed a creator's event on to a sleeper made the operator pay, and the owner died | The operators' sleepers may keep one budget |
+| Beside the operators' half, a creator under three quarters still locked the others out | The three quarters are of what the operators leave |
+| After a failover the operators' keys counted against creators, for a day | The keys that a shard comes with count as the operators', until their holder is seen to be another. So each failover can let idle holders' keys past half the budget go uncounted |
+
+On five nodes of 1 GiB, twenty creators then grew objects, stores, timers, sleepers, locks, scripts, keys, watches and letters at random
+for two minutes. No node passed 522 MB, also through one node's death and a restart of all. A flood of watches alone, or of letters alone,
+did kill nodes: see [bug 150](bug-150-data-in-transit-has-no-budget.md).
+
 ## Tests
 
 In `crates/sim/tests/stories/budget.rs`: `creators_together_stop_at_the_shards_budget_and_the_largest_first`,

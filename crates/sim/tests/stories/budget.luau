@@ -63,6 +63,10 @@ function hoarder.lull(_: any, event: any)
     world.send(event.args, "nap", string.rep("x", 20_000))
 end
 
+function hoarder.relay(self: any)
+    world.send(self.id, "nap", string.rep("x", 20_000))
+end
+
 function hoarder.follow(_: any, event: any)
     for _, id in event.args do
         world.watch(id, "_seen")

@@ -3,6 +3,7 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND, format_name};
@@ -250,6 +251,57 @@ fn handlers_that_wait_for_a_failed_shard_among_others_share_one_half() {
     yard.cluster.run_for(50 * MS);
     assert_eq!(yard.gauges().suspended_handlers, 4);
     assert_eq!(yard.cluster.event(&ann, "look", json!({ "id": healthy[0] })), Ok(json!(0)));
+}
+
+#[test]
+fn the_operators_own_sleepers_have_a_bound() {
+    let mut yard = Yard::small();
+    let lamp = yard.hoarder("operator");
+    (0..200).for_each(|_| drop(yard.cluster.event(&lamp, "relay", json!(null))));
+    assert!((90..105).contains(&yard.gauges().suspended_handlers), "{}", yard.gauges().suspended_handlers);
+}
+
+#[test]
+fn a_creator_in_the_reserve_beside_the_operators_half_leaves_others_room() {
+    let mut yard = Yard::small();
+    let (ann, bob, lamp) = (yard.hoarder("ann"), yard.hoarder("bob"), yard.hoarder("operator"));
+    (0..55).for_each(|number| assert_eq!(yard.grow(&lamp, "stores", number), None));
+    let ids = Vec::from_iter((0..100).map(|number| format_name!("{}:box{number}", yard.region)));
+    let make = || Op::Create(Box::new(made_by("ann", "hoarder", json!({}))));
+    ids.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
+    yard.cluster.run_for(SECOND);
+    assert!(ids.iter().any(|id| yard.cluster.event(&ann, "stuff", json!(id)).is_err()));
+    yard.cluster.run_for(SECOND);
+    assert_eq!(yard.grow(&ann, "stores", 0), Some(Code::Limit));
+    assert!(yard.fill(&bob, "stores", 0) > 5);
+}
+
+#[test]
+fn a_failover_does_not_charge_the_operators_keys_to_creators() {
+    let mut yard = Yard::small();
+    let (lamp, bob, game) = (yard.hoarder("operator"), yard.hoarder("bob"), yard.game());
+    for number in 0..150 {
+        yard.keyed(game, &lamp, event("page", json!(null)), &format!("page{number}")).unwrap();
+    }
+    yard.cluster.fail_over(&lamp);
+    yard.cluster.run_for(SECOND);
+    assert!(yard.fill(&bob, "stores", 0) > 10);
+}
+
+#[test]
+fn new_watches_ask_for_no_more_than_their_shard_has_room_for() {
+    let mut yard = Yard::small();
+    let (watchers, ids) = (["ann", "bob", "cy", "di"].map(|it| yard.hoarder(it)), shelves(&mut yard, 200));
+    ids.iter().for_each(|id| swell(&mut yard, id));
+    for (watcher, ids) in watchers.iter().zip(ids.chunks(50)) {
+        yard.cluster.begin(watcher, event("follow", json!(ids)));
+    }
+    let replicas = (0..100).map(|_| {
+        yard.cluster.run_for(MS);
+        yard.gauges().replicas
+    });
+    let bytes = replicas.max().unwrap() as usize * 50_000;
+    known_bug(150, "were fetched at once", || assert!(bytes <= 2 * BUDGET, "{bytes} bytes were fetched at once"));
 }
 
 /// Makes objects on node 2.

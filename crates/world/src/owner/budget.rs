@@ -34,13 +34,14 @@ struct Kinds {
 pub struct Budget {
     /// What the shard came with.
     opened: Kinds,
+    opened_kept: usize,
     /// As last measured: what is not counted as it comes, what the operators hold past their half, and what any
-    /// one creator holds past the most that the budget allows it.
+    /// one creator holds past the most that the operators leave it.
     records: Kinds,
     uncounted: Kinds,
     overdrawn: usize,
     next_measure: Micros,
-    /// The holders of keys that are the operators' to bear, as far as this reign has seen them.
+    /// The holders of keys that are the operators' to bear, as far as this reign knows.
     pub operators_keys: Set<u64>,
     /// Whether the work that is running now is under way.
     pub is_under_way: bool,
@@ -64,8 +65,10 @@ impl Owner {
     /// A shard may come past its budget from a release, a restore or a larger node. What it had begun must still end,
     /// so the reserves for that lie above whatever it holds now.
     pub(super) fn open_reserve(&mut self, cx: &Context) {
+        // A key does not say whose it is. So these are the operators', until another holder uses them.
+        self.budget.operators_keys = self.store.key_use.keys().copied().collect();
         self.measure_records(cx);
-        self.budget.opened = self.counted();
+        (self.budget.opened, self.budget.opened_kept) = (self.counted(), self.waiting.kept.total());
     }
 
     pub(super) fn measure_records(&mut self, cx: &Context) {
@@ -82,11 +85,12 @@ impl Owner {
         self.budget.operators_keys.retain(|holder| self.store.key_use.contains_key(holder));
         let keys: usize = self.budget.operators_keys.iter().map(|holder| key_bytes(&self.store.key_use[holder])).sum();
         let (lasting, half) = (self.lasting_bytes_of(&OPERATOR.into()), self.capacities.shard_bytes / 2);
+        let share = (self.capacities.shard_bytes - half.min(lasting + keys)) / (TIMES_FREE + 1) * TIMES_FREE;
         let keys = keys.saturating_sub(half.saturating_sub(lasting));
         self.budget.uncounted = Kinds { lasting: lasting.saturating_sub(half), passing: 0, keys };
         let creators = self.store.creators().filter(|creator| *creator != OPERATOR);
-        let overdrawn = creators.map(|creator| self.lasting_bytes_of(creator).saturating_sub(self.largest_share()));
-        self.budget.overdrawn = if self.shard_bytes() > self.largest_share() { overdrawn.sum() } else { 0 };
+        let overdrawn = creators.map(|creator| self.lasting_bytes_of(creator).saturating_sub(share));
+        self.budget.overdrawn = if self.shard_bytes() > share { overdrawn.sum() } else { 0 };
     }
 
     #[inline]
@@ -158,6 +162,17 @@ impl Owner {
         let waiting = || self.queues.position_of(creator).map_or(0, |it| self.waiting.passing.held_by(it as u64));
         let held = || waiting() + self.outbox.bytes_of(creator);
         creator == OPERATOR || self.fits(held, growth, total, self.left_for(total) + reserve)
+    }
+
+    /// What this payer's sleepers may keep, where the budget does not bound that already. The operators' scripts sleep
+    /// on others' arguments, so they need a bound too.
+    pub(super) fn most_kept(&self, payer: &Name, had_effect: bool) -> Option<usize> {
+        let most = self.capacities.resting_bytes;
+        if payer != OPERATOR {
+            return (!had_effect).then_some(most);
+        }
+        let most = most.min(self.capacities.shard_bytes);
+        Some(if had_effect { most.max(self.budget.opened_kept) + most / 2 } else { most })
     }
 
     fn key_bytes_of(&self, holder: u64) -> usize {

@@ -158,6 +158,8 @@ impl Owner {
         let is_operator_itself = matches!(&job.caller, Caller::Client(holder, _) if holder.role == Role::Operator);
         if is_operators && (creator == OPERATOR || is_operator_itself) {
             self.budget.operators_keys.insert(holder);
+        } else if !is_restored {
+            self.budget.operators_keys.remove(&holder);
         }
         let has_memory =
             self.budget.operators_keys.contains(&holder) || job.op.is_cure() || self.has_memory_for_key(holder);

@@ -37,7 +37,7 @@ pub struct Waiting {
     pub resting: Pool,
     pub passing: Pool,
     /// The former's arguments, notes, locks and code.
-    kept: Pool,
+    pub kept: Pool,
     code: Map<(u64, u128), Weak<Charge>>,
 }
 
@@ -161,8 +161,12 @@ impl Owner {
             return Err(code.because(format!("a creator may have {most} suspended handlers in a shard")));
         }
         let kept_by_payer = || self.queues.position_of(payer).map_or(0, |it| self.waiting.kept.held_by(it as u64));
-        if rests && !had_effect && payer != OPERATOR && kept_by_payer() + kept > self.capacities.resting_bytes {
-            let most = self.capacities.resting_bytes >> 20;
+        if rests
+            && growth > 0
+            && let Some(most) = self.most_kept(payer, had_effect)
+            && kept_by_payer() + kept > most
+        {
+            let most = most >> 20;
             return Err(code.because(format!("a creator's sleeping handlers may keep {most} MiB in a shard")));
         }
         Ok(())
