@@ -27,3 +27,5 @@ would look as if it counted.
 
 **Cost.** A scan costs half a unit for each place. A node that is over 16 times slower than the one that took a deploy can fail
 a load that is near its limit, for up to 5 s at a time.
+
+An independent review had 62b93f0 suspend handlers whose scans were close to a turn's limit. All finished after the upgrade. It tried no new way to hang a node.

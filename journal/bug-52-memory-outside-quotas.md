@@ -44,7 +44,7 @@ Its second try found three more:
 
 | It found | Now |
 |---|---|
-| An operator's handler that passed a creator's event on to a sleeper made the operator pay, and the owner died | The operators' sleepers may keep one budget |
+| An operator's handler that passed a creator's event on to a sleeper made the operator pay, and the owner died | The operators' sleepers may keep one budget, and their failed sends half of one |
 | Beside the operators' half, a creator under three quarters still locked the others out | The three quarters are of what the operators leave |
 | After a failover the operators' keys counted against creators, for a day | The keys that a shard comes with count as the operators', until their holder is seen to be another. So each failover can let idle holders' keys past half the budget go uncounted |
 

@@ -15,3 +15,5 @@ budget, so the owner keeps 256 KiB of it, and the next run asks for the rest ane
 
 **Cost.** A `read_all` counts 24 bytes and the id for each object, beside its view. A turn that has asked more than 256 KiB and
 runs again makes some of its fresh reads again.
+
+An independent review had 62b93f0 suspend a handler after 100 `read_all`s of 1,000 ids. It finished after the upgrade.

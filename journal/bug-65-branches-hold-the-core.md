@@ -13,3 +13,5 @@ Handlers that a release began are exempt, so that they replay.
 **Test.** `a_handlers_open_branches_are_bounded` in `crates/script/tests/engine/host_work.rs`.
 
 **Cost.** A script that nests more must work in batches.
+
+An independent review tried failed branches, refused lists, calls in a comparator and a chain of 1,990. None made the count wrong.

@@ -11,3 +11,6 @@ script is taken from the script's current version. Returning the modules with th
 **Tests.** `crates/cli/tests/http/deploys.rs`.
 
 **Cost.** A deploy compiles twice. A script that names a global which does not exist, even in code that never runs, is now refused over HTTP too.
+
+An independent review rolled back to, backed up and restored a script that 62b93f0 had taken and `check` refuses. It also tried odd line ends, sizes at the
+limit and another creator's modules. It found nothing.

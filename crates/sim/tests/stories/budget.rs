@@ -257,7 +257,8 @@ fn handlers_that_wait_for_a_failed_shard_among_others_share_one_half() {
 fn the_operators_own_sleepers_have_a_bound() {
     let mut yard = Yard::small();
     let lamp = yard.hoarder("operator");
-    (0..200).for_each(|_| drop(yard.cluster.event(&lamp, "relay", json!(null))));
+    (0..300).for_each(|_| drop(yard.cluster.event(&lamp, "relay", json!(null))));
+    assert!((yard.gauges().shard_bytes as usize) < 2 * BUDGET);
     assert!((90..105).contains(&yard.gauges().suspended_handlers), "{}", yard.gauges().suspended_handlers);
 }
 

@@ -17,10 +17,10 @@ use lanternfall_model::{Code, Error, Name, OPERATOR, limits};
 const PAGES_PER_CHANGE: usize = 10;
 
 /// How much `sender`'s failures may take on the lists of `creator`'s objects.
-fn room_to_fail(creator: &Name, sender: &Name) -> usize {
+fn room_to_fail(shard_bytes: usize, creator: &Name, sender: &Name) -> usize {
     match sender {
         _ if sender != creator => limits::STRANGERS_FAILED_BYTES,
-        _ if sender == OPERATOR => limits::OPERATORS_FAILED_BYTES,
+        _ if sender == OPERATOR => limits::OPERATORS_FAILED_BYTES.min(shard_bytes / 2),
         _ => limits::FAILED_BYTES,
     }
 }
@@ -41,7 +41,9 @@ impl Owner {
     #[inline]
     pub(super) fn check_room_to_fail(&self, creator: &Name, sender: &Name) -> Result<(), Error> {
         let failed = self.store.failed_bytes_of(creator, sender);
-        if failed >= room_to_fail(creator, sender) || (failed > 0 && !self.has_memory_for(creator, 1, true)) {
+        if failed >= room_to_fail(self.capacities.shard_bytes, creator, sender)
+            || (failed > 0 && !self.has_memory_for(creator, 1, true))
+        {
             return Err(Code::Overloaded.because(format!(
                 "too many of {sender}'s sends and timers have failed at {creator}'s objects in this shard; retry or \
                  clear them with `lanternfall failed`"
@@ -66,7 +68,8 @@ impl Owner {
         // Nothing refuses these when the lists are full, and they hold nothing that the object lacks.
         let is_notice = is_recurring || (delivery.kind == Kind::Timer && delivery.args.is_nil());
         let own = &self.store.kinds[kind as usize].creator;
-        if is_notice && self.store.failed_bytes_of(own, own) >= room_to_fail(own, own) / 2 {
+        if is_notice && self.store.failed_bytes_of(own, own) >= room_to_fail(self.capacities.shard_bytes, own, own) / 2
+        {
             let Delivery { handler, source, .. } = delivery;
             return self.log_line(
                 kind,
