@@ -16,6 +16,9 @@ the engine counts, and a server takes the larger of the count and the clock.
 - Reading the clock every 256 steps or sooner took 5% of a key check. A step can be slow only on large data, so the gap now shrinks
   from 1,024 steps to one as a handler's strings grow, and a small handler never reads it.
 - One reading adds at most 1.5 ms. Otherwise a paused process would fail whichever script it was running.
+- That was not enough on crowded cores, where several pauses fell in one builtin and a script failed over an inventory of 5,000 kinds. Decoding
+  6,000 kinds and sorting their keys took 3.4 ms of a debug build, with thousands of readings. So the clock is now the thread's CPU time, and
+  it is not read inside those two, whose count misses nothing. CPU time takes a system call, so the stopwatch fills in for 250 µs at a time.
 - Rewritten bytecode has a safepoint after every eight costly instructions.
 - A builtin whose work grows with its arguments is charged before it runs.
 

@@ -266,10 +266,17 @@ impl Meter {
         if self.spent.get() < self.checkpoint.get() { Ok(()) } else { self.check(false) }
     }
 
+    /// The same where the count misses nothing. The clock is not read, so a slow core cannot fail the work part-way.
+    #[inline]
+    pub fn counted_work(&self, cost: usize) -> Result<(), Stop> {
+        self.charge(cost);
+        if self.spent.get() < self.checkpoint.get() { Ok(()) } else { self.check_budgets(false) }
+    }
+
     /// Charges for a walk over a table's places, which takes as long when they are empty.
     #[inline]
     pub fn scan(&self, places: usize) -> Result<(), Stop> {
-        self.work(places / 2)
+        self.counted_work(places / 2)
     }
 
     /// Counts memory that the handler holds outside the VM.
@@ -334,14 +341,19 @@ impl Meter {
 
     #[cold]
     pub fn check(&self, can_yield: bool) -> Result<(), Stop> {
-        if let Some(stop) = self.stop.get() {
-            return Err(stop);
-        }
-        if self.spent.get() >= self.next_reading.get() {
+        if self.stop.get().is_none() && self.spent.get() >= self.next_reading.get() {
             if let Some(clock) = self.clock {
                 self.read_clock(clock);
             }
             self.next_reading.set(self.spent.get() + self.reading_gap());
+        }
+        self.check_budgets(can_yield)
+    }
+
+    #[cold]
+    fn check_budgets(&self, can_yield: bool) -> Result<(), Stop> {
+        if let Some(stop) = self.stop.get() {
+            return Err(stop);
         }
         // Once the slice is over, every safepoint is a chance to give way.
         self.checkpoint.set(self.next_reading.get().min(SLICE_COST));

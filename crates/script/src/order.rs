@@ -53,7 +53,7 @@ fn keys_of<'a>(stack: Stack<'a>, table: Slot) -> Result<(SmallVec<[Key<'a>; 16]>
         stack.pop(2);
     }
     let cost = keys.iter().map(|key| key.cost()).sum();
-    stack.meter().work(cost)?;
+    stack.meter().counted_work(cost)?;
     Ok((keys, cost))
 }
 
@@ -119,7 +119,7 @@ fn push_sorted_keys(stack: Stack, context: &mut Context, table: Slot) -> Result<
         for (index, key) in keys.iter().enumerate() {
             key.push(stack);
             stack.set_element(-2, index + 1);
-            stack.meter().work(0)?;
+            stack.meter().counted_work(0)?;
         }
         Ok(())
     };
@@ -127,7 +127,7 @@ fn push_sorted_keys(stack: Stack, context: &mut Context, table: Slot) -> Result<
         return push_all(&context.state_keys(stack)?.iter().map(|key| Key::Text(key.as_bytes())).collect::<Vec<_>>());
     }
     let (mut keys, cost) = keys_of(stack, table)?;
-    stack.meter().work(cost * keys.len().max(1).ilog2() as usize / 2)?;
+    stack.meter().counted_work(cost * keys.len().max(1).ilog2() as usize / 2)?;
     keys.sort_unstable_by(|one, other| one.partial_cmp(other).unwrap_or(Ordering::Equal));
     push_all(&keys)
 }

@@ -2,6 +2,7 @@
 
 use lanternfall_model::{Micros, SECOND};
 use rustix::time::{ClockId, clock_gettime};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -22,6 +23,23 @@ pub fn stopwatch() -> Micros {
     read(ClockId::Monotonic)
 }
 
+/// This thread's CPU time, at most `GUESS_SPAN` too high. That clock takes a system call, so the stopwatch fills in.
+pub fn working_time() -> Micros {
+    const GUESS_SPAN: Micros = 250;
+    thread_local! {
+        /// The stopwatch and the CPU time, read together.
+        static BASE: Cell<(Micros, Micros)> = const { Cell::new((0, 0)) };
+        static LATEST: Cell<Micros> = const { Cell::new(0) };
+    }
+    let now = stopwatch();
+    if now - BASE.get().0 > GUESS_SPAN {
+        BASE.set((now, read(ClockId::ThreadCPUTime)));
+    }
+    let (then, worked) = BASE.get();
+    LATEST.set(LATEST.get().max(worked + (now - then)));
+    LATEST.get()
+}
+
 fn read(clock: ClockId) -> Micros {
     let time = clock_gettime(clock);
     time.tv_sec as Micros * SECOND + time.tv_nsec as Micros / 1_000
@@ -29,4 +47,21 @@ fn read(clock: ClockId) -> Micros {
 
 pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn working_time_follows_work_and_leaves_out_waits() {
+        let (began, cpu_before) = (working_time(), read(ClockId::ThreadCPUTime));
+        for round in 1..=20 {
+            while working_time() < began + round * 1_000 {}
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let (worked, cpu) = (working_time() - began, read(ClockId::ThreadCPUTime) - cpu_before);
+        assert!(worked.abs_diff(cpu) < 50_000 && cpu > 10_000, "{worked} for {cpu}");
+    }
 }

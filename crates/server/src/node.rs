@@ -84,6 +84,7 @@ pub fn run(config: Config) -> Result<()> {
     };
     let core = Node::open(core_config, &mut folder, started);
     let mut core = core.with_context(|| format!("cannot open the data in {}", config.dir.display()))?;
+    core.time_scripts_by(clock::working_time);
     if is_founder && core.world().is_blank() {
         switch.credentials.check_not_drained(node)?;
         // The log that said which world the saved map is of has been lost.

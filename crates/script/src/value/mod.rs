@@ -32,7 +32,7 @@ pub fn decode<'a>(stack: Stack<'a>, bytes: &[u8]) -> Result<Val<'a>, Stop> {
             }
             let text = stack.new_text(text);
             // It may have collided with many others.
-            stack.meter().work(0)?;
+            stack.meter().counted_work(0)?;
             text
         }
         Value::List(elements) => decode_list(stack, elements)?.value(),
@@ -42,7 +42,7 @@ pub fn decode<'a>(stack: Stack<'a>, bytes: &[u8]) -> Result<Val<'a>, Stop> {
 
 fn decode_list<'a>(stack: Stack<'a>, elements: Elements) -> Result<Table<'a>, Stop> {
     let count = elements.count();
-    stack.meter().work(TABLE_COST + count * VALUE_COST)?;
+    stack.meter().counted_work(TABLE_COST + count * VALUE_COST)?;
     let list = records::list(stack, count);
     let mut has_nulls = false;
     for (at, element) in elements.enumerate() {
@@ -57,12 +57,12 @@ fn decode_list<'a>(stack: Stack<'a>, elements: Elements) -> Result<Table<'a>, St
 
 pub fn decode_map<'a>(stack: Stack<'a>, fields: Fields) -> Result<Table<'a>, Stop> {
     let count = fields.count();
-    stack.meter().work(TABLE_COST + count * 3 * VALUE_COST)?;
+    stack.meter().counted_work(TABLE_COST + count * 3 * VALUE_COST)?;
     let map = records::map(stack, count);
     let mut present = 0;
     for (key, value) in fields.filter(|(_, value)| !value.is_empty()) {
         map.insert(stack, stack.key(key), decode(stack, value)?);
-        stack.meter().work(0)?;
+        stack.meter().counted_work(0)?;
         present += 1;
     }
     if present < count {

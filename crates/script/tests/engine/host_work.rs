@@ -1,8 +1,9 @@
 //! The work that the engine does for a script is bounded, and none of it can end the process.
 
 use crate::rig::*;
-use lanternfall_model::Code;
-use lanternfall_script::{Engine, TurnEnd, budget};
+use lanternfall_model::limits::ITEM_KINDS;
+use lanternfall_model::{Code, Items};
+use lanternfall_script::{Answered, Engine, TurnEnd, budget};
 use serde_json::json;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -156,4 +157,17 @@ fn a_handlers_open_branches_are_bounded() {
     rig.engine.discard(handler);
     assert_fails("local function fork() world.all({ fork }) end; fork()", Code::Limit, "at once");
     assert_eq!(result_of("for _ = 1, 3 do world.all(table.create(1000, function() end)) end; return 1"), 1);
+}
+
+#[test]
+fn the_largest_inventory_can_be_read_and_a_loop_over_it_begun_on_any_core() {
+    static NOW_US: AtomicU64 = AtomicU64::new(0);
+    let mut rig = Rig::new("local items = world.items('ann'); for name in items do return #name end", json!({}));
+    (rig.engine, rig.host.cold) = (Engine::new(Some(|| NOW_US.fetch_add(10_000, Ordering::Relaxed))), true);
+    let handler = rig.start().waits();
+    let names: Vec<String> = (0..ITEM_KINDS).map(|kind| format!("{kind:064}")).collect();
+    let items = Items::of(names.iter().map(|name| (name.as_str(), 2)));
+    let (ticket, _) = rig.host.waiting.remove(0);
+    let turn = rig.engine.resume(handler, ticket, Ok(Answered::Items { items, version: 1, age_ms: 0 }), &mut rig.host);
+    assert_eq!(rig.settle(turn).outcome().unwrap(), 64);
 }

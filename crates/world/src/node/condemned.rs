@@ -32,6 +32,11 @@ impl Node {
         self.engine.show_work_in(running);
     }
 
+    /// See `Engine::time_work_by`.
+    pub fn time_scripts_by(&mut self, clock: fn() -> u64) {
+        self.engine.time_work_by(clock);
+    }
+
     /// The scripts that have struck this node.
     pub fn condemn(&mut self, culprits: Vec<Culprit>) {
         self.condemned.witnessed = culprits;
