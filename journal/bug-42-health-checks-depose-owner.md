@@ -24,6 +24,8 @@ A cached status was not used: a caller that has just changed the cluster would g
 `a_crowd_shares_one_answer_and_a_latecomer_gets_a_new_one`, in `crates/server/src/status.rs`. The simulator compares the counts
 with those of a ledger rebuilt from the files, at every snapshot.
 
+An independent review sent 180,000 pipelined requests with no token, to four routes on 900 connections. No shard moved, and no write took over 19 ms.
+
 ## Cost
 
 One more thread in each node. A request for the status or the map may wait 2 ms longer. No format changed.

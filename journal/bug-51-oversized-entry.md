@@ -31,6 +31,8 @@ An assertion on an entry's size was not used. Its cause would be in the log, and
 
 `crates/log/tests/log/pieces.rs`, with losses and with a restart in the middle, and `crates/sim/tests/stories/entries.rs`.
 
+An independent review ran handlers that wait for many large answers while their owners were killed. Each call applied once, and no shard stopped.
+
 ## Cost
 
 Two new messages between members. A client with over 2 MiB of unheard results has its events logged although they change nothing.

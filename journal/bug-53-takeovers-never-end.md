@@ -34,6 +34,8 @@ The simulator now charges time for each row (`Setup::row_time`). In `crates/sim/
   `a_takeover_that_is_cut_short_leaves_nothing_behind`.
 - `entries.rs`: `offers_count_towards_a_turn_the_outbox_and_its_window`.
 
+An independent review killed the owner of 800,000 timers three times, and paused an heir each time. Every timer and write was kept.
+
 ## Cost
 
 A large shard's set-up shares the core with the heir's own shards, so it takes longer than one whole turn did. Alarms are

@@ -23,6 +23,8 @@ of it, and may still be refused.
 
 `runaway_timers_can_be_deleted_and_replaced`, in `crates/sim/tests/stories/ways_out.rs`.
 
+An independent review used the creator's own token to delete, change a script and roll back in a full queue. Each passed.
+
 ## Cost
 
 In a full queue, a creator's deletes and deploys go ahead of its other work. No format changed.

@@ -28,6 +28,7 @@ function chest.index(self) return self.state.nothing[self.state._cache] end
 function chest.store(self) self.state._map = { [self.state._cache] = print } end
 function chest.branch(self) world.all({ function() chest.index(self) end }) end
 function chest.smash() world.destroy() end
+function chest.swell(self, event) self.state[event.args or "b"] = string.rep("y", 40000) end
 function chest.raise() error("it is locked") end
 function chest.insist() assert(false, "it is locked") end
 function chest.coded() error({ code = "denied", message = "it is locked" }) end
@@ -64,6 +65,9 @@ fn only_those_who_control_an_object_get_the_runtimes_messages() {
     }
     operator.send("PATCH /v1/objects/cave:chest", json!({ "mint": { "gems": 1 } })).ok();
     assert!(told(&game, "chest", "smash").contains("still holds items"));
+    // It is the owner that refuses this turn, after it has ended.
+    game.send("POST /v1/objects/cave:chest/events/swell", json!({ "args": "a" })).ok();
+    assert_eq!([&mia, &game].map(|who| told(who, "chest", "swell").contains("log says why")), [false, true]);
     assert!(told(&game, "chest", "misspelt").contains("misspelt"));
 }
 

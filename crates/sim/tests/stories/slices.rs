@@ -119,3 +119,24 @@ fn deleting_a_script_whose_starts_all_fail_holds_up_no_one() {
     }
     assert_eq!(gauges(&cluster, &region).timers, 0, "some starts were not tried again");
 }
+
+#[test]
+fn thousands_of_objects_that_waited_for_one_script_are_put_in_order_once() {
+    let mut cluster = world_of(Setup { row_time: 10, ..Setup::new(5, 1) });
+    cluster.deploy("fresh", "return {}").unwrap();
+    let home = cluster.owner_of(&script_object_id(OPERATOR, "fresh")).unwrap();
+    let region = cluster.id_on(home % 5 + 1, "r");
+    cluster.hold(|message| matches!(message, lanternfall_world::PeerMessage::Fetch(_)));
+    let create = |number| cluster.begin(&format_name!("{region}:{number}"), create_op(Some("fresh"), json!({}), &[]));
+    let creations = Vec::from_iter((0..1_000).map(create));
+    cluster.run_for(100 * MS);
+    assert!(creations.iter().all(|creation| cluster.outcome(*creation).is_none()));
+    let takeovers = cluster.total(|it| it.takeovers);
+    cluster.let_go();
+    let versions = Vec::from_iter(creations.into_iter().map(|creation| match cluster.wait(creation) {
+        Ok(Reply::Version(version)) => version,
+        other => panic!("{other:?}"),
+    }));
+    assert!(versions.is_sorted());
+    assert_eq!(cluster.total(|it| it.takeovers), takeovers);
+}

@@ -87,6 +87,8 @@ pub struct Queue {
     works: VecDeque<(Micros, Work)>,
     /// How many of the first of those have been put back.
     returned: usize,
+    /// Those are from several lists, and must be put in order before one is taken. Thousands of lists may return at once.
+    is_mixed: bool,
     /// Each watcher is here at most once, so they are bounded and need no refusing. They alternate with `works`.
     watches: VecDeque<(Name, Name)>,
     guests: Guests,
@@ -110,6 +112,18 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// Returns how many works that has moved.
+    #[inline]
+    fn unmix(&mut self) -> usize {
+        if !std::mem::take(&mut self.is_mixed) {
+            return 0;
+        }
+        let mut returned = Vec::from_iter(self.works.drain(..self.returned));
+        restore_order(&mut returned, |(_, work)| if let Work::Request(job) = work { Some(job) } else { None });
+        returned.into_iter().rev().for_each(|work| self.works.push_front(work));
+        self.returned
+    }
+
     #[inline]
     fn guest<'a>(&self, asker: Option<&'a Name>) -> Option<&'a Name> {
         asker.filter(|asker| **asker != self.creator)
@@ -326,13 +340,10 @@ impl Queues {
 
     /// Puts work that has waited apart at the head of the creator's queue, before anything that came later. Other work
     /// of the same senders may be back there already, from another list.
-    pub fn put_back(&mut self, position: usize, mut works: Vec<Work>, now: Micros) {
+    pub fn put_back(&mut self, position: usize, works: Vec<Work>, now: Micros) {
         let queue = &mut self.all[position];
         let since = queue.oldest().unwrap_or(now);
-        if queue.returned > 0 && !works.is_empty() {
-            works.extend(queue.works.drain(..std::mem::take(&mut queue.returned)).map(|(_, work)| work));
-            restore_order(&mut works, |work| if let Work::Request(job) = work { Some(job) } else { None });
-        }
+        queue.is_mixed |= queue.returned > 0 && !works.is_empty();
         let mut clients = Vec::new();
         for work in works.into_iter().rev() {
             let queue = self.list(position);
@@ -527,6 +538,7 @@ impl Owner {
         while spent < QUANTUM && (pieces % 8 != 7 || !is_late()) {
             pieces += 1;
             let is_watch_next = pieces % 2 == 1;
+            cx.rows_walked += self.queues.all[position].unmix() as u64;
             self.warm_next(position, cx);
             let (queue, logged) = (&mut self.queues.all[position], self.store.unsaved_bytes());
             let before = spent;
