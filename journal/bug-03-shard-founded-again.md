@@ -45,3 +45,5 @@ including a restore under the old credentials. The second world has another id, 
 
 An independent review upgraded a world of 62b93f0 with joiners while two disks were replaced, which held. It found that blank founders enter the world of one folder that
 was not emptied, and then wait until all are emptied again. Their log now says so.
+
+With the fix taken out, both stories fail, and so does the simulator's `upkeep` checker on seed 9300183 with eight nodes.

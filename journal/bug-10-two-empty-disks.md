@@ -29,7 +29,7 @@ Random faults with two bad disks found three ways to wait for ever, and no way t
 ## Tests
 
 `crates/log/tests/log/two_disks.rs`: each pair of disks, with a survivor behind and with a power cut; one survivor alone; the old disks back
-at 40 moments of a rescue. `random_faults_with_two_bad_disks_lose_nothing_and_heal` passed seeds 200 to 999 as well as its own.
+at 40 moments of a rescue. `random_faults_with_two_bad_disks_lose_nothing_and_heal` passed seeds 200 to 1,999 as well as its own.
 
 ## Cost
 

@@ -14,3 +14,5 @@ count starts from the highest version in the file. The last version of an id tha
 `an_id_that_was_deleted_before_a_backup_gets_a_later_version_after_the_restore` in `crates/sim/tests/stories/whole_restores.rs`.
 
 **Cost.** Backups have format 5. A brief key of a shard whose clock was behind the others' can expire early. It never applies twice.
+
+An independent review restored backups of 62b93f0 and 76422ca, failed an owner over, and backed up and restored again. Timers and sleeps each ended once. It did not try old keys.

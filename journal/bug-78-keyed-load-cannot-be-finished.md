@@ -11,3 +11,5 @@ caller may have acted on the refusal. Doing this at the resend, and not at the r
 **Test.** `a_keyed_load_that_was_refused_makes_the_rest_once_the_cause_is_gone` in `crates/cli/tests/http/bulk.rs`.
 
 **Cost.** One more flag in a request.
+
+An independent review had half of a keyed load refused, mended the cause, killed a node, and resent it twice through another. All 200 objects were made.
