@@ -13,7 +13,7 @@ list. Refusing every timer would stop all of a creator's doors after one bad dep
 arguments is only logged once the lists are half full. Those hold nothing that their object lacks.
 
 An independent review found that `failed --retry` stopped at 10,000 and said nothing of the rest. It now goes on to the last entry that it
-began with. The review also found [bug 111](bug-111-refused-send-of-destroyed-sender.md). 25,000 failed sends came through a restore.
+began with, and waits while its own retries fill the queue. The review also found [bug 111](bug-111-refused-send-of-destroyed-sender.md). 25,000 failed sends came through a restore.
 
 **Tests.** `crates/cli/tests/bugs/failed-sends.test.luau`. In `crates/sim/tests/stories/redelivery.rs`: `a_list_keeps_every_send_and_shows_the_latest`,
 `a_strangers_failed_sends_stop_at_their_own_bound_and_the_rest_stay_with_their_sender` and `full_lists_drop_nothing_and_refuse_new_sends_until_room_is_made`.

@@ -7,6 +7,10 @@ use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
 use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error};
 use serde_json::json;
+use std::time::{Duration, Instant};
+
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -53,11 +57,15 @@ pub async fn run(Args { id, retry, clear }: Args, common: &Common) -> anyhow::Re
 /// One request does only so many. Those that fail again meanwhile have later numbers, and are left alone.
 async fn change_all(client: &Client, id: &str, through: fn(u64) -> FailedOp) -> Result<u64, Error> {
     let last = client.failed(id).await?.failed.last().map_or(0, |last| last.number);
-    let mut done = 0;
+    let (mut done, mut last_progress) = (0, Instant::now());
     loop {
         match client.request(Call::new(id, Op::Failed(through(last)))).await {
-            Ok(Reply::Count(count @ 1..)) => done += count,
+            Ok(Reply::Count(count @ 1..)) => (done, last_progress) = (done + count, Instant::now()),
             Ok(_) => return Ok(done),
+            // What has been retried so far is in the same queue.
+            Err(error) if error.code == Code::Overloaded && done > 0 && last_progress.elapsed() < PATIENCE => {
+                tokio::time::sleep(OVERLOAD_PAUSE).await;
+            }
             Err(error) if done == 0 => return Err(error),
             Err(error) => return Err(Code::Partial.because(format!("{done} were done, and then: {error}"))),
         }

@@ -71,7 +71,8 @@ fn the_command_retries_and_clears_a_list_that_is_longer_than_one_request_takes()
     cluster.ok(1, "PUT", "/v1/scripts/depot", SOURCE);
     cluster.ok(1, "PUT", DEPOT, json!({ "script": "depot", "state": { "is_shut": true } }));
     let await_failures = |count: u64| {
-        let list = || cluster.ok(1, "GET", &format!("{DEPOT}/failed"), "");
+        // It is `overloaded` while thousands are being retried.
+        let list = || cluster.request(1, "GET", &format!("{DEPOT}/failed"), &[], "").1;
         wait_for("the failures", || (list()["earlier"] == count - 1_000).then_some(()));
     };
     for round in 1..=11 {
