@@ -12,6 +12,8 @@
 Small wrong displays, all mended: a region's list after a spawn, "unsaved" after Discard, a deleted door that looked shut, the result of a
 handler that destroys its object, and "No prints or errors yet" for a log that the viewer may not see.
 
+The fix of bug 40 later had a cut-off node refuse every token. The page missed those words, and at a reload took the refusal for a bad token. Both are mended.
+
 **Tests.** `versions.test.js`, `answers.test.js` and `cut-off.test.js` in `crates/console/tests`.
 
 **Cost.** Two more fields and one more parameter in the HTTP API.

@@ -22,7 +22,10 @@ const RESEND_MINUTES = 2;
 const TRIES = 3;
 const HIDDEN_MS = 250;
 /** How a `timeout` ends if it is the request's own outcome, and how a node begins to say that it is cut off. */
-const [KEPT, CUT_OFF] = ["that is the request's outcome, and its key keeps it", "this node is cut off"];
+const [KEPT, CUT_OFF] = [
+  "that is the request's outcome, and its key keeps it",
+  /^this node (has just started or )?is cut off/,
+];
 /** Goes beside the answer to a resend, since the change may be long past. */
 export const EARLIER = "This answers the earlier try, whose outcome was not known. It was not a second request.";
 
@@ -95,7 +98,7 @@ export async function request(path, options) {
   if (response.ok) return response;
   if (response.status === 401 && shown === token()) dispatchEvent(new Event("token-refused"));
   const error = new ApiError((await response.json()).error);
-  if (error.code === "refused" && error.reason.startsWith(CUT_OFF)) dispatchEvent(new Event("node-cut-off"));
+  if (error.code === "refused" && CUT_OFF.test(error.reason)) dispatchEvent(new Event("node-cut-off"));
   throw error;
 }
 

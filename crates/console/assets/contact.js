@@ -7,7 +7,7 @@ import { packDrafts } from "./drafts.js";
 const PULSE_MS = 1000;
 const SILENCE_MS = 2500;
 /** A node that is cut off says so to each stream or poll, and those are made more often than this. */
-const CUT_OFF_MS = 5000;
+const CUT_OFF_MS = 7000;
 const LINKS = 6;
 
 /** Also fires `contact-lost` on the window. */

@@ -59,7 +59,7 @@ async function identify(signal) {
       return keepContact(find("#notice"), signedIn.signal);
     } catch (error) {
       if (signal.aborted) return;
-      if (error instanceof ApiError) return forgetToken(`${REFUSED} ${error.reason}`);
+      if (error instanceof ApiError && error.code !== "refused") return forgetToken(`${REFUSED} ${error.reason}`);
       fill(main, problem(error));
       await sleep(RETRY_MS);
     }

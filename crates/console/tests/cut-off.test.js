@@ -15,4 +15,7 @@ inBrowser("a node that is cut off says so of itself, and blames no other", async
   await see(page, ".tile", "? of 8");
   await see(page, "#notice a", /node [2-8]/);
   assert.doesNotMatch(String(await page.locator("main").textContent()), /shards wait/);
+  await page.reload();
+  await see(page, "main .problem", "cut off");
+  assert.doesNotMatch(String(await page.locator("main").textContent()), /token was refused/);
 });
