@@ -26,7 +26,7 @@ knows the size, and a new owner fetches all of its targets at once. Why the lett
 - Let an owner hold views and letters back while its node's output is long. Streams send only the newest view, so nothing would be lost.
 - Start a shard's watches a few at a time, and count each as a full state until its size is known.
 
-Until then, give nodes several GiB if creators are not trusted.
+Until then, more memory should help where creators are not trusted. No larger size was tried.
 
 ## Test
 

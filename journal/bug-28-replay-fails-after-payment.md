@@ -22,3 +22,5 @@ turn, and a trace. All must see the same.
 
 **Cost.** A trade encodes the tables that its turn has touched once more. Notes have format 5. A constant in a nested table stays
 read-only after a read that had to wait, as it did after one that had not.
+
+An independent review killed the owner of a traced handler that had stored a module's constant and set `__mode` under a computed name. Its replay finished rightly.

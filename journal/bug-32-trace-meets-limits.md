@@ -17,3 +17,5 @@ That last case is still an error after an effect. It takes a real rival for the 
 `crates/script/tests/engine/unseen.rs`.
 
 **Cost.** A new kind of note. A traced handler can hold the core for 12 ms once, and hold 32 MiB more, which counts for its creator.
+
+An independent review ran `table.find` and a sum over 20,000 cells after a rival's change, and then killed the owner. The handler finished rightly.

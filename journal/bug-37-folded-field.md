@@ -19,3 +19,5 @@
 **Cost.** Stored bytecode is not compiled again, so its suspended handlers replay as they ran, and a script that has the fault
 keeps it until a changed version is deployed. A restore does compile again: a handler that had already acted on a wrongly folded value
 fails its replay there.
+
+An independent review changed the field through `__newindex`, `__len`, `__iter`, and another table's `__add`, `__index` and `__concat`. Each read the new value.

@@ -24,3 +24,6 @@ A VM for each creator was considered. It costs a library for every creator on ev
 
 **Cost.** A load reads its bytecode once more, and a change of creator costs two map operations. Not measured apart. A stored
 script that used either hole no longer loads.
+
+An independent review ran one script under two creators in 13 shapes that keep state between handlers, such as metatables, keys, buffers, iterators and
+closures. Each was refused or shared nothing. It did not try the two original holes again.

@@ -15,3 +15,5 @@ That alone let the handler finish with a stack of 2 MiB, and repeat the trick, b
 **Test.** `an_error_that_is_caught_on_a_full_stack_is_only_an_error` in `crates/script/tests/engine/host_work.rs`.
 
 **Cost.** None.
+
+An independent review raised errors of four other kinds under `pcall`, at depths from 8,000 to 20,000. No node aborted, though many tries met the CPU limit first.

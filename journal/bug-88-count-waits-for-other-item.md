@@ -21,3 +21,5 @@ kind waits only for that kind.
 ## Cost
 
 A fetch names its goods, which changes the wire. Counts of different held items of one object no longer share a fetch.
+
+An independent review reran the input, which now holds. It tried no other shape.

@@ -26,3 +26,5 @@ so they set a longer `line_patience`.
 ## Cost
 
 A burn or delete with a request behind it gets `conflict` if a verdict takes over 50 ms. No format changed.
+
+An independent review reran the input, and the request waited 51 ms. It tried no other shape.

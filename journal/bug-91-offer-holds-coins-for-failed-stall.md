@@ -27,3 +27,5 @@ stories of the removed path.
 
 A Rust client's purchase waits for four legs and not three, as one over HTTP always did. [Fewer legs](fewer-legs.md) has the
 figures with and without. Two messages, one kind of vote and the metric `lanternfall_offers_held_total` are gone. No stored format changed.
+
+An independent review read the change, and ran nothing against it.
