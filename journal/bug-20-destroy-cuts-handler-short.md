@@ -6,3 +6,5 @@ Under [the gate](bug-19-call-back-oversells.md#the-fix), every handler that wait
 The tests are `20-cheque.test.luau` and `20-courier.test.luau` in `crates/cli/tests/bugs`. The cost is that a `world.destroy` waits for the object's waiting handlers.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

@@ -7,3 +7,5 @@ since a callee can give items with no offer. The tests are `21-*.test.luau` in `
 The cost is that an object's calls with offers go one at a time, and its trades wait for them.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

@@ -6,3 +6,5 @@ Claims no longer rest on that search. A handler takes [the gate](bug-19-call-bac
 The tests are `22-*.test.luau` and `19-styles.test.luau` in `crates/cli/tests/bugs`. The cost is that of the gate.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

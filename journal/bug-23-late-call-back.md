@@ -6,3 +6,5 @@ Such a call back now holds [the gate](bug-19-call-back-oversells.md#the-fix) its
 `serial` no longer lets a call back run amid its cause's later work. The cost is that the caller waits for the late call back.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

@@ -6,3 +6,5 @@ Neither is on the whitelist, so each now takes [the gate](bug-19-call-back-overs
 Only handlers that an earlier release began can still form a circle. The tests are `crates/cli/tests/bugs/24-two-orders.test.luau` and four stories in `claims.rs`. The cost is that of the gate.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

@@ -6,3 +6,5 @@ Gains are no longer counted. Under [the gate](bug-19-call-back-oversells.md#the-
 The test is `crates/cli/tests/bugs/25-deposit.test.luau`. The cost is that other trades of that item wait for a handler that has traded it and has work left, however many there are.
 
 An independent try at the fix is told under [bug 19](bug-19-call-back-oversells.md).
+
+**Independent review.** That of [the gate](bug-19-call-back-oversells.md) covers it.

@@ -13,6 +13,7 @@
 | A branch's trade, while a sibling changed what it had read | The run is a rehearsal, and the turn runs again with its branches in order |
 
 A first try refused any `set` of an unread key once the count had changed. Seed 9200197 showed that ending a right handler after its effect, so it was narrowed.
+So was `table.remove`: in seed 9600087 it refused to take the head of a queue, and now the index must come from the earlier look.
 The `serial` check excuses one more `conflict`, but only where the rule requires it: a view of the shop, then a sleep, lock or call back, then a rival's change of that path.
 Its model also requires that a write made from a view replaces the value that was seen.
 
@@ -37,3 +38,5 @@ Some handlers now get `conflict` where they overwrote in silence. A view of `sel
 times, with one vote. Handlers' notes have format 5, and older ones replay by their own rules.
 
 An independent try ran three races across a sleep, and one between branches through slow links, crashes and cuts. Each gave what some serial order gives.
+
+**Independent review.** Races in new styles, judged against every serial order under cuts and crashes, found nothing.

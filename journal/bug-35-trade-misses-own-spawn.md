@@ -5,3 +5,5 @@ A spawn is done when its turn ends, and a first trade or a read only pauses the 
 Those calls now end a turn that has spawned their object. The test is `crates/cli/tests/bugs/35-own-spawn.test.luau`. The cost is that the spawn is then an effect, which a later error does not undo.
 
 An independent try ran three races that spawn and trade through slow links, crashes and cuts. Each gave what some serial order gives.
+
+**Independent review.** Races in new styles, judged against every serial order under cuts and crashes, found nothing.

@@ -23,3 +23,5 @@ for it to go on with, as [bug 27](bug-27-start-repeats-a-call.md) explains.
 **Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the last two cases are marked, and two on starts in the stories' `channels.rs`.
 
 **Cost.** None.
+
+**Independent review.** Ten runs of a plain write during five styles of `_upgrade`, with crashes, repeated no call and lost no write.

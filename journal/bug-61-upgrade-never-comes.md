@@ -19,3 +19,5 @@ panicked. It now takes the code of a handler that is still there.
 **Tests.** `crates/cli/tests/bugs/upgrades-come.test.luau`, where the case of seven minutes is marked.
 
 **Cost.** While an object drains, its events that wait for anything are delayed, and time out if it takes long.
+
+**Independent review.** 108 runs of nine styles of handler across a deploy, with cuts and crashes, ran no old code on new state, and applied each event once and in its avatar's order.

@@ -11,3 +11,5 @@ has a handler for waits for that, and is not refused. Shortening the wait alone 
 
 **Cost.** Events may run on the old code for a little longer after a deploy. If an outage outlasts the first handler's timeout, the object drains, and
 its events that wait for anything are delayed once, until the other older handlers have timed out.
+
+**Independent review.** That of [bug 61](bug-61-upgrade-never-comes.md) covers it.

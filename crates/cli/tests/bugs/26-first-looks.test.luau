@@ -102,3 +102,19 @@ test("an addition after a view of the object itself is not refused", function()
     sim.wait(second)
     expect(sim.get("hall:tally").state.n, 2)
 end)
+
+for _, index in { "1", "#self.state.queue" } do
+    test(`handlers that join a queue, sleep and take the element at {index} are not refused`, function()
+        sim.deploy("queue", string.format([[return { pass = function(self, event)
+            table.insert(self.state.queue, event.args); world.sleep(100); table.remove(self.state.queue, %s) end }]], index))
+        sim.spawn("hall:queue", { script = "queue", state = { queue = { "first" } } })
+        local pending = {}
+        for at = 1, 3 do
+            pending[at] = sim.start("hall:queue", "pass", { args = at })
+        end
+        for _, one in pending do
+            sim.wait(one)
+        end
+        expect(#sim.get("hall:queue").state.queue, 1)
+    end)
+end

@@ -1,8 +1,11 @@
 -- An offer with `want` pays for no roll that another object has drawn, so it cannot pay only for the winning ones.
 
+local known_bug = require("./known_bug")
+
 local function pull(prize, want)
     sim.deploy("gacha", string.format([[return {
         relay = function() return world.call("hq:helper", "roll") end,
+        raise = function() error({ code = "exists", message = if math.random(3) == 1 then "dragon" else "pebble" }) end,
         pull = function(self, event)
             local prize = %s
             world.sleep(100)
@@ -41,3 +44,7 @@ end)
 test("a callee that draws nothing leaves the offer good", function()
     expect(pull('world.call("hq:helper", "price") and "dragon"', { dragon = 1 }), { dragon = 3 })
 end)
+
+test("no dragon is sold under an offer that wants one, if the callee raises its roll", known_bug(36, "expected 0, got 3", function()
+    expect(pull('select(2, pcall(world.call, "hq:relay", "raise")).message', { dragon = 1 }).dragon or 0, 0)
+end))

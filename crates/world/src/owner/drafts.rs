@@ -23,6 +23,8 @@ use lanternfall_script::{self as script, Call, Engine, Ticket};
 
 /// A turn that has run this often and got no further goes before its rivals.
 const FAIR_RUNS: u32 = 3;
+/// Before so many, a count's time may have gone on waiting for rivals, and its claim has hardly been tried.
+const RECOUNTS: u32 = 12;
 const RUNS: u32 = 1_000;
 
 /// A turn that has paused or must run again.
@@ -48,6 +50,7 @@ pub struct Draft {
     pub has_old_count: bool,
     /// When it first had to count again.
     recounts_since_ms: Option<u64>,
+    recounts: u32,
 }
 
 /// What an undone turn waits for. Nothing of its handler runs until that wakes it.
@@ -200,7 +203,8 @@ impl Owner {
         if let Some(draft) = handler.draft.as_mut().filter(|draft| draft.has_old_count) {
             draft.has_old_count = false;
             let since_ms = *draft.recounts_since_ms.get_or_insert(self.clock_ms);
-            handler.recall.count_again(self.clock_ms - since_ms);
+            draft.recounts += 1;
+            handler.recall.count_again(if draft.recounts > RECOUNTS { self.clock_ms - since_ms } else { 0 });
         }
         if handler.notes.is_empty() {
             return self.first_turn_again(handler, engine, cx);

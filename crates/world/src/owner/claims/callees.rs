@@ -125,12 +125,15 @@ impl Owner {
         engine: &mut Engine,
         cx: &mut Context,
     ) -> Lived {
+        let had_place = handler.is_placed();
         (handler.progress.had_effect, handler.was_turned_away) = (false, true);
         self.wind_back(handler, cx);
         handler.needs = self.store.revision;
         self.handlers.precedents.carry_over(handler);
         self.handlers.claims.places.note(handler.start.script, &refusal.0.1, refusal.1);
-        handler.draft.get_or_insert_default().standing.questions.heard.push(refusal);
+        let standing = &mut handler.draft.get_or_insert_default().standing;
+        standing.had_place = had_place;
+        standing.questions.heard.push(refusal);
         self.first_turn_again(handler, engine, cx)
     }
 
