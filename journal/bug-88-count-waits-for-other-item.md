@@ -18,6 +18,8 @@ kind waits only for that kind.
 
 `a_count_of_one_item_does_not_wait_for_a_hold_on_another`, in `crates/sim/tests/stories/needs.rs`, from the avatar's own shard and from another.
 
+An independent review counted two items after each of 2,050 purchases, beside burns of a third, while owners were paused. Every count was right.
+
 ## Cost
 
 A fetch names its goods, which changes the wire. Counts of different held items of one object no longer share a fetch.

@@ -23,6 +23,8 @@ it bought, with no fault at all. A burn with nothing behind it still waits until
 `isolation` now allows such a line 50 ms, where it allowed any time. The stories of a line's order hold verdicts back for longer,
 so they set a longer `line_patience`.
 
+An independent review reran the case, and the event took 51 ms. It tried no relatives.
+
 ## Cost
 
 A burn or delete with a request behind it gets `conflict` if a verdict takes over 50 ms. No format changed.

@@ -23,6 +23,8 @@ buyer's owner votes, and the stall's new owner answers from its verdicts.
 `a_purchase_that_is_sent_after_its_stall_has_failed_holds_nothing`, in `crates/sim/tests/stories/offers.rs`. It replaces the
 stories of the removed path.
 
+An independent review made 2,050 purchases while the stall's and the buyer's owners were paused. Each applied once.
+
 ## Cost
 
 A Rust client's purchase waits for four legs and not three, as one over HTTP always did. [Fewer legs](fewer-legs.md) has the
