@@ -13,7 +13,7 @@
 | A branch's trade, while a sibling changed what it had read | The run is a rehearsal, and the turn runs again with its branches in order |
 
 A first try refused any `set` of an unread key once the count had changed. Seed 9200197 showed that ending a right handler after its effect, so it was narrowed.
-So was `table.remove`: in seed 9600087 it refused to take the head of a queue, and now the index must come from the earlier look.
+So was `table.remove`: in seed 9600087 it refused to take the head of a queue, and now the element must have been read, or the index must come from the earlier look.
 The `serial` check excuses one more `conflict`, but only where the rule requires it: a view of the shop, then a sleep, lock or call back, then a rival's change of that path.
 Its model also requires that a write made from a view replaces the value that was seen.
 
