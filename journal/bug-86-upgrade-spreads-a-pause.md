@@ -10,6 +10,6 @@ has a handler for waits for that, and is not refused. Shortening the wait alone 
 **Test.** `crates/cli/tests/bugs/upgrades-come.test.luau`.
 
 **Cost.** Events may run on the old code for a little longer after a deploy. If an outage outlasts the first handler's timeout, the object drains, and
-its events that wait for anything are delayed once, until the other older handlers have timed out.
+its events that wait for anything are delayed once, until the other older handlers have timed out or their own time runs short.
 
 **Independent review.** That of [bug 61](bug-61-upgrade-never-comes.md) covers it.

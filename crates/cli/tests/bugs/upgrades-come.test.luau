@@ -140,3 +140,17 @@ test("the earlier code is one that the ledger still keeps, though the first hand
     sim.advance(5000)
     expect({ sim.send(INN, "knock"), sim.get(INN).state.guests }, { 1, 1 })
 end)
+
+test("no event times out because its object is being cleared of older handlers", function()
+    setup()
+    sim.send(INN, "knock", { args = { n = 1, ms = 35000 } })
+    sim.send(INN, "knock", { args = { n = 2, ms = 105000 } })
+    deploy(2)
+    for n = 3, 6 do
+        sim.send(INN, "rent", { args = { n = n } })
+        sim.advance(20000)
+    end
+    sim.advance(30000)
+    expect(sim.send(INN, "knock"), 2)
+    expect_no_failure()
+end)

@@ -6,7 +6,8 @@
 //! | Lingering | Run on the earlier code | The holder that ended the wait has ended |
 //! | Draining | The same, but one whose first turn ends in a wait is undone, and *held* for the new code | No holder is left |
 //!
-//! Without the last, a busy object would never be free of holders. It is bounded, and gives way to lingering again.
+//! No caller is kept past its deadline for that, so only sends, timers and watches are held for long.
+//! Without the last stage, a busy object would never be free of holders. It is bounded, and gives way to lingering again.
 
 use super::Owner;
 use super::drafts::Obstacle;
@@ -61,6 +62,10 @@ impl Upgrades {
 }
 
 impl Handler {
+    fn held_until_ms(&self) -> Option<u64> {
+        self.due_ms.map(|due_ms| due_ms.saturating_sub(MARGIN_MS))
+    }
+
     fn sleeps_past(&self, ms: u64) -> bool {
         self.progress.waits.iter().any(|wait| matches!(wait.on, Awaited::Sleep) && wait.due_ms > ms)
     }
@@ -170,7 +175,11 @@ impl Owner {
         };
         let (name, newest) = (handler_of(&handler.start.event.name), &self.scripts.kinds[kind as usize].script);
         let is_new = !handler.script.has_handler(name) && newest.as_ref().is_some_and(|it| it.has_handler(name));
-        let would_hold = matches!((put_off, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. }));
+        let has_time = || match handler.held_until_ms() {
+            Some(ms) => ms > self.clock_ms && !self.holding_up_upgrade(id).any(|holder| holder.sleeps_past(ms)),
+            None => handler.start.origin.is_none(),
+        };
+        let would_hold = matches!((put_off, end), (Stage::Draining { .. }, TurnEnd::Suspended { .. })) && has_time();
         // A holder may be waiting for its call back.
         (is_new || would_hold) && self.enclosing(handler).is_empty()
     }
@@ -186,6 +195,9 @@ impl Owner {
         self.keep_place(handler);
         self.keep_open(handler, cx);
         handler.draft.get_or_insert_default().obstacle = Some(Obstacle::Upgrade);
+        // If the handler has ended or started again by then, this wakes no one.
+        let until_ms = handler.held_until_ms().filter(|ms| *ms > self.clock_ms);
+        self.handlers.deadlines.extend(until_ms.map(|ms| (ms, handler.id, RUN_AGAIN)));
         (true, 0)
     }
 
