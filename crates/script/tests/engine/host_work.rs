@@ -10,15 +10,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 /// The longest that anything may hold the core, by count.
 const LONGEST_SLICE: u64 = 3 * budget::STRETCH_COST;
 
+/// Catches an error at each depth near the limit of its stack.
+pub const FULL_STACK: &str =
+    "local function dive(depth, rows) if depth == 0 then rows.n = 1 else dive(depth - 1, rows) end end
+    return { go = function(self)
+        local rows = self.state.rows
+        world.sleep(1)
+        for more = 0, 79 do pcall(dive, 17000 + more, rows) end
+    end }";
+
 #[test]
 fn an_error_that_is_caught_on_a_full_stack_is_only_an_error() {
-    let source = "local function dive(depth, rows) if depth == 0 then rows.n = 1 else dive(depth - 1, rows) end end
-        return { go = function(self)
-            local rows = self.state.rows
-            world.sleep(1)
-            for more = 0, 79 do pcall(dive, 17000 + more, rows) end
-        end }";
-    assert_error(Rig::module(source, json!({"rows": {}})).run(), Code::Limit, "call stack");
+    assert_error(Rig::module(FULL_STACK, json!({"rows": {}})).run(), Code::Limit, "call stack");
 }
 
 /// Another handler replaces a store's table with a number, and the script then fills its old table.

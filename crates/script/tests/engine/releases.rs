@@ -96,13 +96,7 @@ fn a_releases_handler_is_not_charged_for_stacks_or_ids() {
 
 #[test]
 fn its_stack_still_has_a_limit() {
-    let source = "local function dive(depth, rows) if depth == 0 then rows.n = 1 else dive(depth - 1, rows) end end
-        return { go = function(self)
-            local rows = self.state.rows
-            world.sleep(1)
-            for more = 0, 79 do pcall(dive, 17000 + more, rows) end
-        end }";
-    let mut rig = Rig::module(source, json!({"rows": {}}));
+    let mut rig = Rig::module(crate::host_work::FULL_STACK, json!({"rows": {}}));
     let handler = rig.start().waits();
     let handler = rig.as_format(handler, Some(THIRD_FORMAT));
     assert_error(rig.resume(handler, 0).outcome(), Code::Limit, "call stack");
