@@ -85,3 +85,23 @@ On "Race 83 independently written scripts against every serial order": 473,011 r
 | 8203, 8204 | `two-old-disks` and `two-empty-disks`, twice each | 5,547; 4,243 | Held |
 | 8211, 8212 | `replace-disks`; `replace-disks-and-boot` | 87,007; 75,967 | Held |
 | 8221 to 8224 | `--extras trap`, `runaway`, `hoard` and `sleepers`, for 17 to 53 s with no fault | 48,133; 13,454; 32,287; 48,182 | Held |
+
+## 5 January 2027, after those were mended
+
+The history check, with seed 8301, on "Keep a client's order while a caller asks, and let trailing reads share": 1,244,752 requests through 235 faults.
+No acknowledged change was lost or doubled. Restored watches and new followers held.
+
+| Part | Requests | Faults | Broke |
+|---|---|---|---|
+| `near` | 210,705 | 34 | Nothing |
+| `far` | 119,210 | 17 | Of 9,435 bystanders, 10 failed and 7 were slow. `carries-on`, 2 of 1,219 |
+| `grid` | 272,136 | 54 | `early-answers-once`, 1 of 209,838 |
+| `cuts` | 73,683 | 27 | `bystanders-are-not-delayed`, 1 of 10,342 |
+| `rivals-near`, `-far`, `-cuts`, `-lone` | 147,111; 155,492; 161,155; 105,260 | 24; 33; 38; 8 | Only `fast-paths-ran` |
+| `scenes` | | | `isolation-from-script-home` and `isolation-behind-an-avatar`: bugs 92 and 94 |
+
+- **`far` and `cuts`** fail by load, and not by the fault. With no fault, 9 of 124 runs of a handler with three fresh reads timed out at 40 ms, and writes to its hot
+  object waited behind it. Fresh reads came 81 ms apart, so the cause is taken to be the round trip that bug 34's fix adds. No run without that fix confirmed it.
+- **`grid`.** Just after a blackout, a client's event that changed state and then wrote passed two earlier ones that changed state and then called. They probably
+  waited for another handler's claim, which the manual excuses, but which that shape never did in the release.
+- **`fast-paths-ran`** is no promise. It requires that offers were sent beside events, and bug 91's fix removed that path.
