@@ -9,7 +9,10 @@
 For the last, the gateway could have listed the timeouts that are in doubt, and called the rest final. A new kind of doubt would then buy twice. So the owner marks what it
 keeps, and all else stays in doubt. The words tell a person at the command line the same.
 
+An independent review found the same for a handler's own `refused` or `stale` after a lost answer, so those are marked too. A reload between tries, a kept
+`timeout` of 3,000 bytes and a handler's `overloaded` held.
+
 **Tests.** `crates/console/tests/answers.test.js`, and "in the demo world a lost answer is asked for again" in `changes.test.js`. That one used to
 require the second purchase.
 
-**Cost.** After a lost answer, a second purchase takes one more press. A kept `timeout` has a longer message.
+**Cost.** After a lost answer, a second purchase takes one more press. A kept `timeout`, `refused` or `stale` has a longer message.

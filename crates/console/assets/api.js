@@ -21,7 +21,7 @@ const RETRY_MS = 2000;
 const RESEND_MINUTES = 2;
 const TRIES = 3;
 const HIDDEN_MS = 250;
-/** How a `timeout` ends if it is the request's own outcome, and how a node begins to say that it is cut off. */
+/** How an error ends if it is the request's own outcome, and how a node begins to say that it is cut off. */
 const [KEPT, CUT_OFF] = [
   "that is the request's outcome, and its key keeps it",
   /^this node (has just started or )?is cut off/,

@@ -64,6 +64,24 @@ inBrowser("a handler's own timeout is its outcome, and the next press is a new r
   await see(page, "output pre", "served");
 });
 
+inBrowser("a handler's own refusal settles a try whose answer was lost", async (page, go) => {
+  const ask = 'if not self.state.is_back then error({ code = event.args, message = "away" }) end return "served"';
+  deploy("absent", `return { ask = function(self, event) ${ask} end }`);
+  for (const code of ["refused", "stale"]) {
+    lanternfall("spawn", `lane:${code}`, "--script", "absent");
+    await go(`objects/lane:${code}`);
+    await see(page, "h2", `lane:${code}`);
+    await loseAnswers(page, "**/events/ask", 1);
+    await send(page, "ask", `"${code}"`);
+    await see(page, "output .problem", "may still apply");
+    lanternfall("write", `lane:${code}`, "--set", '{"is_back": true}');
+    await press(page, "Send");
+    await see(page, "output .problem", "answers the earlier try");
+    await press(page, "Send");
+    await see(page, "output pre", "served");
+  }
+});
+
 inBrowser("a spawn is listed, and the result of a handler that destroys its object is shown", async (page, go) => {
   deploy("paint", PAINT);
   await go("objects/meadow:poppy");

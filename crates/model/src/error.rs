@@ -66,11 +66,13 @@ impl Error {
         Code::Timeout.because("no answer came in time; the request may have applied, or may yet, once")
     }
 
-    /// What a key keeps. A `timeout` says so, since it would pass for a lost answer and be asked for again and again.
+    /// What a key keeps. Three codes say so, since they would pass for no last word, and be asked for again and again.
     pub fn kept(&self) -> Error {
         const KEPT: &str = "that is the request's outcome, and its key keeps it";
         match self.code {
-            Code::Timeout if !self.message.ends_with(KEPT) => self.code.because(format!("{}; {KEPT}", self.message)),
+            Code::Timeout | Code::Refused | Code::Stale if !self.message.ends_with(KEPT) => {
+                self.code.because(format!("{}; {KEPT}", self.message))
+            }
             _ => self.clone(),
         }
     }
