@@ -2,6 +2,7 @@
 
 use crate::world::{World, buy, world};
 use lanternfall_client::Peek;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{ObjectView, Reply};
 use lanternfall_model::{MS, SECOND};
 use lanternfall_sim::Cluster;
@@ -49,4 +50,18 @@ fn no_peek_waits_for_a_paused_node_that_does_not_own_its_object() {
             assert!(cluster.now() - began < most, "{} µs with node {paused} paused", cluster.now() - began);
         }
     }
+}
+
+#[test]
+fn a_peek_holds_what_the_clients_event_wrote_elsewhere() {
+    let mut cluster = world();
+    let source = "return { go = function(_, event) world.write(event.args, { set = { n = 1 } }) return true end }";
+    cluster.deploy("scribe", source).unwrap();
+    let (scribe, board) = (cluster.id_on(1, "scribe"), cluster.id_on(3, "board"));
+    cluster.create(&scribe, Some("scribe"), json!({}), &[]).unwrap();
+    cluster.create(&board, None, json!({ "n": 0 }), &[]).unwrap();
+    peek(&mut cluster, &board);
+    cluster.event(&scribe, "go", json!(board)).unwrap();
+    let state = peek(&mut cluster, &board).state.to_json();
+    known_bug(72, "the peek lacks it", || assert_eq!(state, json!({ "n": 1 }), "the peek lacks it"));
 }
