@@ -1,6 +1,6 @@
 # The journal
 
-One page for each design decision: the problem, the options with their numbers, and the wrong guesses. A page describes the code
+One page for each design decision and [bug](#bugs): the problem, the options with their numbers, and the wrong guesses. A page describes the code
 of its day. The [manual](../README.md#documentation) describes today's.
 
 ## The design
@@ -125,3 +125,124 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Timing each feature](feature-timing.md) | Only listing was quadratic, and one scan now sorts 16 pages |
 | [Runs of up to 2,000 nodes](scale-runs.md) | Before the grid, machines ran out of packets first |
 | [Packets at scale](simulated-scale.md) | On the grid, a simulated machine of 1,000 sends about 8,500 a second |
+| [The list of promises](promises.md) | What the brief and the manual promised at 62b93f0 |
+| [Checks of the promises](promise-checks.md) | Each independent run on real processes, and what broke |
+| [Earlier runs of the harness and simulator](harness-runs.md) | The logs that the manual used to keep |
+| [Tests that changed with the fixes](changed-tests.md) | An independent review of whether each is as strict |
+| [What the fixes cost](cost-of-fixes.md) | Up to a fifth of a core's rate, and a round trip for each read |
+| What was admitted of [backups](admitted-backups.md), [disks](admitted-disks.md), [memory](admitted-memory.md) and [scripts](admitted-scripts.md) | Which were shown, and which mended |
+
+## Bugs
+
+Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100 were found later.
+
+| Bug | What happened | State |
+|---|---|---|
+| [1](bug-01-odd-value-spoils-backup.md) | One odd value made a whole backup impossible to restore | Fixed |
+| [2](bug-02-quota-spoils-backup.md) | A script near its limit, or a full quota of keys, made a backup impossible to restore | Fixed |
+| [3](bug-03-shard-founded-again.md) | A shard that had moved was founded again, and acknowledged writes vanished | **Partly fixed** |
+| [4](bug-04-earlier-worlds-folder.md) | One folder from before a restore deleted the healthy nodes' copies | **Partly fixed** |
+| [5](bug-05-ready-with-doubled-copies.md) | Replacing disks one machine at a time lost shards | Fixed |
+| [6](bug-06-half-restored-world-is-backed-up.md) | A half-restored world was backed up, over the whole backup | Fixed |
+| [7](bug-07-restore-mixes-two-files.md) | `restore` mixed two backups, and spoiled the cluster when it read a pipe | Fixed |
+| [8](bug-08-failed-sends-dropped.md) | Saved sends that failed were dropped past 1,000 | Fixed |
+| [9](bug-09-dead-disk-stays-ready.md) | A node whose disk took no writes stayed ready, and was never replaced | Fixed |
+| [10](bug-10-two-empty-disks.md) | Two empty disks ended a shard that had lost nothing | Fixed |
+| [11](bug-11-two-old-disks.md) | Two old disks lost changes that a third still had | **Partly fixed** |
+| [12](bug-12-restore-forgets-clock.md) | After a restore an expired key applied again, and a version went back | Fixed |
+| [13](bug-13-restore-retires-live-session.md) | After a restore, one lost frame ended a creator's letters for good | Fixed |
+| [14](bug-14-large-restore-times-calls-out.md) | A large restore made calls time out | Fixed |
+| [15](bug-15-restore-lists-event-as-timer.md) | A restore turned a client's event into a failed timer | Fixed |
+| [16](bug-16-backups-are-kept-from-being-taken.md) | One creator, or two interrupted backups, kept backups from being taken | Fixed |
+| [17](bug-17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | Fixed |
+| [18](bug-18-rebuilds-wait-for-dead-shards.md) | Shards that had no quorum kept others from being rebuilt | Fixed |
+| [19](bug-19-call-back-oversells.md) | A check whose record was made by a call back oversold | Fixed |
+| [20](bug-20-destroy-cuts-handler-short.md) | A rival's `world.destroy` ended a handler between its debit and its credit | Fixed |
+| [21](bug-21-offer-is-no-use.md) | An offer was no use of items | Fixed |
+| [22](bug-22-record-is-not-foreseen.md) | The search for the code ahead missed a record | Fixed |
+| [23](bug-23-late-call-back.md) | A call back that outlasted its call ran between a check and its record | Fixed |
+| [24](bug-24-paid-then-conflict.md) | A buyer got `conflict` after paying | Fixed |
+| [25](bug-25-rival-takes-deposit.md) | A rival took a deposit when an outer caller gave up | Fixed |
+| [26](bug-26-lost-updates.md) | Updates were silently lost across a sleep, against a plain write, and between branches | **Partly fixed** |
+| [27](bug-27-start-repeats-a-call.md) | A failed `_init` or `_upgrade` applied one write or call twice | Fixed |
+| [28](bug-28-replay-fails-after-payment.md) | A handler's replay failed after it had taken payment | Fixed |
+| [29](bug-29-watch-repeats-a-view.md) | A watch's handler ran again on the same version after a failover | Fixed |
+| [30](bug-30-destroyed-object-is-read.md) | A script read an object that its own call had destroyed | Fixed |
+| [31](bug-31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
+| [32](bug-32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | Fixed |
+| [33](bug-33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
+| [34](bug-34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
+| [35](bug-35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
+| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | **Partly fixed** |
+| [37](bug-37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
+| [38](bug-38-script-reaches-other-creators.md) | A creator read and changed other creators' private state | Fixed |
+| [39](bug-39-game-token-spends-any-object.md) | A game token spent any object's items | Fixed |
+| [40](bug-40-revoked-token-at-new-node.md) | A revoked token minted coins through a node that had just started | Fixed |
+| [41](bug-41-open-load-outlives-token.md) | A revoked token went on minting through an open bulk load | Fixed |
+| [42](bug-42-health-checks-depose-owner.md) | Health checks with no token deposed an owner | Fixed |
+| [43](bug-43-oversized-request-stalls-http.md) | One oversized request stalled other holders' HTTP | Fixed |
+| [44](bug-44-game-token-erases-private-fields.md) | A game token erased nested private fields | Fixed |
+| [45](bug-45-errors-show-private-fields.md) | Error messages showed private fields to game servers | Fixed |
+| [46](bug-46-new-creator-reads-old-transfers.md) | A new creator of an id read the old object's transfers | Fixed |
+| [47](bug-47-restore-spares-revoked-root.md) | A restore could leave a revoked root token working | Fixed |
+| [48](bug-48-idle-connections-take-descriptors.md) | Idle connections with no token used up the log's descriptors | Fixed |
+| [49](bug-49-caught-error-aborts-nodes.md) | One caught error aborted a node and its heir | Fixed |
+| [50](bug-50-unmetered-work.md) | Unmetered work for one script hung most of a cluster | Fixed |
+| [51](bug-51-oversized-entry.md) | A log entry of over 64 MiB took a shard down | Fixed |
+| [52](bug-52-claims-grow-without-limit.md) | A claim grew without limit | Fixed |
+| [52](bug-52-memory-outside-quotas.md) | Memory outside the quotas killed all four members | Fixed |
+| [52](bug-52-reads-escape-memory-budget.md) | The ids of reads escaped the memory budget | Fixed |
+| [53](bug-53-takeovers-never-end.md) | Takeovers of a large shard never ended | Fixed |
+| [54](bug-54-one-object-stops-a-channel.md) | One object whose `_init` waited stopped another creator's calls, and could not be deleted | Fixed |
+| [55](bug-55-avatar-times-out-for-good.md) | After one slow event or failover, all of an avatar's purchases timed out for good | Fixed |
+| [56](bug-56-stranger-freezes-an-avatar.md) | Any creator could make any avatar unreadable | Fixed |
+| [57](bug-57-runaway-timers.md) | No one could stop runaway timers | Fixed |
+| [58](bug-58-deleted-sleepers.md) | A deleted object's sleepers blocked their creator for 30 days | Fixed |
+| [59](bug-59-throttle-never-lifts.md) | A throttle never lifted after the network had become slower | Fixed |
+| [60](bug-60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
+| [61](bug-61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
+| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
+| [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | Fixed |
+| [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
+| [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
+| [65](bug-65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
+| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | Fixed |
+| [67](bug-67-crowd-of-clients.md) | A few thousand quiet clients timed out on small machines | Fixed |
+| [68](bug-68-lost-output-exits-0.md) | Commands exited with 0, half done, when they could not print | Fixed |
+| [69](bug-69-refused-but-applied.md) | `token` said `refused`, and Python said `denied`, of a change that applied | Fixed |
+| [70](bug-70-brief-key-on-command-line.md) | A brief key applied twice through the command line | Fixed |
+| [71](bug-71-stream-freezes-on-cut-off-node.md) | A stream on a cut-off node looked alive, and never changed | Fixed |
+| [72](bug-72-peek-lacks-own-purchase.md) | A `peek` lacked the client's own purchase | **Partly fixed** |
+| [73](bug-73-follower-misses-an-emit.md) | A follower missed an emit, and was not told | Fixed |
+| [74](bug-74-console-repeats-changes.md) | The console bought twice, or showed an old answer as a new success | Fixed |
+| [75](bug-75-console-loses-scripts.md) | The console rolled back to rejected code, and lost or hid scripts | Fixed |
+| [76](bug-76-commands-stick-to-cut-off-node.md) | Commands stuck to a cut-off node, and blamed the healthy ones | Fixed |
+| [77](bug-77-load-never-finishes.md) | `load` never finished an ordinary file | Fixed |
+| [78](bug-78-keyed-load-cannot-be-finished.md) | A keyed bulk load could not be finished after a refusal | Fixed |
+| [79](bug-79-creator-follow-limit-hangs.md) | A creator's 1,001st follow hung the client | Fixed |
+| [80](bug-80-python-old-connections.md) | The Python client timed out on its own old connections | Fixed |
+| [81](bug-81-http-deploy-skips-check.md) | A deploy over HTTP accepted what `check` refuses | Fixed |
+| [82](bug-82-resent-deploy-is-called-invalid.md) | A keyed deploy that had applied was called `invalid` when it was resent | Fixed |
+| [83](bug-83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
+| [84](bug-84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
+| [85](bug-85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
+| [86](bug-86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | Fixed |
+| [87](bug-87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
+| [88](bug-88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
+| [89](bug-89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | Fixed |
+| [90](bug-90-burn-line-spreads-pause.md) | A client's events waited behind its burn | Fixed |
+| [91](bug-91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
+| [92](bug-92-first-use-waits-for-script-home.md) | A script's first use waits for the node that keeps it | **Open** |
+| [93](bug-93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | Fixed |
+| [94](bug-94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | **Open** |
+| [110](bug-110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
+| [111](bug-111-refused-send-of-destroyed-sender.md) | A refused send is kept nowhere if its sender has been destroyed | **Open** |
+| [112](bug-112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
+| [120](bug-120-a-callers-place-is-lost.md) | A client's later event passed its "count, call, return" | **Open** |
+| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps can differ in a replay | **Open** |
+| [131](bug-131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
+| [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
+| [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gives its caller lands outside the caller's order | **Open** |
+| [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator is slow to take hold up their creator's other letters | **Open** |
+| [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit is in no memory budget | **Open** |
+| [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |

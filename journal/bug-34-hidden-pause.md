@@ -35,7 +35,7 @@ Leases and ages rested on the node's own clock alone.
 ## Cost
 
 A read at the owner, a fresh read and an event that changes nothing take one more round trip, to the second nearest follower, with no disk. Each step
-that has any sends three heartbeats for the shard. An acknowledgement is about 6 bytes longer. The cost in throughput has not been measured.
+that has any sends three heartbeats for the shard. An acknowledgement is about 6 bytes longer. [The sum of all fixes](cost-of-fixes.md) was measured, and this one alone was not.
 
 At 40 ms between nodes a fresh read takes 80 ms, where it took 40. In the check of the promises, a hot object's handlers with three such reads went from no
 timeouts to 7% with no fault, and writes to that object waited over 400 ms behind them. That cause was read from the record, and not confirmed by undoing the fix.
