@@ -23,3 +23,6 @@ changes something over HTTP. `LostAnswers` in `clients/python/tests/test_outcome
 ## Cost
 
 A command can take four timeouts before it gives up. A failed TLS handshake counts as a try that may have arrived.
+
+An independent review tried answers that were dropped, cut short or replaced by the page of a proxy, for making, rotating and revoking tokens and for a Python
+write, also with the token ended before the resend. Each call gave its real outcome or `timeout`, and no write or new token was doubled.

@@ -17,3 +17,6 @@ The fix of bug 40 later had a cut-off node refuse every token. The page missed t
 **Tests.** `versions.test.js`, `answers.test.js` and `cut-off.test.js` in `crates/console/tests`.
 
 **Cost.** Two more fields and one more parameter in the HTTP API.
+
+An independent review tried longer chains of deploys and rollbacks, a rollback that lost one answer, a deploy between a deletion and its resend, and a deploy
+while the page asked about `state_version`. The right code ran after each. It did not try the cut-off page or the small displays.

@@ -19,3 +19,6 @@ When a connection fails, all of that node's idle ones are closed.
 ## Cost
 
 After one failed try, the other threads connect anew.
+
+An independent review tried killing and restarting all four nodes under clients that 64 threads had used, with one URL and with four. Reads, writes and 64
+sends at once all succeeded within half a second, and each send applied once.

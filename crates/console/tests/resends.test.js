@@ -1,0 +1,53 @@
+// A page that says "doing it again is safe" keeps its word, whatever happens before the next press.
+
+import assert from "node:assert/strict";
+import { knownBug } from "./known-bug.js";
+import { apples, inBrowser, lanternfall, loseAnswers, press, see, signIn } from "./stage.js";
+
+/** @import { Page } from "playwright-core" */
+
+const TWICE = "the resend bought again";
+
+/** @param {Page} page @param {string} buyer */
+async function order(page, buyer) {
+  await page.getByLabel("Handler").fill("buy");
+  await page.getByLabel("Avatar").fill(buyer);
+  await page.getByLabel("Offer").fill('{"give": {"coins": 10}, "want": {"apple": 1}}');
+  await press(page, "Send");
+}
+
+/** @param {Page} page @param {string} buyer */
+async function buy(page, buyer) {
+  await order(page, buyer);
+  await see(page, "output pre", "enjoy");
+}
+
+/** @param {Page} page @param {string} buyer */
+async function buyUnanswered(page, buyer) {
+  lanternfall("spawn", buyer, "--item", "coins=100");
+  await loseAnswers(page, "**/events/buy", 1);
+  await order(page, buyer);
+  await see(page, "output .problem", "within 2 minutes is safe");
+  assert.equal(apples(buyer), 1);
+}
+
+inBrowser("a purchase in doubt is made once, though another buyer's comes before its resend", async (page, go) => {
+  lanternfall("spawn", "gus", "--item", "coins=100");
+  await go("objects/market:stall");
+  await buyUnanswered(page, "fay");
+  await buy(page, "gus");
+  await buy(page, "fay");
+  await knownBug(205, TWICE, async () => assert.equal(apples("fay"), 1, TWICE));
+});
+
+inBrowser("a purchase in doubt is made once, though the token is rotated before its resend", async (page, go) => {
+  const token = lanternfall("token", "operator", "ops").trim();
+  await go("objects/market:stall");
+  await signIn(page, token);
+  await buyUnanswered(page, "hal");
+  const successor = lanternfall("token", "rotate", String(token.split(".").at(-2))).trim();
+  await page.getByLabel("Token").fill(successor);
+  await press(page, "Sign in");
+  await buy(page, "hal");
+  await knownBug(206, TWICE, async () => assert.equal(apples("hal"), 1, TWICE));
+});
