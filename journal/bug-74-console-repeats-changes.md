@@ -3,7 +3,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | "ada buys" lost its answers for 2 s, and the next press bought again | Three tries were spent in 1.4 s, and the key was dropped | The demo's buttons keep their key as the forms do, and offer "Start afresh" |
-| Red was sent and its answer lost, then blue, then red. The page showed success, and the state stayed blue | Nothing retired the first key | Any other change to that object does. The answer to a resend is labelled as the earlier try's, since someone else may have sent blue |
+| Red was sent and its answer lost, then blue, then red. The page showed success, and the state stayed blue | The resend's answer passed for a new one | It is labelled as the earlier try's, and the next press is a new request. Dropping the key at blue was tried first, and bought twice (bug 205) |
 | A purchase whose trade timed out said "It may still apply" at every press, and never bought | A `timeout` that the key had kept passed for a lost answer | The owner ends such a message with fixed words (`Error::kept`), and the page takes it as final |
 
 For the last, the gateway could have listed the timeouts that are in doubt, and called the rest final. A new kind of doubt would then buy twice. So the owner marks what it

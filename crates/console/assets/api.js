@@ -27,7 +27,7 @@ const [KEPT, CUT_OFF] = [
   /^this node (has just started or )?is cut off/,
 ];
 /** Goes beside the answer to a resend, since the change may be long past. */
-export const EARLIER = "This answers the earlier try, whose outcome was not known. It was not a second request.";
+export const EARLIER = "This answers the earlier try, whose outcome was not known. To make a new request, do it again.";
 
 /** Who is signed in, once the node has said so. */
 export const session = { holder: /** @type {Holder | null} */ (null) };
@@ -152,13 +152,14 @@ async function insist(tries, attempt) {
  * @param {string} method
  * @param {string} path
  * @param {object | string} body
- * @param {string} subject Any other change to the same subject makes this one a thing of the past.
- * @param {boolean} [insists] It asks again for a lost answer by itself.
+ * @param {object} [options]
+ * @param {string} [options.subject] What the change replaces whole. A later one makes it a thing of the past.
+ * @param {boolean} [options.insists] It asks again for a lost answer by itself.
  * @returns {Promise<{ answer: any, isEarlier: boolean }>} `isEarlier` says to show `EARLIER`.
  */
-export async function change(method, path, body, subject, insists = false) {
+export async function change(method, path, body, { subject, insists } = {}) {
   const wanted = JSON.stringify([method, path, textOf(body)]);
-  const slot = `${UNSETTLED}${holder().id}/${subject}`;
+  const slot = `${UNSETTLED}${holder().role}/${holder().name}/${subject ?? wanted}`;
   const earlier = JSON.parse(sessionStorage.getItem(slot) ?? "null");
   const isEarlier = earlier?.wanted === wanted && Date.now() < earlier.until;
   const key = isEarlier ? earlier.key : crypto.randomUUID();

@@ -69,7 +69,7 @@ function eventForm(id) {
   async function send() {
     if (isCreator && (avatar.value || offer.value)) throw new Error(`Nothing was sent. ${AVATAR_RULE}`);
     const event = bodyOf({ avatar }, { args, offer });
-    const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event, id);
+    const { answer, isEarlier } = await change("POST", url`/v1/objects/${id}/events/${name.value.trim()}`, event);
     return h(
       "div",
       {},
@@ -84,7 +84,7 @@ function eventForm(id) {
 function createForm(id) {
   const [script, state] = [input("Script", "script"), input("State", "state, as JSON")];
   async function create() {
-    const { isEarlier } = await change("PUT", url`/v1/objects/${id}`, bodyOf({ script }, { state }), id);
+    const { isEarlier } = await change("PUT", url`/v1/objects/${id}`, bodyOf({ script }, { state }));
     return isEarlier && note(`It was spawned. ${EARLIER}`);
   }
   return form(create, script, state, h("button", {}, "Spawn it"));
@@ -96,7 +96,7 @@ function scriptForm(id) {
   const init = h("select", { "aria-label": "Its _init" }, h("option", {}, "keep state"), h("option", {}, "run _init"));
   async function swap() {
     const body = { script: script.value.trim(), init: init.selectedIndex === 1 };
-    const { isEarlier } = await change("PUT", url`/v1/objects/${id}/script`, body, id);
+    const { isEarlier } = await change("PUT", url`/v1/objects/${id}/script`, body, { subject: `script of ${id}` });
     const start = body.init ? "The new _init runs on its state." : "_init runs only if it had no state.";
     return note(`Changed. ${start} ${isEarlier ? EARLIER : ""}`);
   }

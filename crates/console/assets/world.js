@@ -54,7 +54,7 @@ export function worldPage(signal) {
       const started = performance.now();
       try {
         const { path, body, success } = wish();
-        const { answer, isEarlier } = await change("POST", path, body, caption, true);
+        const { answer, isEarlier } = await change("POST", path, body, { insists: true });
         const [tag, text] = [
           success ?? answer.result,
           isEarlier ? EARLIER : `${count(performance.now() - started)} ms`,

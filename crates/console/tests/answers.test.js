@@ -18,18 +18,22 @@ async function send(page, handler, args) {
   await press(page, "Send");
 }
 
-inBrowser("an event after another is a new one, though it repeats one whose answer was lost", async (page, go) => {
+inBrowser("an event that repeats one whose answer was lost is settled first, also after another", async (page, go) => {
   deploy("paint", PAINT);
   lanternfall("spawn", "yard:fence", "--script", "paint");
   await go("objects/yard:fence");
   await loseAnswers(page, "**/events/set", 1);
   await send(page, "set", '"red"');
   await see(page, "output .problem", "may still apply");
-  for (const color of ["blue", "red"]) {
-    await send(page, "set", `"${color}"`);
-    await see(page, "output pre", color);
-    assert.equal(stateOf("yard:fence").color, color);
-  }
+  await send(page, "set", '"blue"');
+  await see(page, "output pre", "blue");
+  await send(page, "set", '"red"');
+  await see(page, "output", "answers the earlier try");
+  assert.equal(stateOf("yard:fence").color, "blue");
+  await Promise.all([page.waitForResponse("**/events/set"), press(page, "Send")]);
+  await see(page, "output pre", "red");
+  assert.doesNotMatch(String(await page.locator("output:has(pre)").textContent()), /earlier try/);
+  assert.equal(stateOf("yard:fence").color, "red");
 });
 
 inBrowser("the answer to a resend is not shown as a new success", async (page, go) => {
