@@ -1,7 +1,6 @@
 // A page that says "doing it again is safe" keeps its word, whatever happens before the next press.
 
 import assert from "node:assert/strict";
-import { knownBug } from "./known-bug.js";
 import { apples, inBrowser, lanternfall, loseAnswers, press, see, signIn } from "./stage.js";
 
 /** @import { Page } from "playwright-core" */
@@ -37,7 +36,7 @@ inBrowser("a purchase in doubt is made once, though another buyer's comes before
   await buyUnanswered(page, "fay");
   await buy(page, "gus");
   await buy(page, "fay");
-  await knownBug(205, TWICE, async () => assert.equal(apples("fay"), 1, TWICE));
+  assert.equal(apples("fay"), 1, TWICE);
 });
 
 inBrowser("a purchase in doubt is made once, though the token is rotated before its resend", async (page, go) => {
@@ -49,5 +48,5 @@ inBrowser("a purchase in doubt is made once, though the token is rotated before 
   await page.getByLabel("Token").fill(successor);
   await press(page, "Sign in");
   await buy(page, "hal");
-  await knownBug(206, TWICE, async () => assert.equal(apples("hal"), 1, TWICE));
+  assert.equal(apples("hal"), 1, TWICE);
 });
