@@ -25,3 +25,6 @@ Reading the code showed one more: a line of format 2 that mentioned `$vector` lo
 **Cost.** `backup` parses its file once, and holds its letters and history in memory meanwhile, as `restore` does.
 
 An independent review restored backups of 62b93f0 and 76422ca, backed those worlds up and restored them again. It also tried files with a BOM, CRLF or no end. All held.
+
+Another tried 175 events with odd values and names, in state, stores, timers, failed sends and sleeping handlers: the JSON library's private keys, `$vector`,
+deep nulls, NULs and extreme numbers. 50 ended in an error. After a real backup and restore, every object's state and failures, and the stores that it compared, were equal.

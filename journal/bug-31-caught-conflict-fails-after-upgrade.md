@@ -20,3 +20,6 @@ From format 5 a refusal's note names its path and line, so a stricter trace cann
 releases' programs and finished by this one: 3,381 of 62b93f0, 3,400 of 76422ca and 900 of 5364db3. All replayed. Under 62b93f0, many of 76422ca's did not.
 
 **Cost.** Such a handler keeps its release's weaker guard until it ends, and may be replayed twice.
+
+An independent review tried 32 calls under `pcall`, with any message kept in the state, across a real upgrade from each release. All handlers of 76422ca and 62b93f0
+finished. Three of 5364db3 were ended: see [bug 201](bug-201-reworded-error-ends-old-handler.md).

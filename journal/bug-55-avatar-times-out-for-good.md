@@ -20,3 +20,6 @@ and all would run again for each one that ends. Hence the batches, and the refus
 **Test.** `crates/sim/tests/stories/steady.rs` keeps four loads going through a slow event and through the failover of either side.
 
 **Cost.** While the load stays above one event for each round trip, newcomers may still run twice and take two round trips.
+
+An independent review tried seven loads at three rates, through a slow event, failovers, a cut and a slow link. None timed out for good, but two loads
+that were served in full before the fault stay partly refused after it: see [bug 200](bug-200-avatar-stays-refused.md).

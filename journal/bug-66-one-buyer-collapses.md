@@ -14,3 +14,9 @@ A queue of all waiting trades at the object was not built. It would have to outl
 The tests are in `crates/sim/tests/stories/scarcity.rs`. The simulator no longer excuses a trade that times out while its rivals succeed.
 
 The cost is that small trades wait for a round trip or two behind a large one. If a server fails just then, they wait until the large one times out.
+
+An independent review tried a script's large trade behind small ones, as buyer and as seller and through crashes. All 16 cases held on three seeds, and 62b93f0 fails them all.
+
+It also reran the one buyer's load, with five nodes and the driver on two cores. Items were conserved, and the collapse is milder but not gone.
+At 40,000 purchases a second 2,706 were served (6 under 62b93f0), against all of 10,000. Up to 5% still timed out, and at three of the seven loads other buyers were still refused.
+At 5,000 a second and 40 ms between nodes, the buyer's median was 179 ms (133 ms under 62b93f0).

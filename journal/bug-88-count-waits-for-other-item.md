@@ -24,4 +24,5 @@ An independent review counted two items after each of 2,050 purchases, beside bu
 
 A fetch names its goods, which changes the wire. Counts of different held items of one object no longer share a fetch.
 
-An independent review reran the input, which now holds. It tried no other shape.
+An independent review reran the input, which now holds. Another tried counts, fresh counts and burns of one item while a cut-off stall held another,
+also behind a stuck count of the held one. All 36 cases held on three seeds, and 62b93f0 fails 24.
