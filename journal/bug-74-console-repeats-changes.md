@@ -18,5 +18,5 @@ require the second purchase.
 **Cost.** After a lost answer, a second purchase takes one more press. A kept `timeout`, `refused` or `stale` has a longer message.
 
 An independent review tried a 502 followed by a 429, and a reload between two presses of "ada buys": each bought once. Another event before the resend bought
-twice, which this fix caused ([bug 205](bug-205-another-event-drops-the-key.md)), and so did a rotated token ([bug
-206](bug-206-a-rotated-token-drops-the-key.md)).
+twice, which this fix caused ([bug 205](bug-205-another-event-drops-the-key.md)), and so did a rotated token
+([bug 206](bug-206-a-rotated-token-drops-the-key.md)).
