@@ -246,5 +246,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator is slow to take hold up their creator's other letters | **Open** |
 | [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit is in no memory budget | **Open** |
 | [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
+| [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases is refused for good | **Open** |
+| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended is ended half-way if it kept a reworded error | **Open** |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
 | [206](bug-206-a-rotated-token-drops-the-key.md) | The console bought twice if the token was rotated before the resend | Fixed |

@@ -9,4 +9,4 @@ The same handlers finish if 76422ca or 62b93f0 suspended them.
 **Cause.** Those messages have other words today, so the replay writes other bytes. The list of allowed values in `script`'s `value/encode.rs` gained "vectors",
 so other calls that are given such a value probably fail too. Only the words of `conflict` are mapped back.
 
-**Test.** None yet. It needs an old release's notes, as in `crates/script/tests/engine/releases.rs`, so a Luau test cannot show it.
+**Test.** `a_handler_of_5364db3_gets_the_words_that_it_had` in `crates/script/tests/engine/releases.rs`, marked as expected to fail.

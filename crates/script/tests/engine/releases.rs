@@ -1,6 +1,7 @@
 //! Handlers that a release suspended after it had refused a write.
 
 use crate::rig::*;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::Code;
 use serde_json::{Value as Json, json};
 
@@ -33,6 +34,20 @@ fn a_handler_of_76422ca_gets_the_words_that_it_had() {
         "self.state.list[1] changed while this handler waited; read it again after the wait, or use world.lock"
     );
     assert!(why(FROZEN).as_str().unwrap().contains("again after the wait. Read first"));
+}
+
+#[test]
+fn a_handler_of_5364db3_gets_the_words_that_it_had() {
+    let mut rig =
+        Rig::new("world.sleep(1); local _, why = pcall(math.random, 2, 1); return why.message or why", json!({}));
+    let mut handler = rig.start().waits();
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    // That release did not end a turn with the two bytes that say whether it was traced.
+    let notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
+    let handler = rig.replay(&rig.script.clone(), &notes).unwrap();
+    let why = rig.resume(handler, 0).outcome().unwrap();
+    let old = "math.random needs a range of numbers that is not empty";
+    known_bug(201, "it has other words", || assert!(why.as_str().unwrap().contains(old), "it has other words: {why}"));
 }
 
 #[test]

@@ -5,7 +5,8 @@ use lanternfall_model::{Code, Error, Items, Name, Packed};
 use lanternfall_script::*;
 use serde_json::{Value as Json, json};
 
-/// The first byte of the notes that release 76422ca wrote.
+/// The first byte of the notes that releases 5364db3 and 76422ca wrote.
+pub const FIRST_FORMAT: u8 = 2;
 pub const SECOND_FORMAT: u8 = 3;
 /// Release 62b93f0's, and today's.
 pub const THIRD_FORMAT: u8 = 4;
