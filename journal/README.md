@@ -206,7 +206,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
 | [65](bug-65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
-| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | Fixed |
+| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | **Partly fixed** |
 | [67](bug-67-crowd-of-clients.md) | A few thousand quiet clients timed out on small machines | Fixed |
 | [68](bug-68-lost-output-exits-0.md) | Commands exited with 0, half done, when they could not print | Fixed |
 | [69](bug-69-refused-but-applied.md) | `token` said `refused`, and Python said `denied`, of a change that applied | Fixed |
@@ -246,6 +246,8 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator is slow to take hold up their creator's other letters | **Open** |
 | [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit is in no memory budget | **Open** |
 | [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
+| [170](bug-170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | **Open** |
+| [171](bug-171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | **Open** |
 | [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases is refused for good | **Open** |
 | [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended is ended half-way if it kept a reworded error | **Open** |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
