@@ -248,6 +248,9 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
 | [170](bug-170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | **Open** |
 | [171](bug-171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | **Open** |
+| [172](bug-172-joiner-is-ready-on-an-empty-disk.md) | In one seed, nodes that had joined were ready at once on empty disks | **Open** |
+| [173](bug-173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Open** |
+| [174](bug-174-bystander-waits.md) | A request that needed no failed node took 3 s | **Open** |
 | [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases is refused for good | **Open** |
 | [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended is ended half-way if it kept a reworded error | **Open** |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |

@@ -1,6 +1,6 @@
 # Open seeds
 
-The goal is 200,000 new seeds with no failure under the strict checkers. The failures of every sweep but the last are mended.
+The goal is 200,000 new seeds with no failure under the strict checkers. The last sweep has open failures.
 A seed replays only on its own build, and a fix shifts its schedule. So each fix of the product has a test that fails without it.
 
 | Build | Seeds | Failed |
@@ -13,11 +13,12 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 292cebf | At least 5,000, from 5100000 | 0 |
 | 5f8500a | At least 18,000, from 6000000 and 6500000 | 2 |
 | b01265e | At least 22,000, from 7000000 | 7 |
-| 9adaad4 | At least 40,000, from 8000000 | 6, all still open |
+| 9adaad4 | At least 40,000, from 8000000 | 6 |
+| After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6, all still open: [bugs 170 to 174](README.md#bugs) |
 
-## Still open
+## Those of 9adaad4
 
-These replay on `9adaad4`.
+These replay only on that build. Their causes are among bugs 19 to 26, or were in the checkers. This is what was known at the time.
 
 | Checker | Seeds | What is known |
 |---|---|---|
