@@ -9,7 +9,7 @@ test and checker that the release had, and the changes that were reported of new
 |---|---|---|
 | The simulator's `check_ahead` is gone | That a claim covers no more code than lies ahead | Claims no longer rest on the search that it judged. `isolation` and `service` still judge whom a handler keeps waiting |
 | A start whose callee pays and then fails is tested as paid once and closed | That it also starts once the fault has healed | Only a second call could answer it, and that would pay again. It stays closed until a deploy: a part of bug 60 |
-| `steady.rs`, an avatar's events that pass each other | 20 served at 40 ms. It tries four round trips now, with a lower floor | Bug 34's fix doubles a fresh read. None may time out, as before |
+| `steady.rs`, an avatar's events that pass each other | 20 served at 40 ms. It tries four round trips now, and requires 10 at that one | Bug 34's fix doubles a fresh read. None may time out, as before |
 | `serial`'s `would_lose_update` | No `conflict` for a write after a view of the shop itself | The rule requires that conflict, if a rival changed the path during a sleep. The model also checks such writes now |
 | `serial`'s windows | That a stretch with changes stands at its call back's place in the book | No promise names that place. The stretch is still whole, and every value and real time must fit |
 | The simulator's `errors` | No `denied` for an offer from a bare name that a creator may have made | That is bug 39's rule. `access` now requires that such a trade does not happen |
@@ -29,7 +29,7 @@ Both settings stand for costs. Three members that have restarted no longer serve
 |---|---|
 | Four stories of `claims.rs`, two of `redelivery.rs`, one each of `overload.rs` and `quotas.rs`, and one of the console | They asserted a bug (24, 8, 84, 85 and 74), and now assert the right result |
 | `serial` | Circles excuse no `conflict`, an answered call back is always inside its cause, no rival may destroy amid a stretch, and a search that gives up fails. It draws more shapes, so seeds have other handlers |
-| The simulator's `isolation`, `service` and `errors` | Starved trades and full sessions excuse nothing, and a burn's line only 50 ms |
+| The simulator's `isolation`, `service` and `errors` | Starved trades, full sessions and waiting callees excuse nothing, a burn's line only 50 ms, and a failed trade only its own items |
 | The simulator's runs | Restores go through the real file. The world must come to rest a second time before it is read |
 | The fault harness | No backup is passed over, and each must be one moment of the world |
 | `resends.rs`, a run of gaps | It fills the session with open requests, since one slow request no longer does. Both bounds are the same |
