@@ -105,3 +105,41 @@ No acknowledged change was lost or doubled. Restored watches and new followers h
 - **`grid`.** Just after a blackout, a client's event that changed state and then wrote passed two earlier ones that changed state and then called. They probably
   waited for another handler's claim, which the manual excuses, but which that shape never did in the release.
 - **`fast-paths-ran`** is no promise. It requires that offers were sent beside events, and bug 91's fix removed that path.
+
+## 5 January 2027, on the final code
+
+The history check ran twice, as two streams of eight cores. Seed 8401 was on "Mark the order that a slow, unheard callee can still break". Seed 8402 was on
+"Mark what two independent reviews found still broken", whose product differs only in the console and in the words of a kept error.
+No acknowledged change was lost or doubled, and every check objected to its doctored record. **Both verdicts are FAIL,** by the checks below.
+
+| Part | Seed 8401: requests, faults | Seed 8402 |
+|---|---|---|
+| `near` | 200,941; 34 | 181,845; 33 |
+| `far` | 147,063; 22 | 139,088; 22 |
+| `grid` | 281,669; 60 | 243,577; 49 |
+| `cuts` | 97,037; 32 | 76,215; 27 |
+| `rivals-near` | 202,634; 29 | 198,805; 29 |
+| `rivals-far` | 191,984; 38 | 184,359; 33 |
+| `rivals-cuts` | 191,819; 38 | 137,118; 33 |
+| `rivals-lone` | 104,090; 8 | 104,116; 8 |
+| All, with `scenes` | 1,417,237; 261 | 1,265,123; 234 |
+
+| Check that broke | Seed 8401 | Seed 8402 | Cause |
+|---|---|---|---|
+| `early-answers-once`: a client's order | `cuts`, 1 of 73,530 | `far`, 4 of 104,473 | Taken to be bug 120, and not traced. One came amid cut links, and four within a second of a kill or a blackout |
+| `bystanders-get-no-error` | `far`, 11 of 12,421 | `far`, 12 of 12,767 | Taken to be the cost of bug 34's fix, as above. The release passes `far` |
+| `bystanders-are-not-delayed` | `far`, 12 of 12,421; `cuts`, 2 of 9,904 | `far`, 19 of 12,767; `cuts`, 4 of 10,016 | The same. One of 8401's in `cuts` was a booking, which is not traced |
+| `carries-on` | `far`, 1 of 1,256 | `far`, 5 of 1,259 | The same |
+| `healed-cluster-serves` | | `far`, 1 of 1,111 | The same: a change of a hot object took over 400 ms |
+| `isolation-from-script-home` | `scenes` | `scenes` | Bug 92 |
+| `isolation-behind-an-avatar` | `scenes` | `scenes` | Bug 94 |
+| `fast-paths-ran` | Each `rivals` part | The same | No promise: it requires the path that bug 91's fix removed |
+
+The harness held in four runs on the code of seed 8402. Its other options were last run on the code named above, after the first fixes.
+
+| Seed | `local` with | Requests |
+|---|---|---|
+| 8501 | Each usual fault, `--abandon` and a restore | 68,417 |
+| 8502 | `--extras values`, 8 faults and a restore | 32,746 |
+| 8503 | `two-old-disks` and `two-empty-disks`, twice each | 7,679 |
+| 8504 | `--extras trap` | 32,089 |
