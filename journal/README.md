@@ -251,6 +251,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [172](bug-172-joiner-is-ready-on-an-empty-disk.md) | In one seed, nodes that had joined were ready at once on empty disks | **Open** |
 | [173](bug-173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Open** |
 | [174](bug-174-bystander-waits.md) | A request that needed no failed node took 3 s | **Open** |
+| [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests time out | **Open** |
 | [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases is refused for good | **Open** |
 | [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended is ended half-way if it kept a reworded error | **Open** |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |

@@ -1,6 +1,6 @@
 # Bug 120: a client's later event passed its "count, call, return"
 
-**Open.** It came with [the gate](bug-19-call-back-oversells.md). An independent record showed it once in 209,838 events, just after a blackout. That case was not traced, and the
+**Open.** It came with [the gate](bug-19-call-back-oversells.md). Independent records showed it six times in three runs, each during or just after a fault. Those cases were not traced, and the
 test shows the likely cause.
 
 A caller whose callee is silent for 100 ms, and that has heard from no callee of that name, takes the gate. Its client's later events then wait for its claim, and

@@ -1,7 +1,8 @@
 # Tests and checkers that changed with the fixes
 
 A fix may not weaken the test that it has to pass. So an independent review read the difference between release 62b93f0 and the fixed code for every
-test and checker that the release had, and the changes that were reported of newer ones. It wrote none of them, and judged by reading.
+test and checker that the release had, and the changes that were reported of newer ones. It wrote none of them, and judged by reading. Three later changes, all to new tests, were not judged by it: `19-callees` waits 120 ms in place of 50, `62-count` accepts a timeout,
+and the console's red, blue, red takes one more press. Another review found the last strict enough for "never an old answer as a new success".
 
 ## Less strict
 
