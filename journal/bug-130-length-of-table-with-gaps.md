@@ -1,24 +1,32 @@
-# Bug 130: `#` of a table with gaps can differ in a replay
+# Bug 130: `#` of a table with gaps could differ in a replay
 
-**Open.**
+**How it showed.** A table had gaps among its whole-number keys, and had also had a table, a function or a string as a key that was then removed. `#` of it could
+give another border when the handler was replayed, and the handler ended with "took another path". `table.insert`, `unpack` and the like use the same
+border. Bugs 38 and 50 used this to toss a coin.
 
-**How it shows.** A table has gaps among its whole-number keys, and has also had a table, a function or a string as a key that was then removed. `#` of it can
-give another border when the handler is replayed, and the handler ends with "took another path". `table.insert`, `unpack` and the like use the same
-border. Such a table cannot be stored or sent, and only that script's own handlers suffer. Bugs 38 and 50 used this to toss a coin, and no longer gain by it.
+**Cause.** Luau moves whole-number keys into a table's list part when its named part has no free node, and `#` looks only at the list part. Three things that a replay
+cannot repeat decided that:
 
-**Cause.** Luau moves whole-number keys into a table's list part when its named part is full. Whether a removed key's place is free again depends on addresses,
-and on when the collector ran. `#` looks only at the list part.
+- A table or a function is hashed by its address, which decides whether a removed key's node is used again.
+- The collector unlinks removed keys, so a string that was set again took its old node or a new one.
+- `#` caches its last answer in the field that counts free nodes, and only once that is 0. So addresses mattered even with no key removed.
 
-**What was considered.**
+**Fix.** The build applies six small patches to Luau's VM (`crates/luau/patches.rs`). The collector leaves removed string keys alone, so such tables act as if it had never run.
+A table that gets a key with an address is marked. Its named part is cleared in place until live keys fill it, and `#` caches nothing in it. All other tables grow as before.
+A handler that a release suspended marks no tables, so it replays as well as it did under that release.
 
-| Way | Why not |
+`luau0-src` has no way to patch its sources, and does not say where they are. The build reads that from the compiler's dependency files, and compiles two files again.
+
+| Other ways | Why not |
 |---|---|
 | Rewrite `#` into a call, as loops are | The builtins and their fast calls take the border inside Luau. Stored bytecode would keep the fault |
-| A border that depends only on the contents | It needs a fork of Luau, and changes `#{ 1, nil, 3 }` and `#` of a stored list with nulls for scripts that work today |
-| That border only for tables with other keys | A rehash drops the removed keys, so the table no longer shows that it has had any |
-| Refuse tables and functions as keys | That breaks documented programs, and removed strings do the same |
+| A border that depends only on the contents | It changes `#{ 1, nil, 3 }` and `#` of a stored list with nulls for scripts that work today |
+| Number tables and functions, and hash that | They have no room for a number, and builtins and a module's constants are shared between handlers |
+| Note each doubtful border | A loop would fill the notes, and the trace takes borders that the live run does not |
+| Refuse tables and functions as keys | That breaks documented programs, and removed strings did the same |
 
-None was built. One way is left to try: a patch to Luau's `rehash` that first clears removed keys in place and never shrinks, so that the list part
-changes only when the live keys fill the table. It needs a fork too. Keeping a list free of gaps avoids it.
+**Tests.** The last four in `crates/script/tests/engine/unseen.rs`. Two run 60 generated histories of a table with and without garbage between the steps. With no patches, 41 differed
+when the keys were tables, and 3 when they were strings. Another checks that borders are still those of stock Luau.
 
-**Test.** `the_length_of_a_table_with_gaps_is_the_same_in_a_replay` in `crates/script/tests/engine/unseen.rs`, marked as expected to fail.
+**Cost.** A new version of Luau needs the patches checked, and the build fails if one no longer fits. `#` of a marked table is a binary search, and its named part does not shrink while it has
+free nodes. A removed string key stays in memory until its node is used again or its table is freed. A marked table with gaps may give another border than it usually did.

@@ -1,1 +1,9 @@
 //! Links the Luau that `build.rs` compiles. A crate that uses `mlua` must name this one too.
+
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    /// Says whether this thread marks the tables that get a key whose hash is an address, as it does at first. Tables
+    /// with no mark grow as in stock Luau. See `patches.rs`.
+    #[link_name = "lanternfall_mark_tables"]
+    pub safe fn mark_tables(marks: bool);
+}

@@ -1,7 +1,6 @@
 //! A script cannot tell whether it has paused, been replayed or been traced, nor when the collector has run.
 
 use crate::rig::*;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::Code;
 use lanternfall_script::Engine;
 use serde_json::{Value as Json, json};
@@ -182,5 +181,52 @@ fn the_length_of_a_table_with_gaps_is_the_same_in_a_replay() {
     let mut handler = rig.start().waits();
     rig.engine.take_notes(&mut handler, &mut rig.notes);
     let replayed = rig.replay(&rig.script.clone(), &rig.notes.clone());
-    known_bug(130, "took another path", || assert_eq!(replayed.map(drop), Ok(())));
+    assert_eq!(replayed.map(drop), Ok(()));
+}
+
+/// The lengths that a table has while keys come and go. `garbage` makes the collector run, and moves what is made later.
+fn lengths(keys: &str, seed: u32, garbage: u32) -> Json {
+    result_of(&format!(
+        "local function litter() for _ = 1, {garbage} do local _ = table.create(600) end end
+        math.randomseed({seed})
+        local lengths, keys, t = {{}}, {{}}, {{}}
+        for index = 1, 12 do litter(); keys[index] = {keys} end
+        for step = 1, 400 do
+            local key = if math.random(2) == 1 then math.random(12) else keys[math.random(12)]
+            t[key] = math.random(5) <= 2 or nil
+            if math.random(40) == 1 then t = if math.random(2) == 1 then table.clone(t) else {{ 1, nil, 3, nil, 5 }} end
+            if math.random(3) == 1 then table.insert(lengths, #t) end
+            if step % 8 == 0 then litter(); world.sleep(1) end
+        end
+        return lengths"
+    ))
+}
+
+#[test]
+fn the_length_of_a_table_with_gaps_depends_on_no_address() {
+    for seed in 0..60 {
+        let keys = "if index % 3 == 0 then `k{index}` elseif index % 3 == 1 then {} else function() return index end";
+        assert_eq!(lengths(keys, seed, 1), lengths(keys, seed, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_on_when_the_collector_runs() {
+    for seed in 0..60 {
+        assert_eq!(lengths("`k{index}`", seed, 12), lengths("`k{index}`", seed, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn tables_with_gaps_keep_the_lengths_that_stock_luau_gives() {
+    let body = "local keyed = { 1, nil, 3, [print] = true }
+        local filled = { [{}] = true }; filled[4] = 1; filled[3] = 1; filled[2] = 1
+        return { #{ 1, nil, 3 }, #{ 1, nil, 3, nil }, #keyed, #filled }";
+    assert_eq!(result_of(body), json!([3, 3, 3, 0]));
+    // The sum is that of a program with no patches.
+    let all = (0..60).flat_map(|seed| {
+        let digits = String::from_iter(lengths("`k{index}`", seed, 0).as_array().unwrap().iter().map(Json::to_string));
+        digits.into_bytes().into_iter().take(100)
+    });
+    assert_eq!(all.fold(0, |sum, digit| (sum * 31 + u32::from(digit)) % 1_000_003), 22_233);
 }
