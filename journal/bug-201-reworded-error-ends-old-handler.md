@@ -1,12 +1,28 @@
-# Bug 201: a handler that 5364db3 suspended is ended half-way if it kept a reworded error
+# Bug 201: a handler that 5364db3 suspended was ended half-way if it had caught an error
 
-**Open.** It is what is left of [bug 31](bug-31-caught-conflict-fails-after-upgrade.md), and an independent review reproduced it.
+It was what was left of [bug 31](bug-31-caught-conflict-fails-after-upgrade.md), and an independent review reproduced it.
 
 **How it showed.** Under 5364db3, a handler caught an error with `pcall`, kept its message in the state, paid a coin and slept. The nodes were upgraded. The handler
 was ended with "the handler took another path when replayed". That happened for `math.random(2, 1)`, `math.random(0)` and a function as the `args` of `world.send`.
-The same handlers finish if 76422ca or 62b93f0 suspended them.
 
-**Cause.** Those messages have other words today, so the replay writes other bytes. The list of allowed values in `script`'s `value/encode.rs` gained "vectors",
-so other calls that are given such a value probably fail too. Only the words of `conflict` are mapped back.
+**Cause.** Those messages have other words today, so the replay wrote other bytes. Some calls that were refused then succeed today, and the other way round.
 
-**Test.** `a_handler_of_5364db3_gets_the_words_that_it_had` in `crates/script/tests/engine/releases.rs`, marked as expected to fail.
+**The search.** Errors from the host are in a handler's notes, so only the engine's own matter. Its string literals were compared between the three releases and main.
+Then each of the four programs ran the same 52,332 calls under `pcall`: 98 builtins, `world` calls and operations, with odd arguments. 76422ca, 62b93f0 and main agreed on all.
+5364db3 differed in these:
+
+| In 5364db3 | Since |
+|---|---|
+| `pairs`, `next`, `math.random` and `math.randomseed` raised its own errors, and the last two took no text | Luau's errors |
+| A vector was no value, and a list with a gap had other words | Vectors are values |
+| `after`, `every` and `cancel` ignored a further argument | It names the timer |
+| `world.store` did not exist | It does |
+| `%%b` in a pattern counted as `%b` | It does not |
+| `getmetatable` showed a list's mark, which reading the code found | It gives nil |
+
+**Fix.** A handler with that release's notes gets all of those back. Its notes do not say whether it went on under a later release, so a replay that fails is tried again with
+76422ca's words, and then with today's. Once it is given a vector, which newer code may have stored, it gets the later rules. Otherwise it could not write back what it had read.
+
+**Tests.** `a_handler_of_5364db3_gets_the_words_that_it_had` and the two after it, in `crates/script/tests/engine/releases.rs`.
+
+**Cost.** Such a handler may be replayed three times.

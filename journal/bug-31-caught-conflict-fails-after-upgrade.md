@@ -7,7 +7,7 @@ builtins, so it gave `table.move` the note of a later write's refusal.
 
 **Fix.** A handler with notes of 76422ca or 5364db3 gets that release's words, and a trace that follows only what it followed. The string
 literals of both releases were compared with today's, for other words that a script can catch. The few that differ belong to errors that
-0.1 raised for a wrong argument, such as an empty range for `math.random`. They are not mapped back.
+0.1 raised for a wrong argument, such as an empty range for `math.random`. Bug 201 maps those back.
 
 The old words alone would have broken another handler: one that 76422ca began, and that caught its `conflict` under 62b93f0. Its
 notes have the old format and nothing else to tell it by. So a replay that fails with the old words is tried once with the new.

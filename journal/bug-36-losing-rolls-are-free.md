@@ -1,14 +1,23 @@
 # Bug 36: losing rolls were free if another object drew the prize
 
-**Partly fixed.** A machine called another object for its prize, and then traded. An offer that wanted the dragon denied every losing roll, so 30 coins bought three dragons at odds of 1 in 10.
-A handler knew only of its own draws.
+**How it showed.** A machine called another object for its prize, and then traded. An offer that wanted the dragon denied every losing roll, so 30 coins bought three dragons at odds of 1 in 10.
 
-A call's answer now says whether its handler drew, or was told of a draw, and that counts as the caller's own. The test is `crates/cli/tests/bugs/36-rolls.test.luau`.
-A draw that is left in another object's state and read from there is not followed.
+**Cause.** A handler knew only of its own draws.
 
-The cost is that an offer with `want` is denied after a call to any handler that draws, whatever for. Receipts and handlers' notes each have a new variant.
+**Fix.** However a call ends, a draw by its handler counts as the caller's own, at any depth.
 
-An independent try held for five ways in which a callee can draw. It found that a callee that draws and then raises passed no mark to its caller.
+| The call ends with | The caller knows by |
+|---|---|
+| A result | A variant of the receipt |
+| An error, whether the script raised it, a budget ran out or the owner refused the turn | A mark in the error's message, which the engine removes. So keys, retries and backups keep it with no new rule |
+| An error from a handler that a new owner has not yet run | The same mark, since it may have drawn |
+| `timeout`, or `expired` from a key | Nothing. It counts as a draw, since a roll may decide how long its handler takes |
 
-**Independent review.** Five ways to draw in a callee were all denied. A callee that draws and then raises passes no mark, so a roll that is told by an error is still free.
-Its test is marked.
+The first fix covered only results. An independent review then found that a callee could tell its roll by raising an error.
+
+A number that another handler has stored is state like any other, and is not followed. A buyer cannot roll it again by being denied.
+
+**Test.** `crates/cli/tests/bugs/36-rolls.test.luau`. Seven of its ways sold dragons after the first fix.
+
+**Cost.** An offer with `want` is denied after a call to any handler that draws, whatever for, and after a call that has timed out.
+A handler that a release suspended keeps its rule for timeouts. Receipts and handlers' notes each have a new variant.

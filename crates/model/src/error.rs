@@ -60,6 +60,9 @@ pub struct Error {
     pub message: Name,
 }
 
+/// One of the code points that Unicode keeps for a program's own use, and that are in no text.
+const DRAW_MARK: char = '\u{fdd0}';
+
 impl Error {
     /// What to answer in place of a later try's refusal, which says nothing of the earlier one.
     pub fn in_doubt() -> Error {
@@ -75,6 +78,17 @@ impl Error {
             }
             _ => self.clone(),
         }
+    }
+
+    /// For a script's call: its handler had drawn a random number. The mark is in the message, so that it goes wherever an
+    /// error is kept or sent. No script sees it.
+    pub fn after_draw(self) -> Error {
+        self.code.because(format!("{DRAW_MARK}{}", self.message))
+    }
+
+    /// Whether it came `after_draw`, and the error without that mark.
+    pub fn split_draw(&self) -> (bool, Error) {
+        self.message.strip_prefix(DRAW_MARK).map_or_else(|| (false, self.clone()), |it| (true, self.code.because(it)))
     }
 
     /// What to answer if something was done before this error. Three codes promise that nothing was.

@@ -1,11 +1,15 @@
 -- An offer with `want` pays for no roll that another object has drawn, so it cannot pay only for the winning ones.
 
-local known_bug = require("./known_bug")
-
 local function pull(prize, want)
     sim.deploy("gacha", string.format([[return {
         relay = function() return world.call("hq:helper", "roll") end,
         raise = function() error({ code = "exists", message = if math.random(3) == 1 then "dragon" else "pebble" }) end,
+        note = function(self) self.state.calls = world.now(); world.sleep(70); return self:raise() end,
+        relay_error = function() world.call("hq:relay2", "raise") end,
+        unsaved = function(self) if math.random(3) == 1 then self.state.a, self.state.b = string.rep("x", 40000), string.rep("y", 40000) else world.sleep(1) end end,
+        spin = function() local wins = math.random(3) == 1; while wins do end error("lost") end,
+        dawdle = function() if math.random(3) == 1 then world.sleep(400) end end,
+        refuse = function() error({ code = "denied", message = "dragon" }) end,
         pull = function(self, event)
             local prize = %s
             world.sleep(100)
@@ -13,6 +17,7 @@ local function pull(prize, want)
         end }]], prize))
     sim.spawn("hq:helper", { script = "rivals-helper" })
     sim.spawn("hq:relay", { script = "gacha" })
+    sim.spawn("hq:relay2", { script = "gacha" })
     sim.spawn("fair:gacha", { script = "gacha", items = { dragon = 50, pebble = 100 } })
     sim.spawn("ada", { items = { coins = 30 } })
     for round = 1, 40 do
@@ -30,6 +35,16 @@ for name, prize in {
     ["its callee"] = 'world.call("hq:helper", "roll")',
     ["its callee's callee"] = 'world.call("hq:relay", "relay")',
     ["a keyed call"] = 'world.call("hq:helper", "roll", nil, { key = `{world.now()}` })',
+    ["a callee that raises its roll"] = 'select(2, pcall(world.call, "hq:relay", "raise")).message',
+    ["one that raises it after an effect"] = 'select(2, pcall(world.call, "hq:relay", "note")).message',
+    ["one whose error is passed on"] = 'select(2, pcall(world.call, "hq:relay", "relay_error")).message',
+    ["one whose error a key keeps"] = [[(function(key)
+        pcall(world.call, "hq:relay", "raise", nil, { key = key })
+        return select(2, pcall(world.call, "hq:relay", "raise", nil, { key = key })).message
+    end)(`{world.now()}`)]],
+    ["one whose turn cannot be saved"] = 'if pcall(world.call, "hq:relay", "unsaved") then "pebble" else "dragon"',
+    ["one that runs out of time"] = 'if select(2, pcall(world.call, "hq:relay", "spin")).code == "limit" then "dragon" else "pebble"',
+    ["one that answers too late"] = 'if pcall(world.call, "hq:relay", "dawdle", nil, { timeout_ms = 200 }) then "pebble" else "dragon"',
 } do
     test(`no dragon is sold under an offer that wants one, if {name} draws`, function()
         expect(pull(prize, { dragon = 1 }), { coins = 30 })
@@ -45,6 +60,11 @@ test("a callee that draws nothing leaves the offer good", function()
     expect(pull('world.call("hq:helper", "price") and "dragon"', { dragon = 1 }), { dragon = 3 })
 end)
 
-test("no dragon is sold under an offer that wants one, if the callee raises its roll", known_bug(36, "expected 0, got 3", function()
-    expect(pull('select(2, pcall(world.call, "hq:relay", "raise")).message', { dragon = 1 }).dragon or 0, 0)
-end))
+test("so does one that raises an error and draws nothing", function()
+    expect(pull('select(2, pcall(world.call, "hq:relay", "refuse")).message', { dragon = 1 }), { dragon = 3 })
+end)
+
+test("the error of a callee that has drawn keeps its words", function()
+    local items = pull('select(2, pcall(world.call, "hq:relay", "note")).message', nil)
+    expect((items.dragon or 0) + (items.pebble or 0), 3)
+end)

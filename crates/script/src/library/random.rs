@@ -4,8 +4,8 @@ use super::guard;
 use crate::context::Context;
 use crate::luau::{Flow, Slot, Stack};
 use crate::notes::Tag;
-use lanternfall_model::Error;
 use lanternfall_model::limits::COUNT_END;
+use lanternfall_model::{Code, Error};
 
 /// Luau's PCG32.
 fn step(state: &mut u64) -> u32 {
@@ -44,9 +44,14 @@ fn state<'c>(stack: Stack, context: &'c mut Context) -> Result<&'c mut u64, Erro
     Ok(context.run.random.get_or_insert_default())
 }
 
+/// Version 0.1 took no text for a number.
+fn number(stack: Stack, slot: Slot) -> Option<f64> {
+    if stack.has_first_refusals() { stack.number(slot) } else { stack.coerced_number(slot) }
+}
+
 /// As Luau reads a bound, but up to 2^53, where its own overflows past 2^31.
 fn whole(stack: Stack, slot: Slot) -> Option<i64> {
-    stack.coerced_number(slot).filter(|number| number.abs() <= COUNT_END as f64).map(|number| number as i64)
+    number(stack, slot).filter(|number| number.abs() <= COUNT_END as f64).map(|number| number as i64)
 }
 
 fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
@@ -63,6 +68,9 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
         count => whole(stack, 1).zip(whole(stack, 2)).filter(|_| count == 2 || is_first),
     };
     let Some((low, high)) = range.filter(|(low, high)| low <= high) else {
+        if stack.has_first_refusals() {
+            return Err(Code::Invalid.because("math.random needs a range of numbers that is not empty"));
+        }
         // The builtin raises its own error. It must get no bound that it would wrap round, and so accept.
         if stack.top() <= 2 && (1..=stack.top()).all(|slot| stack.coerced_number(slot).is_some()) {
             (1..=stack.top()).rev().zip([0.0, 1.0]).for_each(|(slot, bound)| {
@@ -83,7 +91,11 @@ fn random(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
 }
 
 fn randomseed(stack: Stack, context: &mut Context) -> Result<Flow, Error> {
-    let Some(seed) = stack.coerced_number(1) else { return Ok(Flow::Builtin) };
+    let seed = match number(stack, 1) {
+        Some(seed) => seed,
+        None if stack.has_first_refusals() => return Err(Code::Invalid.because("math.randomseed needs a number")),
+        None => return Ok(Flow::Builtin),
+    };
     let state = if context.run.notes.has_first_rules { seed.to_bits() } else { seeded(seed as i64 as u64) };
     context.run.random = Some(state);
     Ok(Flow::Return(0))

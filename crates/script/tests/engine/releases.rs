@@ -1,8 +1,8 @@
 //! Handlers that a release suspended after it had refused a write.
 
 use crate::rig::*;
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::Code;
+use lanternfall_model::{Code, Packed};
+use lanternfall_script::Handler;
 use serde_json::{Value as Json, json};
 
 /// Another changes `list[1]` during the first sleep. The handler runs under the rules of `lived`, and is replayed in its
@@ -36,18 +36,72 @@ fn a_handler_of_76422ca_gets_the_words_that_it_had() {
     assert!(why(FROZEN).as_str().unwrap().contains("again after the wait. Read first"));
 }
 
-#[test]
-fn a_handler_of_5364db3_gets_the_words_that_it_had() {
-    let mut rig =
-        Rig::new("world.sleep(1); local _, why = pcall(math.random, 2, 1); return why.message or why", json!({}));
+/// Replays a handler that has slept once, from notes as 5364db3 wrote them.
+fn as_first_format(rig: &mut Rig) -> Handler {
     let mut handler = rig.start().waits();
     rig.engine.take_notes(&mut handler, &mut rig.notes);
     // That release did not end a turn with the two bytes that say whether it was traced.
-    let notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
-    let handler = rig.replay(&rig.script.clone(), &notes).unwrap();
-    let why = rig.resume(handler, 0).outcome().unwrap();
-    let old = "math.random needs a range of numbers that is not empty";
-    known_bug(201, "it has other words", || assert!(why.as_str().unwrap().contains(old), "it has other words: {why}"));
+    rig.notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
+    rig.replay(&rig.script.clone(), &rig.notes.clone()).unwrap()
+}
+
+const NO_RANGE: &str = "invalid: math.random needs a range of numbers that is not empty";
+const VALUES: &str = "values are nil, booleans, numbers, strings, lists and string-keyed tables";
+
+/// The outcomes are those of that release's program.
+#[test]
+fn a_handler_of_5364db3_gets_the_words_that_it_had() {
+    let not_a_list = "must be either a list without gaps or a table whose keys are all strings";
+    for (call, outcome) in [
+        ("math.random(2, 1)", NO_RANGE),
+        ("math.random(0)", NO_RANGE),
+        ("math.random('3')", NO_RANGE),
+        ("math.randomseed('3')", "invalid: math.randomseed needs a number"),
+        ("pairs(5)", "script_error: pairs needs a table, not a number value"),
+        ("next(nil)", "script_error: next needs a table, not a nil value"),
+        ("world.send('o', 'f', print)", &format!("invalid: world.send: args is a function; {VALUES}")),
+        ("world.emit('e', { at = vector.one })", &format!("invalid: world.emit: data.at is a vector; {VALUES}")),
+        ("world.send('o', 'f', { print, nil, 3 })", &format!("invalid: world.send: args {not_a_list}")),
+        ("self.state.x = { 1, nil, 3 }", &format!("invalid: self.state.x {not_a_list}")),
+        ("world.store('rows')", "script_error: world.store does not exist"),
+        ("world.stor('rows')", "script_error: world.stor does not exist"),
+        ("world.after(100, 'go', nil, 5); world.cancel('go', {})", "nil"),
+        ("assert(getmetatable(self.state.list))", "nil"),
+        (
+            "string.find(string.rep('x', 70000), '%%b')",
+            "limit: the length of text matched with %b or a back-reference is limited to 8192",
+        ),
+    ] {
+        let body = format!(
+            "world.sleep(1); self.state.why = tostring(select(2, pcall(function() {call} end)) or nil)
+            world.sleep(1); return self.state.why"
+        );
+        let mut rig = Rig::new(&body, json!({"list": [1]}));
+        let handler = as_first_format(&mut rig);
+        let handler = rig.resume(handler, 0).waits();
+        let handler = rig.as_format(handler, Some(FIRST_FORMAT));
+        assert_eq!(rig.resume(handler, 0).outcome().unwrap(), outcome, "{call}");
+    }
+}
+
+#[test]
+fn one_that_went_on_under_a_later_release_gets_that_releases_words() {
+    let body = "self.state.why = select(2, pcall(math.random, 0)); world.sleep(1); return self.state.why";
+    let mut rig = Rig::new(body, json!({}));
+    let handler = as_first_format(&mut rig);
+    assert!(rig.resume(handler, 0).outcome().unwrap().as_str().unwrap().contains("interval is empty"));
+}
+
+#[test]
+fn it_can_keep_a_vector_that_newer_code_has_stored() {
+    let body = "world.sleep(1); self.state.why = tostring(select(2, pcall(math.random, 0)))
+        self.state.copy = { self.state.at }; world.sleep(1); self.state.copy[2] = vector.one; return self.state.why";
+    let mut rig = Rig::new(body, json!({}));
+    let handler = as_first_format(&mut rig);
+    rig.host.state = Packed::map([("at", Packed::build(|writer| writer.vector([1.0, 2.0, 3.0])))]);
+    let handler = rig.resume(handler, 0).waits();
+    let handler = rig.as_format(handler, Some(FIRST_FORMAT));
+    assert_eq!(rig.resume(handler, 0).outcome().unwrap(), NO_RANGE);
 }
 
 #[test]

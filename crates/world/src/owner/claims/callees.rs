@@ -59,7 +59,7 @@ pub struct Question {
 
 impl Word {
     fn of(error: &Error) -> Option<Word> {
-        match &*error.message {
+        match &*error.split_draw().1.message {
             NEVER_CALLS => Some(Word::NeverCalls),
             MAY_CALL => Some(Word::MayCall),
             _ => None,
