@@ -1,14 +1,28 @@
 # Tests and checkers that changed with the fixes
 
 A fix may not weaken the test that it has to pass. So an independent review read the difference between release 62b93f0 and the fixed code for every
-test and checker that the release had, and the changes that were reported of newer ones. It wrote none of them, and judged by reading. Three later changes, all to new tests, were not judged by it: `19-callees` waits 120 ms in place of 50, `62-count` accepts a timeout,
-and the console's red, blue, red takes one more press. Another review found the last strict enough for "never an old answer as a new success".
+test and checker that the release had, and the changes that were reported of newer ones. It wrote none of them, and judged by reading. Of three later changes to new tests, another review found the console's red, blue, red,
+which takes one more press, strict enough for "never an old answer as a new success". A third judged the other two, and the loss of `check_ahead`, as follows.
+
+## Less strict, and to be made stricter
+
+Times are simulated, on 3da40e6 and on the release.
+
+| Change | What is no longer required | What it needs |
+|---|---|---|
+| `19-callees` allows 120 ms in place of 50, since 471b907, which also added the wait | That a callee which is cut off delays no other call of its caller's object. The same client's next call takes 54 ms, or 104 ms if sent at once. The release takes 3 or 4 ms | The old bound as a marked test, and a known issue (bug 380). The bound that passes should be 60 ms, since 120 would let the wait of 100 ms grow to 165 |
+| `62-count` accepts `timeout` from a count after an effect, since 3667f7e | That this count returns with no fault. It times out after 2,002 ms, as in the release. The case also lost its later trade and the check that every payment succeeds, and it allows 3.3 s for a timeout of 2 s | The old case as a marked test, and bug 62 listed as partly fixed. The case that passes should check the payments, which do all succeed, and end within 2,050 ms |
+| The simulator's `check_ahead` is gone | That a claim covers no more code than lies ahead | A seeded check that the shapes which the manual runs side by side do not take the gate alone |
+
+`check_ahead` objected only to claims that were too wide, so no promise about answers rested on it. `serial` judges those that are too narrow.
+The promise of isolation (P21) is checked less well without it. `isolation` judges who waits for whom only in runs with a failed node, and takes a handler with a `pcall` or a closure
+to clash with every other. `service` judges only requests that were not served, and lets any rival's work excuse a timeout. So a needless wait that ends in time, in a calm run, fails no seed.
+Only fixed examples would show it: those that run side by side in `19-styles`, `19-callees` and the stories' `claims.rs`.
 
 ## Less strict
 
 | Change | What is no longer required | Why it stands |
 |---|---|---|
-| The simulator's `check_ahead` is gone | That a claim covers no more code than lies ahead | Claims no longer rest on the search that it judged. `isolation` and `service` still judge whom a handler keeps waiting |
 | A start whose callee pays and then fails is tested as paid once and closed | That it also starts once the fault has healed | Only a second call could answer it, and that would pay again. It stays closed until a deploy: a part of bug 60 |
 | `steady.rs`, an avatar's events that pass each other | 20 served at 40 ms. It tries four round trips now, and requires 10 at that one | Bug 34's fix doubles a fresh read. None may time out, as before |
 | `serial`'s `would_lose_update` | No `conflict` for a write after a view of the shop itself | The rule requires that conflict, if a rival changed the path during a sleep. The model also checks such writes now |

@@ -143,3 +143,60 @@ The harness held in four runs on the code of seed 8402. Its other options were l
 | 8502 | `--extras values`, 8 faults and a restore | 32,746 |
 | 8503 | `two-old-disks` and `two-empty-disks`, twice each | 7,679 |
 | 8504 | `--extras trap` | 32,089 |
+
+## 5 January 2027, the long parts, and the failures traced
+
+The history check ran on 3da40e6, whose product is that of seed 8402, one part at a time on eight cores. The nodes' folders were in memory, so syncs cost nothing.
+No acknowledged change was lost or doubled, and every check objected to its doctored record. Requests do not include the background load.
+
+| Seed | Part | Requests | Faults | Broke |
+|---|---|---|---|---|
+| 8601 | `far` | 120,460 | 17 | `early-answers-once`, 1 of 90,852 (P9). Of 12,507 bystanders, 21 failed and 9 were slow (P21). `carries-on`, 2 of 1,233 (P25). `healed-cluster-serves`, 6 of 1,121 (P24) |
+| 8602 | `cuts` | 98,856 | 32 | Of 9,713 bystanders, 7 were slow (P21) |
+| 8603 | `long` | 248,362 | 28 | Nothing |
+| 8604 | `rivals-long` | 188,849 | 26 | Only `fast-paths-ran` |
+| 8605 | `rivals-near` | 206,804 | 29 | The same |
+| 8606 | `rivals-far` | 178,315 | 33 | The same |
+| 8607 | `rivals-cuts` | 188,246 | 38 | The same |
+| 8608 | `rivals-lone` | 103,346 | 8 | The same |
+
+`fast-paths-ran` failed each time only because no node counted `offers_held`, which went with the offers beside events. Its other two paths ran in each of those parts:
+`trades_foreseen` and `shortcuts_sent` were each counted thousands of times.
+
+The traces below are of these records. Those of seeds 8401 and 8402 were not traced.
+
+### A client's order: bug 120
+
+Just after a relay's owner was killed, a "count, call, return" whose callee had been on the same node took 1.6 s. Eleven later calls and writes of its client waited, and one more got `overloaded`.
+Two calls that were sent as it ended took effect before all eleven. The record does not show the gate, but the simulator gives the same pattern: with a callee 120 ms away that has never
+answered, and a call or write every 3 ms, the order is 1, 2, 3, 82, 83, 4, 5, and one event is refused by the object's line. The release keeps the order and refuses none.
+Unlike the marked test, this needs no avatar and no event that ends in one turn.
+
+### The slow `compare`: bugs 175 and 381
+
+`compare` reads a field of its cell, and then makes three reads of other objects. Fresh ones came 82 ms apart in `far`, so its turn takes about 250 ms, and runs again if the field changes meanwhile.
+After three setbacks it claims the field. That holds up events, but plain writes pass claims, and each cell got 3.5 a second. So the turn ends only in a gap between those, while events wait for it.
+
+| In `far`, with no fault near | Timed out |
+|---|---|
+| `compare` with fresh counts | 26 of 185 |
+| `compare` with bounded counts | 0 of 185 |
+| A script's call to a cell, within 400 ms | 14 of 285 |
+| A script's plain write to a cell, within 400 ms | 0 of 289 |
+
+Every failed or slow request of `far` was a fresh `compare`, or an event at a cell that a `compare` was using. During a fault most also had a rival that needed the failed node, and the record cannot say
+how much that added. One `compare` got `timeout` after 1.5 s of its 2 s, and why it came early was not traced. In `cuts`, five of the slow requests were fresh `compare`s, and one was an event beside them.
+
+The simulator gives the same times for the release and for 3da40e6, within 1%, when their turns are equally long. A turn of three fresh reads ended after:
+
+| Rival, every 200 ms for 8 s | A turn of 123 ms | A turn of 243 ms |
+|---|---|---|
+| An event | 163 ms | 1.3 s |
+| A plain write | 163 ms | 8.1 s, once the writes had stopped |
+
+So the round trip of bug 34's fix is what makes `far` fail (bug 175), by doubling the turn. The starvation is older: plain writes that come faster than a turn lasts keep it from ever ending (bug 381).
+
+### The slow booking of `cuts`
+
+It took 566 ms, where the slowest calm one took 362. Several rushes overlapped at one office, and five rivals' sales, 64 to 101 ms apart, outdated it in turn. Each needed one fresh read and one trade.
+No sale waited for the failed node, whose shards had new owners by then. So it is a queue of rivals, and neither the fault nor plain writes. Bug 34's round trip lengthens each step, but no run without it was made.
