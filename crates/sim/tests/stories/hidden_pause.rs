@@ -1,12 +1,13 @@
 //! A machine is frozen as a hypervisor freezes a guest: it takes no packets, and its clock stands still.
 
-use crate::world::{World, world_of};
+use crate::world::{World, buy, world_of};
 use lanternfall_client::Call;
 use lanternfall_known_bug::known_bug;
-use lanternfall_model::protocol::{Key, Op, Reply};
-use lanternfall_model::{MS, Micros, Principal, SECOND};
-use lanternfall_sim::cluster::{Address, ClientIndex, event_op};
+use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Supply};
+use lanternfall_model::{Code, Items, MS, Micros, Name, Principal, SECOND};
+use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 fn cut(cluster: &mut Cluster, one: Address, other: Address) {
@@ -83,6 +84,53 @@ fn reads_past_their_bound(is_hidden: bool, logs: bool) -> usize {
         cluster.wait_for_result(request) == Ok(json!(0))
     };
     (0..10).filter(is_old).count()
+}
+
+/// The owner of `ada` wakes replaced and cut off from its followers, and the node of `stall` has not heard the news.
+/// Since the pause her `n` has become 1, and she has been given coins. `ask` is then called every few milliseconds.
+fn outcomes_from_a_deposed_owner(seed: u64, ask: impl Fn(&mut Cluster, &Name, &Name) -> RequestId) -> Vec<Outcome> {
+    let cluster = &mut world(seed);
+    let (ada, stall) = (cluster.object_on(1, "ada", &[]), cluster.object_on(5, "stall", &[("apple", 100)]));
+    assert!(!cluster.map().shard_of(&ada).members.contains(&5));
+    cluster.warm(&stall, &ada);
+    cluster.intercept(|packet| match packet.peer_message() {
+        Some(PeerMessage::TookOver { .. } | PeerMessage::Owner { .. }) if packet.to == 5.into() => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let until = cluster.now() + 900 * MS;
+    cluster.set_drift(1, -999_999);
+    cluster.pause_machine(1, 900 * MS);
+    (2..=4).for_each(|node| cut(cluster, Address::Node(1), Address::Node(node)));
+    cluster.run_for(450 * MS);
+    cluster.set_n(&ada, 1);
+    cluster.call(&ada, Op::Supply(Box::new(Supply { mint: Items::of([("coins", 1_000)]), ..Supply::default() }))).unwrap();
+    assert!(cluster.now() + 250 * MS < until);
+    cluster.run_to(until);
+    cluster.set_drift(1, 0);
+    let requests = Vec::from_iter((0..30).map(|_| {
+        cluster.run_for(7 * MS);
+        ask(cluster, &stall, &ada)
+    }));
+    requests.into_iter().map(|request| cluster.wait(request)).collect()
+}
+
+#[test]
+fn a_deposed_owner_vouches_for_no_replica_after_a_hidden_pause() {
+    let old_reads = |opts: serde_json::Value| {
+        let read = |cluster: &mut Cluster, stall: &Name, ada: &Name| {
+            cluster.begin_event(stall, "read", json!({ "id": ada, "opts": opts }))
+        };
+        let is_old = |it: &Outcome| matches!(it, Ok(Reply::Result { result, .. }) if result.to_json() == json!(0));
+        (0..5).flat_map(|seed| outcomes_from_a_deposed_owner(seed, read)).filter(is_old).count()
+    };
+    assert_eq!([json!({}), json!({ "fresh": true })].map(old_reads), [0, 0], "[bounded, fresh]");
+}
+
+#[test]
+fn a_deposed_owner_refuses_no_trade_after_a_hidden_pause() {
+    let purchase = |cluster: &mut Cluster, stall: &Name, ada: &Name| cluster.begin(stall, buy(ada, json!(null)));
+    let outcomes = (0..5).flat_map(|seed| outcomes_from_a_deposed_owner(seed, purchase));
+    assert_eq!(outcomes.filter(|it| it.as_ref().is_err_and(|error| error.code == Code::Insufficient)).count(), 0);
 }
 
 #[test]
