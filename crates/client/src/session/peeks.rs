@@ -24,11 +24,12 @@ pub struct Asked {
 }
 
 impl Asked {
-    fn send(&self, number: u64, now: Micros, outbox: &mut Outbox) {
+    fn send(&self, number: u64, now: Micros, has_own_clock: bool, outbox: &mut Outbox) {
         let Peek { id, max_age_ms, min_version, .. } = self.peek.clone();
         // The node gives up a little sooner, so that its reason arrives in time.
         let timeout_ms = (self.deadline.saturating_sub(now) * 19 / 20 / MS).max(1) as u32;
-        outbox.put(self.node, &ToNode::Peek { number, id, max_age_ms, min_version, timeout_ms });
+        let sent = has_own_clock.then_some(now);
+        outbox.put(self.node, &ToNode::Peek { number, id, max_age_ms, min_version, timeout_ms, sent });
     }
 }
 
@@ -73,7 +74,7 @@ impl Peeks {
         let deadline = now + u64::from(peek.timeout_ms) * MS;
         let resend_at = self.resend_at(now, (LATE_ROUND_TRIPS * self.round_trip).clamp(LATE_MIN, SILENCE));
         let asked = Asked { tag, peek, deadline, first: (self.home, now), node: self.home, resend_at };
-        asked.send(self.last_number, now, outbox);
+        asked.send(self.last_number, now, !self.is_pinned, outbox);
         self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
         self.asked.insert(self.last_number, asked);
     }
@@ -115,7 +116,7 @@ impl Peeks {
                 asked.node = next_elsewhere(map, asked.node);
             }
             asked.resend_at = resend_at;
-            asked.send(*number, now, outbox);
+            asked.send(*number, now, !self.is_pinned, outbox);
         }
         let soonest = self.asked.values().map(|asked| asked.deadline.min(asked.resend_at)).min();
         self.next_sweep = soonest.unwrap_or(Micros::MAX).max(now + SWEEP_INTERVAL);

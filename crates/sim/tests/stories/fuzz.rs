@@ -110,7 +110,14 @@ impl Chaos {
             1 => ToNode::Follow { shard, reign, ids },
             2 => ToNode::Unfollow { shard, ids },
             3 => ToNode::Announce { ids },
-            4 => ToNode::Peek { number: 1, id: self.id(rng), max_age_ms, min_version: number(rng, 0), timeout_ms },
+            4 => ToNode::Peek {
+                number: 1,
+                id: self.id(rng),
+                max_age_ms,
+                min_version: number(rng, 0),
+                timeout_ms,
+                sent: None,
+            },
             _ => {
                 let (object, op) = self.request(rng);
                 let made = Key::Made { born_ms: number(rng, clock_ms), nonce: rng.u128(..4) };

@@ -2,7 +2,6 @@
 
 use crate::world::{World, buy, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Micros, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
@@ -103,7 +102,9 @@ fn outcomes_from_a_deposed_owner(seed: u64, ask: impl Fn(&mut Cluster, &Name, &N
     (2..=4).for_each(|node| cut(cluster, Address::Node(1), Address::Node(node)));
     cluster.run_for(450 * MS);
     cluster.set_n(&ada, 1);
-    cluster.call(&ada, Op::Supply(Box::new(Supply { mint: Items::of([("coins", 1_000)]), ..Supply::default() }))).unwrap();
+    cluster
+        .call(&ada, Op::Supply(Box::new(Supply { mint: Items::of([("coins", 1_000)]), ..Supply::default() })))
+        .unwrap();
     assert!(cluster.now() + 250 * MS < until);
     cluster.run_to(until);
     cluster.set_drift(1, 0);
@@ -145,8 +146,5 @@ fn a_replica_keeps_its_bound_after_a_hidden_pause() {
 
 #[test]
 fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
-    assert_eq!(reads_past_their_bound(false, true), 0);
-    known_bug(34, "past their bound", || {
-        assert_eq!(reads_past_their_bound(true, true), 0, "reads are past their bound")
-    });
+    assert_eq!([false, true].map(|is_hidden| reads_past_their_bound(is_hidden, true)), [0, 0]);
 }

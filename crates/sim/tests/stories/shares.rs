@@ -75,7 +75,14 @@ fn a_small_frame_cannot_ask_for_a_mountain_of_answers_at_once() {
     let id = plaza.object("mallory", "tome", json!({ "text": "x".repeat(60_000) }));
     let (batch, clock_ms) = plaza.batch();
     let get = |seq| request(seq, clock_ms, &id, Op::Get { items: false });
-    let peek = ToNode::Peek { number: 1 << 40, id: id.clone(), max_age_ms: 60_000, min_version: 0, timeout_ms: 1_000 };
+    let peek = ToNode::Peek {
+        number: 1 << 40,
+        id: id.clone(),
+        max_age_ms: 60_000,
+        min_version: 0,
+        timeout_ms: 1_000,
+        sent: None,
+    };
     let frames = [
         ("reads", wire::encode(&ToNode::Batch(Batch { requests: (1..=500).map(get).collect(), ..batch.clone() }))),
         ("resends", wire::encode(&ToNode::Batch(Batch { requests: vec![get(1)], ..batch.clone() })).repeat(500)),

@@ -80,6 +80,7 @@ impl Plaza {
                 heard: 0,
                 after: 0,
                 round: 0,
+                sent: None,
                 also_heard: None,
                 requests: Vec::new(),
             },

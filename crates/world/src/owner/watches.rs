@@ -360,6 +360,9 @@ impl Owner {
         let reader = Some((id, cx.link.now));
         let need = Need { reader, part: Part::State, max_age_ms: Some(max_age_ms), since, is_new: false };
         let seen = self.look(target, need, kind, &self.new_read(cx), &mut 0, cx);
+        if seen.is_ok() && !self.has_object_slot(target) {
+            self.store.rest_on(cx.link.now);
+        }
         self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
         seen
     }

@@ -67,7 +67,7 @@ fn a_watermark_follows_every_saved_change_however_many_subscribe_and_while_their
                 match (message, streamed) {
                     (PeerMessage::Feed(Feed::First { view, .. }), _)
                     | (PeerMessage::Feed(Feed::Update { view, .. }), Some(_)) => streamed = Some(view.revision),
-                    (PeerMessage::Feed(Feed::Watermark(_)), Some(streamed)) => {
+                    (PeerMessage::Feed(Feed::Watermark(..)), Some(streamed)) => {
                         assert_eq!(streamed, saved, "{subscribers} subscribers, eager: {eager}");
                         watermarks += 1;
                     }
