@@ -47,11 +47,15 @@ pub(super) fn index_of(station: StationId) -> ClientIndex {
 impl Cluster {
     /// The weather loses, repeats and reorders a `lossy` client's frames as it does the nodes'. Another's are only lost.
     pub fn add_client(&mut self, holder: Principal, lossy: bool) -> ClientIndex {
+        self.add_client_with(holder, lossy, Options::default())
+    }
+
+    pub fn add_client_with(&mut self, holder: Principal, lossy: bool, options: Options) -> ClientIndex {
         let (client, map) = (self.clients.len(), self.map.clone());
         let first = machine_id(&map.nodes[self.rng.usize(..map.nodes.len())].address);
         let uplink =
             Uplink::new(station_of(client), first, false, wire::encode(&holder), self.rng.u64(..), self.setup.grid);
-        let endpoint = Endpoint::new(Session::new(self.rng.u64(1..), map, Options::default()), uplink);
+        let endpoint = Endpoint::new(Session::new(self.rng.u64(1..), map, options), uplink);
         self.clients.push(Client { endpoint, holder, lossy, wake_at: Micros::MAX, followed: Vec::new() });
         self.contract.note_all_reset(Address::Client(client));
         self.wake_client_at(client, self.now);

@@ -1,7 +1,8 @@
 //! A machine is frozen as a hypervisor freezes a guest: it takes no packets, and its clock stands still.
 
 use crate::world::{World, buy, world_of};
-use lanternfall_client::Call;
+use lanternfall_client::session::Options;
+use lanternfall_client::{Call, Peek};
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Micros, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
@@ -15,9 +16,13 @@ fn cut(cluster: &mut Cluster, one: Address, other: Address) {
 }
 
 /// A client that reaches machine 1 alone, as that machine's HTTP gateway does.
-fn client_on_machine_1(cluster: &mut Cluster, id: &str) -> ClientIndex {
+fn client_on_machine_1(cluster: &mut Cluster, id: &str, is_gateway: bool) -> ClientIndex {
     loop {
-        let client = cluster.add_client(Principal::operator(), false);
+        let client = cluster.add_client_with(
+            Principal::operator(),
+            false,
+            Options { home: is_gateway.then_some(1), ..Options::default() },
+        );
         let request = cluster.submit(client, Call::new(id, Op::Get { items: false }));
         cluster.wait(request).unwrap();
         if cluster.ways_of(client).contains(&1) {
@@ -51,7 +56,7 @@ fn old_answers_of_a_deposed_owner(is_hidden: bool) -> usize {
     let is_old = |seed: &u64| {
         let cluster = &mut world(*seed);
         let id = cluster.object_on(1, "vault", &[]);
-        let client = client_on_machine_1(cluster, &id);
+        let client = client_on_machine_1(cluster, &id, false);
         cluster.run_for(SECOND);
         freeze(cluster, client, 5 * SECOND, is_hidden, |cluster| {
             cluster.run_for(3 * SECOND);
@@ -63,26 +68,52 @@ fn old_answers_of_a_deposed_owner(is_hidden: bool) -> usize {
     (0..10).filter(is_old).count()
 }
 
-/// `logs` has the answer saved under a key, as if the handler had changed something.
-fn reads_past_their_bound(is_hidden: bool, logs: bool) -> usize {
-    let is_old = |seed: &u64| {
-        let cluster = &mut world(*seed);
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reading {
+    Event,
+    /// The answer is saved under a key, as if the handler had changed something.
+    SavedEvent,
+    /// By a handler that another object of the machine calls, whose outcome is always saved.
+    Call,
+    Peek,
+}
+
+/// Of ten seeds, with a clock that runs on and then with one that does not. A gateway shares its machine's clock.
+fn reads_past_their_bound(reading: Reading, is_gateway: bool) -> [usize; 2] {
+    let is_old = |seed: u64, is_hidden: bool| {
+        let cluster = &mut world(seed);
         let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(3, "key", &[]));
-        let client = client_on_machine_1(cluster, &reader);
-        cluster.warm(&reader, &target);
-        cluster.read_n(&reader, &target, json!({ "max_age_ms": 150 })).unwrap();
-        cluster.run_for(SECOND);
+        let caller = cluster.object_on(1, "bell", &[]);
+        let client = client_on_machine_1(cluster, &reader, is_gateway);
+        let args = json!({ "id": target, "opts": { "max_age_ms": 150 } });
+        let read = |cluster: &mut Cluster, key: u64| {
+            let event = Call::new(&*reader, event_op("read", args.clone(), None, None));
+            let request = match reading {
+                Reading::Event => cluster.submit(client, event),
+                Reading::SavedEvent => cluster.submit(client, event.key(Key::Caller(key.to_string()))),
+                Reading::Call => {
+                    let call = event_op("call", json!({ "id": reader, "name": "read", "args": args }), None, None);
+                    cluster.submit(client, Call::new(&*caller, call))
+                }
+                Reading::Peek => cluster.peek(client, Peek::new(&*target, 150)),
+            };
+            match cluster.wait(request) {
+                Ok(Reply::Object(view)) => view.state.to_json()["n"] == json!(0),
+                outcome => matches!(outcome, Ok(Reply::Result { result, .. }) if result.to_json() == json!(0)),
+            }
+        };
+        for key in 1..=8 {
+            assert!(read(cluster, key));
+            cluster.run_for(100 * MS);
+        }
         freeze(cluster, client, 180 * MS, is_hidden, |cluster| {
             let began = cluster.now();
             cluster.set_n(&target, 1);
             assert!(cluster.now() < began + 20 * MS);
         });
-        let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 150 } }), None, None);
-        let call = Call::new(&*reader, read);
-        let request = cluster.submit(client, if logs { call.key(Key::Caller("once".into())) } else { call });
-        cluster.wait_for_result(request) == Ok(json!(0))
+        read(cluster, 0)
     };
-    (0..10).filter(is_old).count()
+    [false, true].map(|is_hidden| (0..10).filter(|seed| is_old(*seed, is_hidden)).count())
 }
 
 /// The owner of `ada` wakes replaced and cut off from its followers, and the node of `stall` has not heard the news.
@@ -141,10 +172,16 @@ fn a_deposed_owner_gives_no_old_answer_after_a_hidden_pause() {
 
 #[test]
 fn a_replica_keeps_its_bound_after_a_hidden_pause() {
-    assert_eq!([false, true].map(|is_hidden| reads_past_their_bound(is_hidden, false)), [0, 0]);
+    assert_eq!(reads_past_their_bound(Reading::Event, false), [0, 0]);
 }
 
 #[test]
 fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
-    assert_eq!([false, true].map(|is_hidden| reads_past_their_bound(is_hidden, true)), [0, 0]);
+    let ways = [(Reading::SavedEvent, false), (Reading::SavedEvent, true), (Reading::Call, false)];
+    assert_eq!(ways.map(|(reading, is_gateway)| reads_past_their_bound(reading, is_gateway)), [[0, 0]; 3], "{ways:?}");
+}
+
+#[test]
+fn a_peek_keeps_its_bound_after_a_hidden_pause() {
+    assert_eq!([false, true].map(|is_gateway| reads_past_their_bound(Reading::Peek, is_gateway)), [[0, 0]; 2]);
 }

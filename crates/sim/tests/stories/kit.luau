@@ -60,7 +60,7 @@ function kit.toil_and_read(self: any, event: any)
 end
 
 function kit.call(_: any, event: any)
-    return world.call(event.args.id, event.args.name)
+    return world.call(event.args.id, event.args.name, event.args.args)
 end
 
 function kit.call_add(_: any, event: any)

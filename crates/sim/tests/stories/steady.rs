@@ -90,6 +90,6 @@ fn an_avatars_events_that_keep_passing_each_other_are_served_or_refused_and_do_n
         let count = |code| codes.iter().filter(|it| **it == code).count();
         let (served, refused) = (count(None), count(Some(Code::Overloaded)));
         assert_eq!(served + refused, codes.len(), "{served} served at {round_trip_ms} ms");
-        assert!(served as u64 >= 400 / round_trip_ms, "{served} served at {round_trip_ms} ms");
+        assert!(served as u64 >= 800 / round_trip_ms, "{served} served at {round_trip_ms} ms");
     }
 }
