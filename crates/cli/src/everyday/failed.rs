@@ -62,6 +62,8 @@ async fn change_all(client: &Client, id: &str, through: fn(u64) -> FailedOp) -> 
         match client.request(Call::new(id, Op::Failed(through(last)))).await {
             Ok(Reply::Count(count @ 1..)) => (done, last_progress) = (done + count, Instant::now()),
             Ok(_) => return Ok(done),
+            // The list of an object that is gone ends with its last entry.
+            Err(Error { code: Code::NotFound | Code::Denied, .. }) if done > 0 => return Ok(done),
             // What has been retried so far is in the same queue.
             Err(error) if error.code == Code::Overloaded && done > 0 && last_progress.elapsed() < PATIENCE => {
                 tokio::time::sleep(OVERLOAD_PAUSE).await;

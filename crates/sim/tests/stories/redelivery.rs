@@ -4,11 +4,11 @@ use crate::restore::{back_up, restore};
 use crate::strangers::{code, made_by};
 use crate::world::{World, world_of};
 use fastrand::Rng;
-use lanternfall_known_bug::known_bug;
+use lanternfall_client::Call;
 use lanternfall_model::deliveries::{FailedOp, Failures, Kind, Stage};
 use lanternfall_model::limits::{self, Capacities};
 use lanternfall_model::protocol::{Op, Reply, Write};
-use lanternfall_model::{Code, Error, MS, Name, NodeId, Packed, SECOND};
+use lanternfall_model::{Code, Error, MS, Name, NodeId, Packed, Principal, Role, SECOND};
 use lanternfall_sim::cluster::Crash;
 use lanternfall_sim::{Cluster, Setup};
 use serde_json::{Value as Json, json};
@@ -316,17 +316,78 @@ fn full_lists_drop_nothing_and_refuse_new_sends_until_room_is_made() {
     assert_eq!(failure_count(&mut cluster, &shed), 1);
 }
 
+/// Mallory's notes each send to an id that is free, and destroy themselves before or after they hear of that.
+fn post_notes(cluster: &mut Cluster, ids: &[String]) {
+    let post = "world.send('no:one', 'take', self.id) if event.args then world.sleep(50) end world.destroy()";
+    cluster.deploy("note", &format!("return {{ post = function(self, event) {post} end }}")).unwrap();
+    for (at, id) in ids.iter().enumerate() {
+        cluster.call(id, Op::Create(Box::new(made_by("mallory", "note", json!({}))))).unwrap();
+        cluster.event(id, "post", json!(at % 2 == 1)).unwrap();
+    }
+    cluster.run_for(SECOND);
+}
+
 #[test]
 fn a_refused_send_whose_sender_is_gone_can_be_retried() {
+    let (mut cluster, _, _) = stage(Setup { snapshot_after_bytes: 2_000, ..Setup::new(5, 1) });
+    let ids = Vec::from_iter((0..30).map(|number| format!("r{number}:note")));
+    post_notes(&mut cluster, &ids);
+    cluster.fail_over(&ids[0]);
+    let shards = cluster.map().shards.len();
+    cluster.join_five();
+    cluster.run_for(40 * SECOND);
+    assert!(cluster.map().shards.len() > shards);
+    let random = &mut Rng::with_seed(1);
+    for mut cluster in [restore(&back_up(&mut cluster, random), random), cluster] {
+        cluster.create("no:one", Some("depot"), json!({ "trail": "" }), &[]).unwrap();
+        for id in &ids {
+            assert_eq!(change_list(&mut cluster, id, FailedOp::Retry(None)), Ok(1), "no list keeps the send");
+            assert_eq!(code(cluster.call(id, Op::Failed(FailedOp::List))), Some(Code::NotFound));
+        }
+        assert_eq!(cluster.field("no:one", "trail"), ids.join(" ") + " ");
+    }
+}
+
+#[test]
+fn the_sends_of_a_destroyed_object_are_its_creators_whoever_has_its_id() {
+    let (mut cluster, _, _) = stage(Setup::new(5, 1));
+    post_notes(&mut cluster, &["r:note".into()]);
+    let number = failures(&mut cluster, "r:note").failed[0].number;
+    let ask = |cluster: &mut Cluster, name: &str, op| {
+        let client = cluster.add_client(Principal { role: Role::Creator, name: name.into() }, false);
+        let request = cluster.submit(client, Call::new("r:note", Op::Failed(op)));
+        cluster.wait(request)
+    };
+    assert_eq!(code(ask(&mut cluster, "cleo", FailedOp::List)), Some(Code::NotFound));
+
+    cluster.call("r:note", Op::Create(Box::new(made_by("cleo", "depot", json!({}))))).unwrap();
+    assert_eq!(ask(&mut cluster, "cleo", FailedOp::List), Ok(Reply::Failed(Box::default())));
+    assert_eq!(ask(&mut cluster, "cleo", FailedOp::Clear(None)), Ok(Reply::Count(0)));
+    assert_eq!(code(ask(&mut cluster, "cleo", FailedOp::Retry(Some(number)))), Some(Code::NotFound));
+    ship(&mut cluster, "r:note", "no:other", "take", json!(["cleo's"]));
+    ship(&mut cluster, "r:note", "r:note", "missing", json!(["cleo's"]));
+    let Ok(Reply::Failed(list)) = ask(&mut cluster, "mallory", FailedOp::List) else { panic!("mallory has no list") };
+    assert_eq!((list.failed.len(), list.earlier, failure_count(&mut cluster, "r:note")), (1, 0, 3));
+    assert_eq!(code(ask(&mut cluster, "mallory", FailedOp::Retry(Some(number)))), Some(Code::Conflict));
+
+    cluster.call("r:note", Op::Delete).unwrap();
+    assert_eq!(ask(&mut cluster, "mallory", FailedOp::Retry(None)), Ok(Reply::Count(1)));
+    assert_eq!(ask(&mut cluster, "cleo", FailedOp::Clear(None)), Ok(Reply::Count(1)));
+}
+
+#[test]
+fn the_sends_of_destroyed_objects_are_bounded_and_the_refusal_names_one() {
     let mut cluster = world_of(Setup::new(5, 1));
-    cluster
-        .deploy("note", "return { post = function() world.send('no:one', 'pay', 'ada') world.destroy() end }")
-        .unwrap();
-    cluster.create("note", Some("note"), json!({}), &[]).unwrap();
-    cluster.event("note", "post", json!(null)).unwrap();
-    cluster.run_for(SECOND);
-    assert!(cluster.logs.iter().any(|line| line.text.contains(r#"It was `pay`, with "ada""#)));
-    known_bug(111, "no list keeps the send", || {
-        assert_eq!(change_list(&mut cluster, "note", FailedOp::Retry(None)).ok(), Some(1), "no list keeps the send");
+    let post = "for _ = 1, 15 do world.send('no:one', 'take', string.rep('x', 60000)) end world.destroy()";
+    cluster.deploy("note", &format!("return {{ post = function() {post} end }}")).unwrap();
+    let refusal = (10..=12 + limits::FAILED_BYTES / 900_000).find_map(|number| {
+        let id = format!("r:{number}");
+        cluster.call(&id, Op::Create(Box::new(made_by("mallory", "note", json!({}))))).unwrap();
+        cluster.run_for(200 * MS);
+        cluster.event(&id, "post", json!(null)).err().map(|error| (id, error))
     });
+    let (id, error) = refusal.expect("the lists have a bound");
+    assert!(error.code == Code::Overloaded && error.message.contains("lanternfall failed r:10"), "{error}");
+    assert_eq!(change_list(&mut cluster, "r:10", FailedOp::Clear(None)), Ok(15));
+    cluster.event(&id, "post", json!(null)).unwrap();
 }

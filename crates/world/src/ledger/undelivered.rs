@@ -1,4 +1,7 @@
 //! Each object's deliveries that wait for another try, or have failed for good.
+//!
+//! A refused send is owed to another object, so it outlives its sender. It stays under that id, and belongs to the creator
+//! who sent it, whoever has the id since.
 
 use super::Ledger;
 use lanternfall_model::Name;
@@ -74,10 +77,6 @@ impl Undelivered {
     fn total_of(&mut self, stage: Stage) -> &mut Total {
         if stage == Stage::Failed { &mut self.failed } else { &mut self.waiting }
     }
-
-    fn bytes(&self) -> usize {
-        self.waiting.bytes + self.failed.bytes
-    }
 }
 
 impl Ledger {
@@ -100,31 +99,39 @@ impl Ledger {
         all.and_then(|all| all.get(sender)).copied().unwrap_or(0)
     }
 
-    fn count_failed(
-        &mut self,
-        kind: u32,
-        delivery: &Delivery,
-        change: fn(usize, usize) -> Option<usize>,
-    ) -> Option<()> {
-        if delivery.stage == Stage::Failed {
-            let all = self.failed_sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
-            match change(all.get(&delivery.creator).copied().unwrap_or(0), delivery.bytes())? {
-                0 => all.remove(&delivery.creator),
-                bytes => all.insert(delivery.creator.clone(), bytes),
-            };
-        }
+    /// The ids under which this creator has refused sends, from `first` on.
+    pub(crate) fn refused_senders_of(&self, creator: &Name, first: &Name) -> impl Iterator<Item = &Name> {
+        let later = self.refused_senders.range((creator.clone(), first.clone())..).map(|(key, _)| key);
+        later.take_while(move |(found, _)| found == creator).map(|(_, id)| id)
+    }
+
+    /// Adds a delivery to the sums, or takes it out of them.
+    fn count_delivery(&mut self, id: &Name, delivery: &Delivery, change: Change) -> Option<()> {
+        let bytes = delivery.bytes();
+        let payer = if delivery.kind == Kind::RefusedSend {
+            change_count(&mut self.refused_senders, (delivery.creator.clone(), id.clone()), 1, change)?;
+            delivery.creator.clone()
+        } else {
+            self.kinds.get(self.objects.get(id)?.kind as usize)?.creator.clone()
+        };
+        let count = if delivery.stage == Stage::Failed {
+            change_count(self.failed_sizes.entry(payer.clone()).or_default(), delivery.creator.clone(), bytes, change)?;
+            &mut self.totals.failed_deliveries
+        } else {
+            &mut self.totals.waiting_deliveries
+        };
+        *count = change(*count, 1)?;
+        let size = self.undelivered_sizes.entry(payer).or_default();
+        (*size, self.totals.bytes) = (change(*size, bytes)?, change(self.totals.bytes, bytes)?);
         Some(())
     }
 
     pub(super) fn add_undelivered(&mut self, id: &Name, delivery: Delivery) -> Option<()> {
-        let (kind, bytes) = (self.objects.get(id)?.kind, delivery.bytes());
-        *self.count_of(delivery.stage) += 1;
-        self.count_failed(kind, &delivery, usize::checked_add)?;
+        self.count_delivery(id, &delivery, usize::checked_add)?;
         let kept = self.undelivered.get_or_insert_with(id, Undelivered::default);
         let total = kept.total_of(delivery.stage);
-        *total = Total { count: total.count + 1, bytes: total.bytes + bytes };
-        kept.rows.insert(Place::of(&delivery), delivery).is_none().then_some(())?;
-        self.resize_undelivered(kind, 0, bytes)
+        *total = Total { count: total.count + 1, bytes: total.bytes + delivery.bytes() };
+        kept.rows.insert(Place::of(&delivery), delivery).is_none().then_some(())
     }
 
     pub(super) fn remove_undelivered(&mut self, id: &Name, place: &Place) -> Option<()> {
@@ -135,42 +142,34 @@ impl Ledger {
         if kept.rows.is_empty() {
             self.undelivered.remove(id);
         }
-        *self.count_of(delivery.stage) -= 1;
-        let kind = self.objects.get(id)?.kind;
-        self.count_failed(kind, &delivery, usize::checked_sub)?;
-        self.resize_undelivered(kind, delivery.bytes(), 0)
+        self.count_delivery(id, &delivery, usize::checked_sub)
     }
 
-    pub(super) fn remove_all_undelivered(&mut self, id: &Name, kind: u32) -> Option<()> {
-        let removed = (!self.undelivered.is_empty()).then(|| self.undelivered.remove(id)).flatten();
-        let Some(kept) = removed else { return Some(()) };
-        self.totals.waiting_deliveries -= kept.waiting.count;
-        self.totals.failed_deliveries -= kept.failed.count;
-        kept.failed().try_for_each(|delivery| self.count_failed(kind, delivery, usize::checked_sub))?;
-        self.resize_undelivered(kind, kept.bytes(), 0)
+    /// The object must still be there.
+    pub(super) fn remove_undelivered_if(&mut self, id: &Name, goes: fn(&Delivery) -> bool) -> Option<()> {
+        let Some(kept) = self.undelivered_of(id) else { return Some(()) };
+        let places = Vec::from_iter(kept.all().filter(|delivery| goes(delivery)).map(Place::of));
+        places.iter().try_for_each(|place| self.remove_undelivered(id, place))
     }
 
-    fn count_of(&mut self, stage: Stage) -> &mut usize {
-        if stage == Stage::Failed { &mut self.totals.failed_deliveries } else { &mut self.totals.waiting_deliveries }
-    }
-
-    fn resize_undelivered(&mut self, kind: u32, old: usize, new: usize) -> Option<()> {
-        let size = self.undelivered_sizes.entry(self.kinds.get(kind as usize)?.creator.clone()).or_default();
-        *size = (*size + new).checked_sub(old)?;
-        self.totals.bytes = (self.totals.bytes + new).checked_sub(old)?;
-        Some(())
-    }
-
+    /// The totals must have been cleared.
     pub(super) fn count_undelivered_sizes(&mut self) -> Option<()> {
         self.undelivered_sizes.clear();
         self.failed_sizes.clear();
+        self.refused_senders.clear();
         let all = self.undelivered.clone();
-        self.totals.waiting_deliveries = all.iter().map(|(_, kept)| kept.waiting.count).sum();
-        self.totals.failed_deliveries = all.iter().map(|(_, kept)| kept.failed.count).sum();
-        all.iter().try_for_each(|(id, kept)| {
-            let kind = self.objects.get(id)?.kind;
-            kept.failed().try_for_each(|delivery| self.count_failed(kind, delivery, usize::checked_add))?;
-            self.resize_undelivered(kind, 0, kept.bytes())
-        })
+        all.iter()
+            .try_for_each(|(id, kept)| kept.all().try_for_each(|it| self.count_delivery(id, it, usize::checked_add)))
     }
+}
+
+type Change = fn(usize, usize) -> Option<usize>;
+
+/// A count of zero has no row.
+fn change_count<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K, by: usize, change: Change) -> Option<()> {
+    match change(counts.get(&key).copied().unwrap_or(0), by)? {
+        0 => counts.remove(&key),
+        count => counts.insert(key, count),
+    };
+    Some(())
 }
