@@ -1,17 +1,22 @@
-# Bug 141: sends that another creator is slow to take hold up their creator's other letters
+# Bug 141: sends that another creator was slow to take held up their creator's writes and calls
 
-**Open.** It was found while fixing [bug 54](bug-54-one-object-stops-a-channel.md), and release 62b93f0 has it too.
+**How it showed.** It was found while fixing [bug 54](bug-54-one-object-stops-a-channel.md), and release 62b93f0 has it too. Once 8,192 of one creator's requests
+waited for another creator's objects in a shard, that creator's calls and writes to the shard timed out.
 
-Once 8,192 of one creator's requests wait for another creator's objects in a shard, the next send stays with its sender. Letters between two shards
-keep their order, so that creator's calls and writes to the same shard wait behind it, and time out. It ends when the sends have been served.
+**Cause.** A send that finds no room stays with its sender, and letters between two shards keep their order. A full queue of the creator's own did the same.
+So did slow sends from before a split, which go one at a time.
 
-**Ways that were weighed, and not built.**
+**Fix** (`owner/outbox/passing.rs`). While a send holds a channel up, the channel's writes and calls go a second time, in batches that leave the sends out.
+They keep their numbers, so the receiver takes each once, and their order among themselves. One that finds no room is left for later and not refused,
+since it would otherwise have waited. So are later ones to the same object. A channel that is not held up keeps its whole order, as before.
 
-| Way | Why not |
+| Another way | Why not |
 |---|---|
 | Refuse the send to its sender's list | A large burst to a slow handler is delivered whole today, and would partly fail |
-| Log the waiting sends at their objects, as parked ones are | Logged sends run in the receiver's own queue, so a stranger could fill that and get its creator refused |
+| Log the waiting sends at their objects | They would run in the receiver's own queue, which a stranger could then fill, and end with the receiver if it were destroyed |
+| A channel of their own for sends | A call would often pass the send just before it, which no release has done |
 
-The second would do once logged sends of other creators run in their guests' lines.
+**Tests.** The last four in `crates/sim/tests/stories/channels.rs`.
 
-**Test.** `sends_that_another_creator_is_slow_to_take_hold_up_no_call` in `crates/sim/tests/stories/channels.rs` is marked.
+**Cost.** One more field in two messages. A write or call that passes is up to 50 ms late, and may run before an earlier send to the same object.
+It still takes its turn among the sends that its object's queue has already taken.

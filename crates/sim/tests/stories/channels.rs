@@ -2,7 +2,6 @@
 
 use crate::restore::restored;
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
@@ -16,6 +15,12 @@ const THING: &str = "return {
     note = function(self, event) self.state.trail ..= `{event.args} ` end,
     ask = function(_, event) return world.call(event.args, 'ping') end,
     ping = function() return true end,
+    ask_for = function(_, event) world.call(event.args.to, 'note', event.args.note, { timeout_ms = 60000 }) end,
+    jot = function(_, event)
+        local jots = {}
+        for n = 1, 20 do jots[n] = function() world.call(event.args, 'note', n, { timeout_ms = 60000 }) end end
+        world.all(jots)
+    end,
     wait = function(_, event) return world.call(event.args, 'nap', nil, { timeout_ms = 60000 }) end,
     nap = function(self) self.state.is_napping = true; world.sleep(50000) end,
 }";
@@ -32,7 +37,11 @@ struct Shards {
 
 impl Shards {
     fn new(capacities: Capacities, naps_ms: u64) -> Shards {
-        let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+        Shards::of(Setup { capacities, ..Setup::new(5, 1) }, naps_ms)
+    }
+
+    fn of(setup: Setup, naps_ms: u64) -> Shards {
+        let mut cluster = world_of(setup);
         cluster.deploy("thing", THING).unwrap();
         let [here, there] = [1, 3].map(|node| cluster.id_on(node, "region"));
         let [teller, asker] = ["teller", "asker"].map(|name| format!("{here}:{name}"));
@@ -164,6 +173,23 @@ fn a_stalled_init_keeps_no_earlier_handler_from_finishing() {
     assert_eq!(cluster.field("lamp", "n"), 22);
 }
 
+const SLOW: &str = "return { note = function(self, event)
+    for _ = 1, 300000 do end
+    self.state.trail = `{self.state.trail or ''}{event.args} `
+end }";
+
+/// Mallory's object, beside the lamp, gets more sends than may wait for it.
+fn flooded(sends: u64) -> (Shards, String) {
+    let capacities = Capacities { guest_line: 4, letter_window: 16, ..Capacities::default() };
+    let mut it = Shards::of(Setup { capacities, step_gap: 20 * MS, ..Setup::new(5, 1) }, 1);
+    it.cluster.deploy("slow", SLOW).unwrap();
+    let (slow, creator) = (format!("{}-slow", it.trap), Some("mallory".into()));
+    let create = Create { script: Some("slow".into()), creator, ..Create::default() };
+    it.cluster.call(&slow, Op::Create(Box::new(create))).unwrap();
+    it.cluster.event(&it.teller, "tell", json!({ "to": slow, "first": 1, "last": sends })).unwrap();
+    (it, slow)
+}
+
 #[test]
 fn sends_that_another_creator_is_slow_to_take_hold_up_no_call() {
     let mut it = Shards::new(Capacities { guest_line: 4, ..Capacities::default() }, 1);
@@ -172,7 +198,53 @@ fn sends_that_another_creator_is_slow_to_take_hold_up_no_call() {
     let create = Create { script: Some("slow".into()), creator, ..Create::default() };
     it.cluster.call(&slow, Op::Create(Box::new(create))).unwrap();
     it.cluster.event(&it.teller, "tell", json!({ "to": slow, "first": 1, "last": 400 })).unwrap();
-    known_bug(141, "the call waited behind the sends", || {
-        assert_eq!(it.ask_lamp(), Ok(json!(true)), "the call waited behind the sends");
+    assert_eq!(it.ask_lamp(), Ok(json!(true)), "the call waited behind the sends");
+}
+
+#[test]
+fn calls_that_pass_sends_apply_once_and_in_order_wherever_an_owner_fails() {
+    for round in 0..6 {
+        let (mut it, slow) = flooded(400);
+        let jot = it.cluster.begin_event(&it.asker, "jot", json!(it.lamp));
+        it.cluster.run_for(round * 40 * MS);
+        it.cluster.fail_over(if round % 2 == 0 { &it.lamp } else { &it.asker });
+        it.cluster.wait(jot).unwrap();
+        assert_ne!(it.cluster.field(&slow, "trail"), trail(400), "the calls waited behind the sends");
+        it.cluster.run_for(60 * SECOND);
+        assert_eq!([&it.lamp, &slow].map(|id| it.cluster.field(id, "trail")), [trail(20), trail(400)]);
+    }
+}
+
+#[test]
+fn a_call_to_the_slow_object_itself_is_not_refused_and_holds_up_no_other() {
+    let (mut it, slow) = flooded(400);
+    it.cluster.event(&it.teller, "tell", json!({ "to": it.lamp, "first": 1, "last": 2 })).unwrap();
+    let wait = it.cluster.submit(0, {
+        let op = lanternfall_sim::cluster::event_op("ask_for", json!({ "to": slow, "note": "called" }), None, None);
+        lanternfall_client::Call::new(it.teller.clone(), op).timeout_ms(60_000)
     });
+    it.cluster.run_for(200 * MS);
+    assert_eq!(it.ask_lamp(), Ok(json!(true)));
+    it.cluster.wait(wait).unwrap();
+    it.cluster.run_for(60 * SECOND);
+    let notes = it.cluster.field(&slow, "trail");
+    assert_eq!(
+        notes.as_str().unwrap().split_once("called ").map(|(one, other)| one.to_owned() + other),
+        Some(trail(400))
+    );
+    assert_eq!(it.cluster.field(&it.lamp, "trail"), trail(2));
+}
+
+#[test]
+fn slow_sends_from_before_a_split_hold_up_no_call() {
+    let (mut it, slow) = flooded(1_000);
+    it.cluster.join_five();
+    let mut seconds_split = 0;
+    while it.cluster.field(&slow, "trail") != trail(1_000) {
+        assert_eq!(it.ask_lamp(), Ok(json!(true)), "{seconds_split} s after the splits");
+        it.cluster.run_for(SECOND);
+        seconds_split += usize::from(it.cluster.map().shards.len() == 10);
+        assert!(seconds_split < 300, "the sends are stuck");
+    }
+    assert!(seconds_split > 3, "the sends must outlast the splits");
 }

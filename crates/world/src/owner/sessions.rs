@@ -2,6 +2,7 @@
 
 use super::Owner;
 use super::accounts::{Account, Accounts};
+use super::outbox::Passed;
 use crate::context::Context;
 use crate::ledger::{Effect, Ledger, Origin, outcome_bytes};
 use crate::{ClientId, PeerMessage};
@@ -84,6 +85,8 @@ pub struct Session {
     /// For letters: the slots that may still send some, and whether any have come since the last housekeeping.
     pub sender: Option<(Slot, Slot)>,
     pub is_active: bool,
+    /// Those that have come ahead of sends.
+    pub passed: Option<Box<Passed>>,
 }
 
 #[derive(Default)]
@@ -208,6 +211,7 @@ impl Session {
     pub fn hear(&mut self, heard: u64) {
         self.heard = self.heard.max(heard);
         self.also_heard.take_if(|also| also.below <= self.heard);
+        self.passed.iter_mut().for_each(|passed| passed.hear(self.heard));
         while let Some(Taken { seq, outcome, object, .. }) = self.outcomes.pop_front_if(|it| it.seq < self.heard) {
             if self.unlinked > self.outcomes.len() {
                 self.unlinked -= 1;
