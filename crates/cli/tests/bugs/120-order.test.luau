@@ -1,25 +1,84 @@
 -- A client's events that change their object before they first wait take effect in order.
 
-local known_bug = require("./known_bug")
+local RELAY = [[return {
+    call = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "nothing") end,
+    loop = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "answer") end,
+    write = function(self, event) self.state.order ..= event.args; return world.write("far:relay", { add = { n = 1 } }) end,
+    set = function(self, event) self.state.order ..= event.args end,
+    show = function(self) return self.state.order end,
+    other = function(self) self.state.other = true end,
+    answer = function(_, event) world.call(event.from, "nothing") end,
+    nothing = function() end }]]
 
-test("they do so if their callee is slow, and has never answered", known_bug(120, "out of order", function()
-    sim.deploy("relay", [[return {
-        call = function(self, event) self.state.order ..= event.args; return world.call("far:relay", "nothing") end,
-        set = function(self, event) self.state.order ..= event.args end,
-        nothing = function() end }]])
+local function relays(ms: number)
+    sim.slow("far:relay", ms)
+    sim.deploy("relay", RELAY)
     sim.spawn("near:relay", { script = "relay", state = { order = "" } })
     sim.spawn("far:relay", { script = "relay" })
-    sim.slow("far:relay", 300)
-    local pending, order = {}, ""
+end
+
+local function send_in_turn(names: { string }, gap_ms: number, halfway: (() -> ())?)
+    local pending, order, shown = {}, "", {}
     for index = 1, 24 do
-        local name, avatar = if index % 2 == 0 then "call" else "set", if index % 3 == 0 then "ada" else nil
+        local name, avatar = names[index % #names + 1], if index % 3 == 0 then "ada" else nil
         pending[index] = sim.start("near:relay", name, { args = `{index},`, avatar = avatar })
-        order ..= `{index},`
-        sim.advance(10)
+        if name == "show" then
+            shown[index] = order
+        else
+            order ..= `{index},`
+        end
+        sim.advance(gap_ms)
+        if halfway and index == 12 then
+            halfway()
+        end
     end
-    for _, one in pending do
-        sim.wait(one)
+    for index, one in pending do
+        local answer = sim.wait(one)
+        expect(shown[index] and answer, shown[index])
     end
-    local got = sim.get("near:relay").state.order
-    assert(got == order, `out of order: {got}`)
-end))
+    expect(sim.get("near:relay").state.order, order)
+end
+
+for _, names in { { "call", "set" }, { "call", "write", "show", "call", "set" }, { "set", "loop", "call", "show" } } do
+    for _, gap_ms in { 0, 10, 45 } do
+        local events = `{table.concat(names, ", ")} every {gap_ms} ms`
+        test(`{events} keep their order if the callee is slow, and has never answered`, function()
+            relays(300)
+            send_in_turn(names, gap_ms)
+        end)
+
+        test(`{events} keep their order if the callee is cut off at first`, function()
+            relays(10)
+            sim.cut("far:relay")
+            send_in_turn(names, gap_ms, function()
+                sim.advance(400)
+                sim.heal()
+            end)
+        end)
+    end
+end
+
+test("an event that uses something else does not wait for those", function()
+    relays(0)
+    sim.cut("far:relay")
+    for _, name in { "call", "set", "call" } do
+        sim.start("near:relay", name, { args = name })
+    end
+    local began = sim.now()
+    sim.send("near:relay", "other")
+    expect(sim.now() - began < 120, true)
+end)
+
+for _, ms in { 0, 40, 300 } do
+    test(`plain requests keep their places among callers whose callee takes {ms} ms`, function()
+        relays(ms)
+        sim.send("near:relay", "call", { args = "" })
+        local first = sim.start("near:relay", "call", { args = "first," })
+        expect(sim.get("near:relay").state.order, "first,")
+        local second = sim.start("near:relay", "call", { args = "second," })
+        sim.write("near:relay", { set = { order = "written," } })
+        sim.wait(first)
+        sim.wait(second)
+        expect(sim.get("near:relay").state.order, "written,")
+    end)
+end

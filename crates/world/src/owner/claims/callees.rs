@@ -146,12 +146,7 @@ impl Owner {
         }
         self.drop_calls(handler, cx);
         self.leave_contest(handler, cx);
-        // A line would keep its avatar's later events from starting, and so from taking their places behind it.
-        if keeps_place && handler.session.is_some() {
-            self.keep_open(handler, cx);
-        } else {
-            self.keep_turn_in_order(handler, cx);
-        }
+        self.keep_turn_in_order(handler, keeps_place && handler.session.is_some(), cx);
         let letter = self.post_marked(&handler.start, handler.id, &callee, Mark::Question.after(Vec::new()), cx);
         let deadlines_ms = [GRACE_MS, timeout_ms.into()].map(|ms| self.due_in(ms));
         self.handlers.deadlines.extend(deadlines_ms.map(|due_ms| (due_ms, handler.id, RUN_AGAIN)));

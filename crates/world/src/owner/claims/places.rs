@@ -1,6 +1,6 @@
-//! A turn that has changed its object keeps its place before its client's later events, though it is undone to ask its callee.
+//! A turn that has changed its object keeps its place before its client's later requests, though it is undone to ask its callee.
 //!
-//! Those events stand behind it. They must not wait long for a callee that has failed, so after `GRACE_MS` the caller stops
+//! Those requests stand behind it. They must not wait long for a callee that has failed, so after `GRACE_MS` the caller stops
 //! asking. It goes by what callees of that name have told its script so far, and takes the gate if it has heard nothing.
 
 use super::callees::Word;
@@ -8,9 +8,11 @@ use crate::context::Context;
 use crate::owner::Owner;
 use crate::owner::drafts::Obstacle;
 use crate::owner::handlers::{Handler, Lived};
+use crate::owner::queue::Job;
 use crate::owner::waits::RUN_AGAIN;
-use lanternfall_model::{Map, Name};
-use std::collections::BTreeSet;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Map, Micros, Name, format_name};
+use std::collections::BTreeMap;
 
 pub(super) const GRACE_MS: u64 = 100;
 /// Past so many, all are forgotten.
@@ -18,10 +20,34 @@ const REPUTES: usize = 4_096;
 
 #[derive(Default)]
 pub struct Places {
-    /// The handlers that ask or stand behind one that does, by session and object. Ids rise in the order of arrival.
-    rows: Map<(u64, Name), BTreeSet<u64>>,
+    /// Those who ask or stand behind one that does, by session and object. Ids rise in the order of arrival.
+    rows: Map<(u64, Name), Row>,
     /// By the caller's script and the name that it calls: whether every callee has said that it never calls back.
     reputes: Map<(u128, Name), bool>,
+}
+
+type Row = BTreeMap<u64, Stander>;
+
+enum Stander {
+    /// With its queue.
+    Handler(usize),
+    /// One that runs no handler. It is parked by itself, and then goes back to this creator's queue.
+    Request { seq: u64, creator: Name },
+}
+
+/// No id or line has such a name.
+fn spot_of_request(id: u64) -> Name {
+    format_name!("  {id}")
+}
+
+impl Job {
+    /// Whether later events would meet other code or another object, or would have to wait for it in any case.
+    fn bars_later_events(&self) -> bool {
+        match &self.op {
+            Op::Supply(supply) => !supply.burn.is_empty(),
+            op => !op.is_read() && !matches!(op, Op::Write(_) | Op::Transfer(_)),
+        }
+    }
 }
 
 fn row_of(handler: &Handler) -> Option<(u64, Name)> {
@@ -29,22 +55,18 @@ fn row_of(handler: &Handler) -> Option<(u64, Name)> {
 }
 
 impl Places {
-    /// Says whether it is new there.
-    fn take(&mut self, handler: &Handler) -> bool {
-        row_of(handler).is_some_and(|row| self.rows.entry(row).or_default().insert(handler.id))
-    }
-
-    fn row(&self, handler: &Handler) -> Option<&BTreeSet<u64>> {
+    fn row(&self, handler: &Handler) -> Option<&Row> {
         if self.rows.is_empty() { None } else { self.rows.get(&row_of(handler)?) }
     }
 
     #[inline]
     pub(super) fn is_behind(&self, handler: &Handler) -> bool {
-        self.row(handler).and_then(BTreeSet::first).is_some_and(|first| *first < handler.id)
+        self.row(handler).and_then(Row::first_key_value).is_some_and(|(first, _)| *first < handler.id)
     }
 
     pub(super) fn keeps_others_back(&self, handler: &Handler) -> bool {
-        self.row(handler).is_some_and(|row| row.contains(&handler.id) && row.last() != Some(&handler.id))
+        self.row(handler)
+            .is_some_and(|row| row.contains_key(&handler.id) && row.keys().next_back() != Some(&handler.id))
     }
 
     pub(super) fn note(&mut self, script: u128, name: &Name, word: Word) {
@@ -73,28 +95,92 @@ impl Owner {
         (true, 0)
     }
 
-    /// The first of the row may have had its grace already.
     pub(super) fn take_place(&mut self, handler: &Handler) {
-        if self.handlers.claims.places.take(handler) {
-            self.wake_first_in_row(handler);
-        }
-    }
-
-    fn wake_first_in_row(&mut self, handler: &Handler) {
-        let first = self.handlers.claims.places.row(handler).and_then(BTreeSet::first);
-        if let Some(&first) = first.filter(|first| **first != handler.id) {
-            self.queues.push_resume_first(self.queue_of_handler(handler), first, RUN_AGAIN);
+        if let Some(row) = row_of(handler) {
+            self.join_row(row, handler.id, Stander::Handler(self.queue_of_handler(handler)));
         }
     }
 
     pub(super) fn leave_place(&mut self, handler: &Handler) {
-        let rows = &mut self.handlers.claims.places.rows;
-        let Some(key) = (!rows.is_empty()).then(|| row_of(handler)).flatten() else { return };
-        let Some(row) = rows.get_mut(&key).filter(|row| row.contains(&handler.id)) else { return };
-        row.remove(&handler.id);
-        if row.is_empty() {
-            rows.remove(&key);
+        if let Some(row) = (!self.handlers.claims.places.rows.is_empty()).then(|| row_of(handler)).flatten() {
+            self.leave_row(&row, handler.id);
         }
-        self.wake_first_in_row(handler);
+    }
+
+    #[inline]
+    fn row_ahead_of(&self, job: &Job) -> Option<((u64, Name), &Row)> {
+        let rows = &self.handlers.claims.places.rows;
+        let is_handled = matches!(job.op, Op::Event { .. });
+        let key =
+            (!rows.is_empty() && job.is_ordered && !is_handled).then(|| (job.origin.session, job.object.clone()))?;
+        rows.get(&key).map(|row| (key, row))
+    }
+
+    /// Gives the request back, unless it runs no handler and must stand behind an event that asks.
+    #[inline]
+    pub fn unless_behind_question(&mut self, job: Job, cx: &mut Context) -> Option<Job> {
+        let Some(((row, _), object)) =
+            self.row_ahead_of(&job).and_then(|it| Some((it, self.store.objects.get(&job.object)?)))
+        else {
+            return Some(job);
+        };
+        let (seq, creator) = (job.origin.seq, self.store.kind_of(object).creator.clone());
+        let (id, line) = (self.handlers.next_id(), job.line_behind().filter(|_| job.bars_later_events()));
+        let spot = spot_of_request(id);
+        if line.is_some() {
+            self.open_line(&job, cx.link.now);
+        }
+        self.park_request(&spot, job, cx);
+        if self.queues.is_parked(&spot) {
+            self.join_row(row, id, Stander::Request { seq, creator });
+        } else {
+            // It has been refused for want of room.
+            self.requeue(&spot, &creator, cx.link.now);
+            line.into_iter().for_each(|line| self.leave_line(&line, &row.1, cx.link.now));
+        }
+        None
+    }
+
+    /// Says whether the request has come to the front of a row. It is then done before the next one there.
+    #[inline]
+    pub fn has_stood_in_row(&mut self, job: &Job, now: Micros) -> bool {
+        let Some((key, row)) = self.row_ahead_of(job) else { return false };
+        let Some((&id, Stander::Request { seq, .. })) = row.first_key_value() else { return false };
+        if *seq != job.origin.seq {
+            return false;
+        }
+        self.leave_row(&key, id);
+        if job.bars_later_events() {
+            self.end_line(job, now);
+        }
+        true
+    }
+
+    /// The first of the row may have had its grace already.
+    fn join_row(&mut self, key: (u64, Name), id: u64, stander: Stander) {
+        let row = self.handlers.claims.places.rows.entry(key.clone()).or_default();
+        if row.insert(id, stander).is_none() && row.keys().next() != Some(&id) {
+            self.wake_first_in_row(&key);
+        }
+    }
+
+    fn leave_row(&mut self, key: &(u64, Name), id: u64) {
+        let rows = &mut self.handlers.claims.places.rows;
+        let Some(row) = rows.get_mut(key).filter(|row| row.contains_key(&id)) else { return };
+        row.remove(&id);
+        if row.is_empty() {
+            rows.remove(key);
+        } else {
+            self.wake_first_in_row(key);
+        }
+    }
+
+    fn wake_first_in_row(&mut self, key: &(u64, Name)) {
+        match self.handlers.claims.places.rows[key].first_key_value().expect("no row is empty") {
+            (&id, &Stander::Handler(queue)) => self.queues.push_resume_first(queue, id, RUN_AGAIN),
+            (&id, Stander::Request { creator, .. }) => {
+                self.requeue(&spot_of_request(id), &creator.clone(), self.queues.rounds.now);
+            }
+        }
     }
 }
