@@ -1,4 +1,5 @@
 //! Whether a call can lead to a call back, which only the callee knows. If it cannot, its caller may not need the gate.
+//! A gift to the caller counts as a call back.
 //!
 //! A caller that has changed nothing just calls, and allows the callee one turn. A callee that needs more turns it away
 //! before any effect, and the caller starts again. Any other caller cannot start again once its turn stands, so it first
@@ -16,7 +17,7 @@ use crate::owner::turn::Actions;
 use crate::owner::waits::RUN_AGAIN;
 use lanternfall_model::protocol::{Op, Outcome};
 use lanternfall_model::{Code, Error, Name};
-use lanternfall_script::{Call, Engine};
+use lanternfall_script::{Call, Engine, TurnEnd};
 
 const MAY_CALL: &str = "this handler may call back";
 const NEVER_CALLS: &str = "this handler never calls back";
@@ -95,6 +96,16 @@ impl Handler {
 }
 
 impl Owner {
+    /// Whether a callee needs more than one turn, or has traded with its caller.
+    pub fn needs_caller_to_wait(&self, handler: &Handler, end: &TurnEnd) -> bool {
+        let trade = handler.recall.trade.map(|number| self.trades.awaited(number));
+        let is_caller = |id: &Name| handler.start.event.from.as_ref().is_some_and(|from| from.0 == *id);
+        match end {
+            TurnEnd::Finished { .. } => matches!(trade, Some(Awaited::Trade { with, .. }) if is_caller(&with)),
+            end => matches!(end, TurnEnd::Suspended { .. }),
+        }
+    }
+
     /// Ends a call that has done nothing, and tells its caller whether it could have called back.
     #[cold]
     pub fn turn_away(&mut self, handler: &mut Handler, engine: &mut Engine, cx: &mut Context) -> Lived {
