@@ -17,9 +17,9 @@ local function relays(ms: number)
     sim.spawn("far:relay", { script = "relay" })
 end
 
-local function send_in_turn(names: { string }, gap_ms: number, halfway: (() -> ())?)
+local function send_in_turn(names: { string }, gap_ms: number, count: number, halfway: (() -> ())?)
     local pending, order, shown = {}, "", {}
-    for index = 1, 24 do
+    for index = 1, count do
         local name, avatar = names[index % #names + 1], if index % 3 == 0 then "ada" else nil
         pending[index] = sim.start("near:relay", name, { args = `{index},`, avatar = avatar })
         if name == "show" then
@@ -28,7 +28,7 @@ local function send_in_turn(names: { string }, gap_ms: number, halfway: (() -> (
             order ..= `{index},`
         end
         sim.advance(gap_ms)
-        if halfway and index == 12 then
+        if halfway and index == count // 2 then
             halfway()
         end
     end
@@ -44,16 +44,30 @@ for _, names in { { "call", "set" }, { "call", "write", "show", "call", "set" },
         local events = `{table.concat(names, ", ")} every {gap_ms} ms`
         test(`{events} keep their order if the callee is slow, and has never answered`, function()
             relays(300)
-            send_in_turn(names, gap_ms)
+            send_in_turn(names, gap_ms, 24)
         end)
 
         test(`{events} keep their order if the callee is cut off at first`, function()
             relays(10)
             sim.cut("far:relay")
-            send_in_turn(names, gap_ms, function()
+            send_in_turn(names, gap_ms, 24, function()
                 sim.advance(400)
                 sim.heal()
             end)
+        end)
+    end
+end
+
+for _, ms in { 120, 200 } do
+    for _, has_failed_over in { false, true } do
+        test(`a stream is neither refused nor passed as its line clears, at {ms} ms, failover {has_failed_over}`, function()
+            relays(ms)
+            if has_failed_over then
+                sim.send("near:relay", "nothing")
+                sim.crash("near:relay")
+                sim.get("near:relay")
+            end
+            send_in_turn({ "call", "call", "write" }, 3, 160)
         end)
     end
 end
@@ -72,9 +86,9 @@ end)
 for _, ms in { 0, 40, 300 } do
     test(`plain requests keep their places among callers whose callee takes {ms} ms`, function()
         relays(ms)
-        sim.send("near:relay", "call", { args = "" })
+        sim.send("near:relay", "call", { args = "zero," })
         local first = sim.start("near:relay", "call", { args = "first," })
-        expect(sim.get("near:relay").state.order, "first,")
+        expect(sim.get("near:relay").state.order, "zero,first,")
         local second = sim.start("near:relay", "call", { args = "second," })
         sim.write("near:relay", { set = { order = "written," } })
         sim.wait(first)

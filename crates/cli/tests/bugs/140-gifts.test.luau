@@ -28,7 +28,6 @@ return shop
 
 local function open_shop(order: string, handler: string)
     sim.slow("town:smith", 100)
-    sim.slow("hall:shop", 0)
     sim.deploy("smith", SMITH)
     sim.deploy("shop", string.format(SHOP, (string.gsub(order, "CALL", `world.call("town:smith", "{handler}")`))))
     for _, id in { "town:smith", "town:helper" } do

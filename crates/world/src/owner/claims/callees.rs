@@ -185,6 +185,12 @@ impl Owner {
             *word = said.unwrap_or(Word::MayCall);
             self.forget_deadlines(id, &open);
             self.wake(id, RUN_AGAIN);
+        } else if let (Some(said), Some((_, guess))) = (said, heard.last_mut())
+            && open.is_none()
+            && handler.marked_letter == Some(number)
+        {
+            // It has stopped asking, but still waits for its turn.
+            *guess = said;
         }
     }
 
