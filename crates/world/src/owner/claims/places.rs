@@ -3,6 +3,7 @@
 //! Those requests stand behind it. They must not wait long for a callee that has failed, so after `GRACE_MS` the caller stops
 //! asking. It goes by what callees of that name have told its script so far, and takes the gate if it has heard nothing.
 
+use super::LOOK_COST;
 use super::callees::Word;
 use crate::context::Context;
 use crate::owner::Owner;
@@ -95,10 +96,15 @@ impl Owner {
         (true, 0)
     }
 
+    /// The first of a row calls its client's later events out of the object's line, which it might join behind them.
     pub(super) fn take_place(&mut self, handler: &Handler) {
-        if let Some(row) = row_of(handler) {
-            self.join_row(row, handler.id, Stander::Handler(self.queue_of_handler(handler)));
+        let Some(row) = row_of(handler) else { return };
+        if let Some(contest) = self.contest(handler).filter(|_| !self.handlers.claims.places.is_behind(handler)) {
+            let keepers = Vec::from_iter(contest.keepers(row.0));
+            self.queues.charge(LOOK_COST * keepers.len());
+            keepers.into_iter().filter(|id| *id > handler.id).for_each(|id| self.wake(id, RUN_AGAIN));
         }
+        self.join_row(row, handler.id, Stander::Handler(self.queue_of_handler(handler)));
     }
 
     pub(super) fn leave_place(&mut self, handler: &Handler) {
