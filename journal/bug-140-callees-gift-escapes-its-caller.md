@@ -1,17 +1,23 @@
-# Bug 140: an item that a callee gives its caller lands outside the caller's order
+# Bug 140: an item that a callee gave its caller landed outside the caller's order
 
-**Open.** An independent try at the fix of [bug 19](bug-19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too.
+An independent try at the fix of [bug 19](bug-19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too. No item was made or lost.
 
 | The caller | A rival |
 |---|---|
-| Checks that the shop is open, and calls a smith who gives it a sword | Closes the shop and counts no sword. The sword comes after that |
-| Counts an order, and makes that call | Sees the order without its sword |
-| Makes that call, and trades the sword on | Takes the sword in between, so the caller gets `insufficient` after its effect |
+| Checked that the shop was open, and called a smith who gave it a sword | Closed the shop and counted no sword. The sword came after that |
+| Counted an order, and made that call | Saw the order without its sword |
+| Made that call, and traded the sword on | Took the sword in between, so the caller got `insufficient` after its effect |
 
-**Cause.** The callee's trade runs no handler of the caller's object, so it lands as any transfer does. The caller claims its items only if it has counted
-them or made an offer. No item is made or lost.
+**Cause.** The callee's trade runs no handler of the caller's object, so it landed as any transfer does.
 
-**A likely fix, not tried.** A callee whose handler trades would say so, as one that can call back does. Its caller would then take the gate and claim all items.
-Until then, give the call an `opts.offer`, or count the item before it.
+**Fix.** A gift counts as a call back. A handler with a `world.trade` says that it may call back, so its caller takes the gate. One whose caller has only read is turned away if it has in fact traded with that caller.
+A trade carries its handler's callers, and the object that votes on it adds the items to the claim of each that waits there. That also covers a gift from the callee's callee.
 
-**Test.** `crates/cli/tests/bugs/140-gifts.test.luau` is marked.
+Two wider rules were dropped. Claiming all items for each such call would hold up the object's stall. Adding every arriving item to the holder's claim would let any transfer do so.
+
+A gift still lands as a transfer does if its call has timed out, if its caller has let go to part a circle, or if that could wait no longer and guessed that the callee never calls back. The manual says so.
+The only other choice there is to refuse the gift, which its caller has paid for.
+
+**Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
+
+**Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.

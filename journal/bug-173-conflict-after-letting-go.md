@@ -1,8 +1,24 @@
 # Bug 173: a handler got `conflict` after it had let a rival in
 
-**Open.** Seed 9222897 shows it, and it has not been traced.
+In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
+pearls, by an id from its arguments, and got `conflict` after its effect.
 
-The checker `serial` finds no cause for the error, whose words are "this handler or its caller had let a rival in, and now needs its object again". [The gate](bug-19-call-back-oversells.md)
-raises that if a handler was judged to have nothing left to do on its object, and then has. It may come after an effect, so it is of [bug 24](bug-24-paid-then-conflict.md)'s kind.
+**Cause.** A holder that let go was always ordered before the rivals that passed it, and any later use that clashed with theirs was refused. Here it could as well have come after them.
+After a failover every later use was refused, since what the rivals had used was not logged.
 
-**Test.** `seeds_that_a_sweep_found_keep_every_promise` in `crates/cli/tests/sim.rs`, marked as expected to fail.
+**Fix.** In `owner/claims/circles.rs`:
+
+- A holder that has used nothing is the first choice to let go, and has no place in the order until it or a call back uses something.
+- Any other moves behind its rivals, if they have not clashed with what it used before.
+- Its claim logs what it and they have used, so a new owner judges alike.
+
+## What no fix can serve
+
+Two objects each change `n`, call the other to change its `n`, and then read their own. Each read must come before the other's call takes effect, and after its own call has: a circle in time. So no order exists, and one of them must fail.
+With `self.id` a call gives up. With an id from outside the read raises `conflict`, and the `serial` check still reports that.
+
+Never letting go of a handler that might read itself would only move that error to the call. It would also end rings that are right today, such as "pay, call, read another" on an avatar, which is always told its own id.
+
+**Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error.
+
+**Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.

@@ -28,6 +28,10 @@ reach the same write in the same way, and only what the author meant differs. So
 | `if n > 0 then error() end`, a sleep, `if n < 9 then n = 1 end` | The same with `n = 9`, which tops up whatever is there |
 | `n = copy_before + 1`, where `copy` mirrors `n` | `last_paid = price_before + 1` |
 
+Waiting in place of refusing does not help either. Both twins would be right if the sleeper kept its claim. But a "record" that sleeps for a minute would then have its rivals refused
+after 30 s, and one that waits for a rival's change would never see it. The manual says that a sleep lets others in, and plain writes pass every claim.
+An independent second reading found no difference within any pair but a constant or a field's name.
+
 What holds: each stretch between sleeps and locks is atomic, and overwriting an unseen change to a value that the handler has read is refused. `check` warns of all three shapes.
 
 ## Tests and cost

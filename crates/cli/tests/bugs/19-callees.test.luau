@@ -65,7 +65,7 @@ for _, gift in { "pays, calls and returns", "checks first", "keeps a list" } do
         sim.advance(50)
         local began = sim.now()
         sim.send(ids[0], "give", { args = ids[2] })
-        expect(sim.now() - began < 120, true)
+        expect(sim.now() - began < 60, true)
         expect_error("timeout", sim.wait, stuck)
         expect(sim.now() - began < 2100, true)
         expect({ sim.get(ids[0]).state.gold, sim.get(ids[2]).state.gold }, { 80, 110 })
