@@ -1,15 +1,22 @@
-# Bug 200: after one slow event, a part of an avatar's purchases is refused for good
+# Bug 200: after one slow event, a part of an avatar's purchases was refused for good
 
-**Open.** An independent review found it while it tried the fix of [bug 55](bug-55-avatar-times-out-for-good.md). Refused purchases move nothing.
+An independent review found it while it tried the fix of [bug 55](bug-55-avatar-times-out-for-good.md). Refused purchases move nothing.
 
 **How it showed.** One avatar bought 25 times a second, with a round trip of 40 ms. Every second purchase made a fresh read before its trade. All were served
-until one event of 0.6 s. Half a minute later, 7 to 16 of 50 were still refused as `overloaded`. A failover of either side or a cut does the same.
-62b93f0 serves all of this load again, so this is a regression.
+until one event of 0.6 s. Half a minute later, 7 to 16 of 50 were still refused as `overloaded`. A failover did the same, as did a handler that counts and then trades.
+62b93f0 served the first load again, so this was a regression.
 
-A handler that counts the avatar's coins and then trades shows it too. At 10 a second, a quarter are refused for good after a failover, and none without one.
-At 25 a second, which is more than can be served, there were 8 s in which none was. 62b93f0 is worse with this handler: in the end all time out, with no fault.
+**Cause.** A standing line is slower than none. Its turns start again side by side, so the short ones end early once more, lose their votes and run a third time.
+The line refused only its excess, which kept it exactly full. So the same load had two steady states, and one slow event moved it from the good one to the bad.
 
-**Cause.** Not confirmed. The refusal is that of `check_pace_of_precedents` in `owner/precedents.rs`. Events of unequal length probably keep passing each
-other once a line has formed, so it never drains.
+**Fix** (`owner/precedents.rs`). A line that has refused one event refuses all new ones until it is empty. The load then has a fresh start, so any load that is served
+in full from a fresh start is served again, whatever its handlers do. A load that is never refused sees no change.
 
-**Test.** `crates/cli/tests/bugs/200-mixed-purchases.test.luau`, marked as expected to fail.
+With that alone, a load that is always too much had a few timeouts after each fresh start, among those that had joined before any pace was known.
+So a draining line also judges its last eight, counts the turn at its head and the event's own, and refuses a waiter when it wakes and not after one more run.
+
+Letting an early turn keep its vote would mend the first load with no refusal. It was not built: the earlier event may need or count the items that the vote holds.
+
+**Tests.** `crates/cli/tests/bugs/200-mixed-purchases.test.luau`, and `a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault` in `stories/steady.rs`. Both failed first.
+
+**Cost.** Refusals come in spells. A spell lasts until the line is empty, which is about a quarter of the events' timeout, and it also refuses that client's quick events for that avatar and object.

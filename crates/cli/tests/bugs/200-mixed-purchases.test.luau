@@ -1,7 +1,5 @@
 -- A steady load that was served in full before one slow event is served in full again after it.
 
-local known_bug = require("./known_bug")
-
 local STALL = [[
     local function look(event, times) for _ = 1, times do world.read(event.avatar, { fresh = true }) end end
     local function buy(event) world.trade({ with = event.avatar, take = { coins = 1 }, give = { apple = 1 } }) end
@@ -52,7 +50,7 @@ test("an avatar's purchases of two kinds are all served", function()
     expect(refused_in_the_end(false), 0)
 end)
 
-test("they are again after one slow event", known_bug(200, "are still refused", function()
+test("they are again after one slow event", function()
     local refused = refused_in_the_end(true)
     assert(refused == 0, `{refused} of 50 are still refused`)
-end))
+end)

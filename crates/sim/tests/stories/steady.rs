@@ -10,8 +10,11 @@ use serde_json::json;
 
 const STALL: &str = "
     local function look(event, times) for _ = 1, times do world.read(event.avatar, { fresh = true }) end end
+    local function pay(event) world.trade({ with = event.avatar, take = { coins = 1 }, give = { apple = 1 } }) end
     return {
         buy = function(_, event) world.trade({ with = event.avatar, take = { coins = 1 }, give = { apple = 1 } }) end,
+        browse = function(_, event) look(event, 1); pay(event) end,
+        count = function(_, event) world.count(event.avatar, 'coins', { fresh = true }); pay(event) end,
         wave = function() end,
         look = function(_, event) look(event, 1) end,
         stare = function(_, event) look(event, 3) end,
@@ -77,6 +80,32 @@ fn an_avatars_events_are_served_again_after_a_fault_while_their_load_goes_on() {
             assert_eq!(cluster.count(&ada, "coins") + cluster.count(&ada, "apple"), STOCK);
         }
     }
+}
+
+/// Each load is slower in a standing line than from a fresh start, so the line has to drain.
+#[test]
+fn a_load_of_unequal_events_that_was_served_in_full_is_so_again_after_a_fault() {
+    let mut served_before = 0;
+    for events in [&["browse", "buy"][..], &["count"], &["count", "buy"], &["stare", "buy", "wave"]] {
+        for hz in [6, 10, 16, 25] {
+            let unserved = |fault: fn(&mut Shop)| {
+                let mut shop = Shop::new(40 * MS);
+                shop.load(events, hz, SECOND);
+                fault(&mut shop);
+                shop.load(events, hz, 8 * SECOND);
+                let last = shop.load(events, hz, 3 * SECOND);
+                shop.load(events, hz, 2 * SECOND);
+                shop.outcomes(last).iter().filter(|outcome| outcome.is_err()).count()
+            };
+            if unserved(|_| {}) == 0 {
+                served_before += 1;
+                let after =
+                    [|it: &mut Shop| _ = it.send("chat"), |it: &mut Shop| it.cluster.crash(3, Crash::PowerLoss)];
+                assert_eq!(after.map(unserved), [0, 0], "{events:?} at {hz} a second");
+            }
+        }
+    }
+    assert!(served_before >= 7, "{served_before}");
 }
 
 #[test]
