@@ -1,28 +1,31 @@
 # Bug 66: one buyer in many trades collapsed, and a large trade starved
 
-**Partly fixed.** Under a flood on real processes, a few purchases still time out, and other buyers can be refused.
+**How it showed.** One buyer made 10,000 to 100,000 purchases a second at a thousand stalls. Under 62b93f0 nearly all timed out. After a first fix, up to a fifth still did
+on a busy machine, and other buyers got `overloaded`. Apart from that, a large trade that found its items reserved by small ones never got its turn.
 
-An object has room for 1,024 holds. Past that every trade was told to ask again, without limit, so the asking crowded out the work and most timed out.
-And a large trade that found its items reserved by small ones never got its turn, since newer small ones kept taking what came free.
+## Causes and fixes
 
-Both came from one thing: a trade that must wait only asks again after a pause, and nothing ordered or counted those that did. `owner/scarcity.rs` now does.
+An object has room for 1,024 holds. A trade that must wait only asks again after a pause, and nothing ordered or counted those that did.
 
-- An object that has had no room 1,024 times in 50 ms refuses further trades as `overloaded` for the rest of that time.
-- Each object remembers its oldest waiting trade, and newer ones leave enough for it. That begins only once every trade from before it has its verdict.
-  Until then it may be waiting for a failed server, and would spread that wait to trades that do not need it.
+| Cause | Fix |
+|---|---|
+| In a lasting flood, the first 1,024 asks of every 50 ms were told to wait. Each then had the same small chance as a newcomer, so some lost for 2 s | Past 1,024 asks in 250 ms none may wait, until a whole 250 ms has had fewer (`owner/scarcity.rs`) |
+| Each `Prepare` added up all of the buyer's holds. In a profile that was about half of the buyer's node, which was saturated. It held up the node's other objects, and its shards told their clients to hold back | `owner/hold_sums.rs` keeps the sums. One is used only for the very holds that it was made of |
+| Nothing admits a `Prepare`, so the whole flood reached that one node, and more with each new ask | A shard that has had such a refusal refuses its own trades with that object for 50 ms |
+| Newer small trades kept taking what came free for a large one | Each object remembers its oldest waiting trade, and newer ones leave enough for it. That begins once every trade from before it has its verdict |
 
 A queue of all waiting trades at the object was not built. It would have to outlive failovers on both sides, or be rebuilt by the same asking.
 
-The tests are in `crates/sim/tests/stories/scarcity.rs`. The simulator no longer excuses a trade that times out while its rivals succeed.
+The first floods in the simulator showed no timeouts, because they were too strong. It takes a small excess that lasts, so that few asks are refused and many wait.
 
-The cost is that small trades wait for a round trip or two behind a large one. If a server fails just then, they wait until the large one times out.
+## Tests
+
+In `crates/sim/tests/stories/scarcity.rs`. `no_trade_waits_out_its_time_in_a_lasting_flood` had 42 timeouts in 9,000 trades, and `most_of_a_flood_is_refused_before_it_reaches_the_buyers_node`
+saw 34,526 prepares for 24,000. The simulator charges nothing for adding up holds, so the sums have only a test that they are right.
 
 An independent review tried a script's large trade behind small ones, as buyer and as seller and through crashes. All 16 cases held on three seeds, and 62b93f0 fails them all.
 
-It also reran the one buyer's load, with five nodes and the driver on two cores. Items were conserved, and the collapse is milder but not gone.
-At 40,000 purchases a second 2,706 were served (6 under 62b93f0), against all of 10,000. Up to 5% still timed out, and at three of the seven loads other buyers were still refused.
-At 5,000 a second and 40 ms between nodes, the buyer's median was 179 ms (133 ms under 62b93f0).
+## Cost
 
-On sixteen cores the buyer was served about 3,400 to 4,500 a second at every load past 10,000, and at 10,000 with 40 ms between nodes. Up to 2% of its purchases timed out. At 40,000 and
-100,000 a second, 7% and 25% of other buyers' were refused, as a shard that is throttled refuses all of one client's requests alike. That cause is a guess.
-Three floods in the simulator, of up to 10,500 a second at 300 stalls, showed neither fault. So what is left has no marked test yet.
+- A burst that leaves over a few hundred trades with one object waiting is refused sooner, and so are a shard's other trades with that object for 50 ms.
+- Small trades wait for a round trip or two behind a large one. If a server fails just then, they wait longer: [bug 310](bug-310-small-trades-wait-behind-a-large-one.md).

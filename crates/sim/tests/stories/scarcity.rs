@@ -4,8 +4,11 @@ use crate::strangers::code;
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Transfer};
-use lanternfall_model::{Code, Items, MS, SECOND};
-use lanternfall_sim::Setup;
+use lanternfall_model::{Code, Items, MS, Micros, SECOND};
+use lanternfall_sim::cluster::Fate;
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use std::{cell::Cell, rc::Rc};
 
 fn coins(count: u64) -> Items {
     Items::of([("coins", count)])
@@ -55,4 +58,49 @@ fn one_object_in_too_many_trades_refuses_the_excess() {
     let (served, shed) = (count(None), count(Some(Code::Overloaded)));
     assert!(served > 1_500 && served + shed == codes.len(), "{served} were served and {shed} shed, of {}", codes.len());
     assert_eq!(cluster.count(&buyer, "coins"), 1_000_000 - served as u64);
+}
+
+/// Three stalls each take a coin from one buyer so many times in every 10 ms, over a round trip of 100 ms.
+fn flood(cluster: &mut Cluster, each: usize, span: Micros) -> Vec<Option<Code>> {
+    let buyer = cluster.object_on(1, "buyer", &[("coins", 1_000_000)]);
+    let stalls = [2, 3, 4].map(|node| cluster.object_on(node, "stall", &[]));
+    cluster.network.slow(&[1], &[2, 3, 4, 5], 50 * MS);
+    cluster.run_for(SECOND);
+    let transfer = Op::Transfer(Transfer { to: buyer.clone(), give: Items::NONE, take: coins(1) }.into());
+    let mut sent = Vec::new();
+    for _ in 0..span / (10 * MS) {
+        sent.extend(stalls.iter().cycle().take(3 * each).map(|stall| cluster.begin(stall, transfer.clone())));
+        cluster.run_for(10 * MS);
+    }
+    let codes = Vec::from_iter(sent.into_iter().map(|request| code(cluster.wait(request))));
+    let served = codes.iter().filter(|code| code.is_none()).count();
+    assert_eq!(cluster.count(&buyer, "coins"), 1_000_000 - served as u64);
+    codes
+}
+
+fn world_of_few_holds() -> Cluster {
+    world_of(Setup { capacities: Capacities { holds_per_object: 256, ..Capacities::default() }, ..Setup::new(5, 1) })
+}
+
+#[test]
+fn no_trade_waits_out_its_time_in_a_lasting_flood() {
+    for each in [5, 6, 8] {
+        let codes = flood(&mut world_of_few_holds(), each, 6 * SECOND);
+        let count = |wanted| codes.iter().filter(|code| **code == wanted).count();
+        let (served, shed) = (count(None), count(Some(Code::Overloaded)));
+        assert!(served > 5_000 && served + shed == codes.len(), "{served} served, {shed} shed, of {}", codes.len());
+    }
+}
+
+/// What reaches the buyer's node is work that nothing admits, and that all its other objects wait for.
+#[test]
+fn most_of_a_flood_is_refused_before_it_reaches_the_buyers_node() {
+    let (mut cluster, prepares) = (world_of_few_holds(), Rc::new(Cell::new(0)));
+    let seen = prepares.clone();
+    cluster.steer(move |message| {
+        seen.set(seen.get() + usize::from(matches!(message, PeerMessage::Prepare(_))));
+        Fate::Pass
+    });
+    let sent = flood(&mut cluster, 40, 2 * SECOND).len();
+    assert!(prepares.get() < sent * 2 / 3, "{} prepares for {sent} trades", prepares.get());
 }

@@ -1,0 +1,119 @@
+//! What an object's many holds come to. Adding them up for each new trade would let one busy object use up its node.
+
+use crate::ledger::Hold;
+use lanternfall_model::{Items, Map, Name};
+
+/// A larger hold counts as several.
+const HOLD_BYTES: usize = 1 << 10;
+/// Fewer are added up when they are needed.
+const MANY: usize = 16;
+
+/// How many holds there are, and the last one's number. Numbers only rise, so no later set of holds has the same.
+type Stamp = (usize, u64);
+
+fn stamp_of(holds: &[Hold]) -> Stamp {
+    (holds.len(), holds.last().map_or(0, |hold| hold.number))
+}
+
+fn weight_of(hold: &Hold) -> usize {
+    1 + (hold.debit.0.bytes().len() + hold.credit.0.bytes().len()) / HOLD_BYTES
+}
+
+#[derive(Default)]
+struct Sum {
+    stamp: Stamp,
+    debit: Items,
+    credit: Items,
+    weight: usize,
+}
+
+impl Sum {
+    fn add(&mut self, hold: &Hold) {
+        self.debit.add(&hold.debit);
+        self.credit.add(&hold.credit);
+        self.weight += weight_of(hold);
+        self.stamp = (self.stamp.0 + 1, hold.number);
+    }
+}
+
+/// A sum counts only for the very holds that it was made of, so one that has missed a change is ignored.
+#[derive(Default)]
+pub struct HoldSums(Map<Name, Sum>);
+
+impl HoldSums {
+    #[inline]
+    fn of(&self, id: &Name, holds: &[Hold]) -> Option<&Sum> {
+        (holds.len() >= MANY).then(|| self.0.get(id)).flatten().filter(|sum| sum.stamp == stamp_of(holds))
+    }
+
+    /// Debits and credits that come to the same as those of the holds.
+    #[inline]
+    pub fn sides<'a>(&'a self, id: &Name, holds: &'a [Hold]) -> impl Iterator<Item = (&'a Items, &'a Items)> + use<'a> {
+        let sum = self.of(id, holds);
+        let rest = if sum.is_some() { &[] } else { holds };
+        sum.map(|sum| (&sum.debit, &sum.credit)).into_iter().chain(rest.iter().map(|hold| (&hold.debit, &hold.credit)))
+    }
+
+    #[inline]
+    pub fn weight(&self, id: &Name, holds: &[Hold]) -> usize {
+        self.of(id, holds).map_or_else(|| holds.iter().map(weight_of).sum(), |sum| sum.weight)
+    }
+
+    /// The last of the holds has just been made.
+    #[inline]
+    pub fn note_new(&mut self, id: &Name, holds: &[Hold]) {
+        if holds.len() >= MANY {
+            let (sum, last) = (self.0.entry(id.clone()).or_default(), holds.len() - 1);
+            if sum.stamp != stamp_of(&holds[..last]) {
+                *sum = Sum::default();
+            }
+            holds[sum.stamp.0..].iter().for_each(|hold| sum.add(hold));
+        }
+    }
+
+    /// The hold at this place is about to go.
+    #[inline]
+    pub fn note_release(&mut self, id: &Name, holds: &[Hold], at: usize) {
+        let Some(sum) = (!self.0.is_empty()).then(|| self.0.get_mut(id)).flatten() else { return };
+        if holds.len() <= MANY || sum.stamp != stamp_of(holds) {
+            return drop(self.0.remove(id));
+        }
+        sum.debit.remove(&holds[at].debit);
+        sum.credit.remove(&holds[at].credit);
+        sum.weight -= weight_of(&holds[at]);
+        let left = holds.len() - 1;
+        sum.stamp = (left, holds[if at == left { left - 1 } else { left }].number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TradeId;
+
+    #[test]
+    fn sums_agree_with_the_holds_also_when_they_miss_changes() {
+        let (mut random, id) = (fastrand::Rng::with_seed(1), Name::from("ada"));
+        let (mut sums, mut holds, mut used) = (HoldSums::default(), Vec::new(), 0);
+        for number in 1..20_000 {
+            let is_seen = random.u8(..50) > 0;
+            if random.usize(..80) >= holds.len() {
+                let mut items = || Items::of([(["coins", "gems", "keys"][random.usize(..3)], random.u64(1..9))]);
+                let trade = TradeId { shard: 0, reign: 0, number };
+                holds.push(Hold { trade, number, coordinator: id.clone(), debit: items(), credit: items() });
+                is_seen.then(|| sums.note_new(&id, &holds));
+            } else {
+                let at = random.usize(..holds.len());
+                is_seen.then(|| sums.note_release(&id, &holds, at));
+                holds.remove(at);
+            }
+            let total = |sums: &HoldSums| {
+                let add = |all: (Items, Items), (debit, credit)| (all.0.plus(debit), all.1.plus(credit));
+                (sums.sides(&id, &holds).fold((Items::NONE, Items::NONE), add), sums.weight(&id, &holds))
+            };
+            assert_eq!(total(&sums), total(&HoldSums::default()));
+            used += usize::from(sums.of(&id, &holds).is_some());
+        }
+        assert!(used > 15_000, "{used}");
+    }
+}
