@@ -1,8 +1,19 @@
 # Bug 171: an event timed out long after the cluster had healed
 
-**Open.** Seed 9205020 shows it, and 9217891 fails in the same words. Neither has been traced.
+**How it showed.** In seeds 9205020 and 9217891 a storm ended at 4 s, and at 32 s an event timed out, for which the checker `errors` found no cause.
 
-A storm ended at 4 s. At 32 s an event timed out, which the checker `errors` finds no cause for. Its object and two others had been refusing events in spells since 12 s, because too many
-waited their turn. So it may be a relative of [bug 200](bug-200-avatar-stays-refused.md), or a cost of [the gate](bug-19-call-back-oversells.md).
+**Cause.** The checker was wrong. Both events had stood for 29 s behind real work, at an object that had been sent more than it could do in that time.
+They joined their lines before any pace was known, began with 0.6 s left, and ran to their ends after their clients had given up.
 
-**Test.** `seeds_that_a_sweep_found_keep_every_promise` in `crates/cli/tests/sim.rs`, marked as expected to fail.
+`errors` accepts that only if the object never stood idle, and it saw gaps of 62 and 222 ms. In both, a deploy from the storm was about to take effect. The object
+was [draining](bug-61-upgrade-never-comes.md): its last handler of the old code slept, and the line's events were held for the new code. They ran within 7 ms of its end.
+The checker knew nothing of upgrades, and a sleep takes no claim.
+
+A relative of [bug 200](bug-200-avatar-stays-refused.md) and a cost of the gate were both wrong guesses. So was that `_upgrade` itself took the time.
+
+**Fix.** `Course::drains`, in the simulator's `check/claims/course.rs`, counts the sleeps that an object's last `_upgrade` had to wait for. Nothing else is newly excused.
+
+**Tests.** On the code that showed them, both seeds fail without that change and pass with it. `an_event_that_is_held_for_an_upgrade_runs_as_soon_as_the_last_sleeper_has_ended`,
+in `stories/needs.rs`, holds the product to what the checker now assumes. It passed before too.
+
+**Cost.** None in the product.

@@ -35,7 +35,5 @@ fn seeds_replay_exactly_in_another_process_and_in_another_order() {
 /// A change to the core's timing can hide a bug from its seed. Then find another seed, or write the story.
 #[test]
 fn seeds_that_a_sweep_found_keep_every_promise() {
-    known_bug(171, "VIOLATION of errors: step 3200", || drop(sim(&["--seed", "9205020"])));
     known_bug(172, "are not ready on their new disks", || drop(sim(&["--seed", "9217258"])));
-    known_bug(174, "no claim leads to a failed node", || drop(sim(&["--seed", "9226427"])));
 }

@@ -50,10 +50,21 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
     // What a call back uses joins its caller's claim, which lasts until that ends.
     let is_heir = one.caller.is_some_and(|(caller, _)| caller == other);
     let holds_up = may_claim(rival) && clash(one, rival)
+        || share_gate(one, rival)
         || share_lock
         || one.buyer == rival.buyer
         || share_scarce_item(market, runs, one, rival);
     is_heir || one.shop == rival.shop && one.overlaps(rival) && holds_up
+}
+
+/// A callee is only asked whether it calls back if the call is the wait at hand. One further ahead takes the gate.
+fn share_gate(one: &Run, other: &Run) -> bool {
+    let waits = |run: &'_ Run| run.lines.iter().filter(|line| line.act.is_wait()).count();
+    let calls_late = |run: &Run| {
+        let mut later = run.lines.iter().map(|line| &line.act).filter(|act| act.is_wait()).skip(1);
+        later.any(|act| matches!(act, Act::Tell(call) if call.contains("world.call")))
+    };
+    (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0)
 }
 
 /// Whether the compiler may be unsure what the handler's code uses.

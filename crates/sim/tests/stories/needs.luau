@@ -37,4 +37,25 @@ function booth.book(self: any, event: any)
     end
 end
 
+-- It calls after an earlier wait, so it needs the gate.
+function booth.tour(_: any, event: any)
+    world.trade({ with = event.args, give = { ticket = 1 } })
+    world.read(event.args, { fresh = true })
+    world.call(event.args, "knock")
+end
+
+function booth.nap(self: any, event: any)
+    self.state.naps = (self.state.naps or 0) + 1
+    world.sleep(event.args)
+end
+
+function booth.greet(_: any, event: any)
+    world.write(event.args, { add = { greetings = 1 } })
+end
+
+function booth.pester(_: any, event: any)
+    pcall(world.write, event.args, { add = { greetings = 1 } })
+    world.write(event.args, { add = { greetings = 1 } })
+end
+
 return booth

@@ -4,16 +4,18 @@ use crate::strangers::{code, event};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
 use lanternfall_known_bug::known_bug;
-use lanternfall_model::protocol::{Op, Supply};
+use lanternfall_model::protocol::{Op, Supply, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, Name, NodeId, Offer, SECOND, limits};
 use lanternfall_sim::cluster::{Crash, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
-use lanternfall_world::PeerMessage;
+use lanternfall_world::{PeerMessage, Vote};
 use serde_json::json;
 
 const PROMPT: Micros = 100 * MS;
 /// Of a script's call that names no timeout.
 const DEADLINE: Micros = limits::DEFAULT_TIMEOUT_MS as Micros * MS;
+/// A script whose home is not the lost shard, so that it can be deployed again.
+const KEPT_ELSEWHERE: &str = "stand";
 
 struct Fair {
     cluster: Cluster,
@@ -27,11 +29,15 @@ struct Fair {
 impl Fair {
     /// The lost shard has an undecided trade for one of the avatar's two coins.
     fn new() -> Fair {
+        Fair::with_script("booth")
+    }
+
+    fn with_script(script: &str) -> Fair {
         let mut cluster = world_of(Setup::new(9, 1));
-        cluster.deploy("booth", include_str!("needs.luau")).unwrap();
+        cluster.deploy(script, include_str!("needs.luau")).unwrap();
         let mut booth = |node: NodeId, name: &str, items: &[(&str, u64)]| {
             let id = cluster.id_on(node, name);
-            cluster.create(&id, Some("booth"), json!({}), items).unwrap();
+            cluster.create(&id, Some(script), json!({}), items).unwrap();
             id
         };
         let (avatar, lost) = (booth(1, "avatar", &[("coins", 2)]), booth(7, "lost", &[]));
@@ -56,6 +62,18 @@ impl Fair {
             self.cluster.run_for(5 * MS);
         }
         self.cluster.now() - began
+    }
+
+    /// Raises `state_version`, and lets the handler that puts the gate's upgrade off end, so that the gate drains.
+    fn drain(&mut self, gate: &Name, holder: Op) {
+        self.begin(gate, event_op("greet", json!(self.lost), None, None));
+        self.cluster.run_for(DEADLINE - 300 * MS);
+        self.begin(gate, holder);
+        let next = "booth.state_version = 2 function booth._upgrade() end return booth";
+        self.cluster.deploy(KEPT_ELSEWHERE, &include_str!("needs.luau").replace("return booth", next)).unwrap();
+        self.cluster.run_for(50 * MS);
+        self.begin(gate, event("knock", json!(null)));
+        self.cluster.run_for(400 * MS);
     }
 
     fn time_of(&mut self, request: RequestId) -> Micros {
@@ -145,4 +163,66 @@ fn no_order_makes_a_request_wait_for_a_shard_that_it_does_not_need() {
         let wait = wait();
         known_bug(94, "it waited for the lost shard", || assert!(wait < PROMPT, "it waited for the lost shard"));
     }
+}
+
+#[test]
+fn a_handler_that_needs_the_gate_does_not_wait_for_a_holder_that_shares_nothing_with_it() {
+    let mut fair = Fair::new();
+    let [gate, other] = fair.gates.clone();
+    fair.begin(&gate, event("pester", json!(fair.lost)));
+    fair.begin(&gate, event("book", json!(fair.lost)));
+    fair.cluster.run_for(200 * MS);
+    let tour = fair.begin(&gate, event("tour", json!(other)));
+    let wait = fair.time_of(tour);
+    assert!(fair.cluster.wait(tour).is_ok() && wait < 2 * DEADLINE + PROMPT, "{} ms", wait / MS);
+    known_bug(174, "it waited for the gate", || assert!(wait < PROMPT, "it waited for the gate"));
+}
+
+#[test]
+fn an_event_that_is_held_for_an_upgrade_runs_as_soon_as_the_last_sleeper_has_ended() {
+    let mut fair = Fair::with_script(KEPT_ELSEWHERE);
+    let [gate, other] = fair.gates.clone();
+    let woken_at = fair.cluster.now() + DEADLINE + 700 * MS;
+    fair.drain(&gate, event("nap", json!(1_000)));
+    let greet = fair.begin(&gate, event("greet", json!(other)));
+    fair.time_of(greet);
+    assert_eq!(code(fair.cluster.wait(greet)), None);
+    assert!(fair.cluster.now() < woken_at + PROMPT, "{} ms late", (fair.cluster.now() - woken_at) / MS);
+}
+
+#[test]
+fn an_event_is_not_held_for_an_upgrade_that_waits_for_a_lost_shard() {
+    let mut fair = Fair::with_script(KEPT_ELSEWHERE);
+    let [gate, other] = fair.gates.clone();
+    fair.drain(&gate, event("pester", json!(fair.lost)));
+    let greet = fair.begin(&gate, event("greet", json!(other)));
+    let wait = fair.time_of(greet);
+    assert!(fair.cluster.wait(greet).is_ok() && wait < 2 * DEADLINE, "{} ms", wait / MS);
+    known_bug(311, "it was held", || assert!(wait < PROMPT, "it was held"));
+}
+
+/// The lost shard's coordinator gets a hold after the large trade has begun to wait, which is then never decided.
+#[test]
+fn a_small_trade_does_not_wait_behind_a_large_one_that_needs_a_lost_shard() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let bank = cluster.object_on(1, "bank", &[("coins", 10)]);
+    let [first, large, small, lost] = [2, 3, 4, 7].map(|node| cluster.object_on(node, "client", &[("coins", 1)]));
+    let coins = |count| Items::of([("coins", count)]);
+    let take = |count| Op::Transfer(Transfer { to: bank.clone(), give: coins(1), take: coins(count) }.into());
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { vote: Vote::Yes { .. }, .. }));
+    cluster.begin(&first, take(1));
+    cluster.await_held();
+    cluster.begin(&large, take(10));
+    cluster.run_for(10 * MS);
+    let vote = cluster.take_held().remove(0);
+    cluster.begin(&lost, take(1));
+    cluster.await_held();
+    [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.stop_intercepting();
+    cluster.deliver(vote);
+    cluster.run_for(50 * MS);
+    let (began, request) = (cluster.now(), cluster.begin(&small, take(1)));
+    let (outcome, wait) = (cluster.wait(request), cluster.now() - began);
+    assert!(wait < DEADLINE + 3 * PROMPT, "{} ms", wait / MS);
+    known_bug(310, "it was kept back", || assert!(wait < PROMPT && outcome.is_ok(), "it was kept back"));
 }

@@ -166,6 +166,17 @@ impl<'h> Course<'h> {
         held.map(|(from, _)| from).min().filter(|_| !is_call_back)
     }
 
+    /// The sleeps that the object's last `_upgrade` had to wait for. Events that would wait too are held meanwhile.
+    pub fn drains(&self, object: &Name) -> impl Iterator<Item = Span> {
+        let calls = self.history.cluster.witnessed.values().flatten().filter(move |it| it.object == *object);
+        let upgrades = calls.clone().filter(|it| number_in(&it.args, "to") > 0);
+        let upgraded_at = upgrades.map(|it| true_time_of(it.unix_ms)).max().unwrap_or(0);
+        calls.filter_map(move |it| {
+            let (at, Some(Call::Sleep { ms })) = (true_time_of(it.unix_ms), &it.call) else { return None };
+            (at < upgraded_at).then(|| (at, upgraded_at.min(at + ms * MS * 102 / 100)))
+        })
+    }
+
     /// When the handler ran, paused or held a claim.
     pub fn activity(&self, handler: Tag) -> impl Iterator<Item = Span> {
         let turns = self.turns(handler).chain(self.undoings(handler)).map(|at| (at, at + SCRIPT_TICK));

@@ -27,7 +27,7 @@ struct Line {
 }
 
 /// Whether the request was held up from when it was overdue until its end, by
-/// an object that was at work and kept to the order of its line.
+/// an object that was at work, or drained for an upgrade, and kept to the order of its line.
 pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
     let (course, since) = (Course::of(history), history.ending.healed_at + LONGEST_WAIT);
     let Step { host, action, .. } = &history.plan.steps[request.tag];
@@ -42,7 +42,7 @@ pub fn explain_timeout(history: &History, request: &Attempt) -> bool {
         let undone_at = course.undoings(request.tag).chain(own.iter().filter_map(|trail| trail.undone_at())).max();
         let counts = |run: &Span| Some(run.0) >= undone_at || rivals.iter().any(|it| it.0 <= run.1 && run.0 <= it.1);
         let runs = course.pauses(request.tag).into_iter().chain(own.iter().flat_map(|trail| trail.activity(true)));
-        spans.extend(runs.filter(counts).chain(rivals.iter().copied()));
+        spans.extend(runs.filter(counts).chain(rivals.iter().copied()).chain(course.drains(host)));
     }
     covers(history, spans.into_iter(), (since, request.ended)) && !was_starved(&course, request, since)
 }
