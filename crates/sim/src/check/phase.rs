@@ -21,7 +21,9 @@ pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: M
     let [set, ticks @ ..] = &times.into_iter().map(true_time_of).collect::<Vec<_>>()[..] else { unreachable!() };
     let shift = |tick: &Micros| ((tick - set) % PERIOD).min(PERIOD - (tick - set) % PERIOD);
     // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.
-    let is_in_phase = ticks.iter().any(|tick| shift(tick) <= (tick - set) / 100 + slack);
+    // A clock that stood still has lost that time for good.
+    let lost: Micros = cluster.freezes.iter().map(|freeze| freeze.until - freeze.from).sum();
+    let is_in_phase = ticks.iter().any(|tick| shift(tick) <= (tick - set) / 100 + slack + lost);
     require!(is_in_phase || has_wall_jumped, "a timer of {PERIOD} µs was set at {set}, and last ticked at {ticks:?}");
     Ok(())
 }

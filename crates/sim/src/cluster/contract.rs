@@ -129,6 +129,7 @@ impl Cluster {
         self.mishaps.gaps += u64::from(verdict == Ok(true));
         if let Address::Node(node) = flow.to
             && sent_after > self.machine(self.host(node).machine).clock.monotonic(tag.stamped_at)
+            && !self.freezes.iter().any(|freeze| tag.stamped_at < freeze.until + SECOND)
         {
             verdict = Err("was given out as younger than it is");
         }

@@ -192,6 +192,7 @@ pub struct Cluster {
     /// Faults and changes of owner, with their true times.
     pub story: Vec<(Micros, String)>,
     pub mishaps: Mishaps,
+    pub(crate) freezes: Vec<crate::faults::Freeze>,
     now: Micros,
     rng: Rng,
     agenda: Agenda<Event>,
@@ -222,6 +223,7 @@ impl Cluster {
             refused_frames: Vec::new(),
             story: Vec::new(),
             mishaps: Mishaps::default(),
+            freezes: Vec::new(),
             now: setup.begins_at,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::new(),
