@@ -1,11 +1,22 @@
 # Bug 170: `world.read_all` raised `stale` with no fault
 
-**Open.** Seed 9202693 shows it. The error is visible, and no answer is wrong.
+## How it showed
 
-Before any fault, a `read_all` of four ids with a bound of 1,907 ms raised `stale` 2 ms after it began. Two of the ids were the same, and the fetch of the last had not
-yet left the node.
+In seed 9202693 of 3da40e6, a `read_all` of four ids with a bound of 1,907 ms raised `stale` 2 ms after it began. No fetch of the last id had come back.
 
-**Cause.** Read from the trace and the code, and not confirmed. `owner/reads.rs` gives up after a fixed number of rounds, and a round seems to be counted at each wake, not at each fetch
-that came back too old. Whether 62b93f0 has it was not tried.
+## Cause
 
-**Test.** `seeds_that_a_sweep_found_keep_every_promise` in `crates/cli/tests/sim.rs`, marked as expected to fail.
+A read gives up after four answers that were too old on arrival, but it counted every wake as one. The turn had run again, and each run had left a waiter for each
+missing id. So the answer for one id woke the read several times, while another id was still on its way.
+
+## Fix
+
+A look counts only if it finds a replica that is too old and was vouched for later than any that the read has refused before (`owner/reads.rs`).
+
+## Test
+
+`a_read_that_is_woken_before_its_last_fetch_is_back_is_not_stale` in `crates/sim/tests/stories/reads.rs`. It replaces the pinned seed.
+
+## Cost
+
+None.

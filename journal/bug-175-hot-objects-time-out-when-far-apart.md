@@ -1,10 +1,31 @@
-# Bug 175: with 40 ms between nodes, a hot object's requests time out
+# Bug 175: with 40 ms between nodes, a hot object's requests timed out
 
-**Open.** 62b93f0 does not have it. [The checks of the promises](promise-checks.md) show it in every run of `far`: about 12 of 12,000 bystanders fail, and as many or more are slow. No answer is wrong.
+## How it showed
 
-A handler makes three fresh reads in a turn, on an object that others keep writing. With no fault, 7% of its runs time out, and writes wait behind its claim.
+[The checks of the promises](promise-checks.md) failed `far`, which 62b93f0 passes. A handler with three fresh reads in a turn timed out in 7% of its runs, with no fault.
 
-**Cause.** Probably the round trip that [bug 34's fix](bug-34-hidden-pause.md) adds to a fresh read, which makes such a turn take 240 ms. No run without that fix has confirmed it.
-The fix stays, since an old answer is the worse bug.
+## Cause
 
-**Test.** None in this repository yet.
+The first fix of [bug 34](bug-34-hidden-pause.md) had the owner wait for its followers before it answered a fresh read. In the simulator, three such reads and a commit took
+seven round trips in place of four. A turn that long seldom fitted between the plain writes to its object ([bug 381](bug-381-plain-writes-starve-a-turn.md)).
+
+## Fix
+
+The reader ties its clock to the owner's, from a reading that the followers have confirmed (`replica/ties.rs`). A fetch then says how late it can be on the owner's clock,
+had that never stood still. If the lease lasts until then, the owner answers at once. Otherwise it waits for its followers, as before.
+
+These were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| Answer at once, and have the turn's end wait for a confirmation | If the owner then fails, the turn must be undone, or its shard's log waits for another shard. |
+| The reader asks the owner's followers itself | It needs no clock, but takes six more messages for each fetch, and does nothing for watermarks. |
+| The grid's stamp on the fetch betrays the pause | The packet that it echoes may itself have been frozen with the machine. |
+
+## Tests
+
+`a_hot_objects_fresh_reads_take_one_round_trip_each` in `crates/sim/tests/stories/reads.rs`. `steady.rs` again requires 20 events served at 40 ms.
+
+## Cost
+
+A node's first fetch from a shard still takes two round trips. So does one after a failover, or after a few seconds with no fetch or watermark from that shard.

@@ -1,11 +1,9 @@
 # Bug 34: a pause that the clock did not show gave an old fresh read, and too small an age
 
-**Partly fixed.** Reads at the owner and answers that save nothing are right. A replica can still be too old for a peek, or for a turn that is saved.
-
 ## How it showed
 
 A machine was frozen with its clock, as a hypervisor can. After 5 s its deposed owner answered a `get` with a replaced value. After 280 ms a script
-read a replica past its bound.
+read a replica past its bound. A deposed owner also vouched for replicas, and refused trades for want of coins that the buyer had since been given.
 
 ## Cause
 
@@ -13,31 +11,44 @@ Leases and ages rested on the node's own clock alone.
 
 ## Fix
 
-- An answer that logs nothing, and a fetch for a fresh read, leave only when two followers have echoed a stamp from that step or a later one
-  (`owner/gate.rs`). Stamps rise with each step, so that needs no clock.
-- Followers' answers carry their clocks. An owner that finds that it has lost time against two of them steps down, which drops its unsent answers,
-  and its node stops trusting the replicas that it had (`log`'s `group/lost_time.rs`). The answers that would confirm a read are the ones that show
-  the pause, so no read-only turn escapes. A pause shorter than about 2 ms and two round trips goes unseen.
+| Whose clock stood still | What could be wrong | Now |
+|---|---|---|
+| The owner's | An answer that logs nothing, or a vote against a trade | It leaves once two followers have echoed a stamp from that step or a later one (`owner/gate.rs`). |
+| | A fetch, an update or a watermark | The reader ties its clock to a confirmed reading of the owner's, and trusts only the span since (`replica/ties.rs`). A fetch that no tie covers waits for the followers. |
+| The reader's | An answer that logs nothing | Followers' answers carry their clocks. An owner that has lost time against two of them steps down, and its node drops its trust in its replicas (`log`'s `group/lost_time.rs`). |
+| | A turn that is saved | Its entry is not proposed until the followers have made that check (`node/proposals.rs`). |
+| | A peek | It waits for that check, or for a fetch that the owner's followers confirm (`node/clients.rs`). |
 
-## What remains
+The last two waits are spared if the client's clock vouches for the node's (`node/client_clocks.rs`). The standard mix needs that: its doors read a replica and write,
+so every entry would wait, and a purchase at 40 ms would take two more round trips. That was reckoned, and not run.
 
-- A turn that saves something sends its entry before any answer can show the pause. To stop that, every entry of a step that read a replica would have to wait
-  for one more round trip before it is proposed. Refusing the entry at the followers does not work: they cannot tell a stopped clock from a slow network, and its
-  owner could still commit it in a later term. The wait has not been built. `a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause` is marked as expected to fail.
-- A peek is answered at once, and a node that owns no shard has no followers to compare with.
-- Watermarks, updates and fetches for bounded reads still rest on the lease. So does a vote against a trade.
-- No seed stops a clock yet, since the checker of ages would fail on these.
+A reading from an owner that lies in the reader's future also shows lost time.
+
+## What no fix can give
+
+- A pause can fall between the last check and the use. So a view's age counts back from when its request was sent, and not from when the script got it. For a client, that
+  is the same as a pause just after the read.
+- Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
+  followers, can go unseen and add its length to an age.
+- If the clocks that are compared all stand still together, nothing shows it.
+
+## Rejected
+
+Followers cannot refuse a late entry: they cannot tell a stopped clock from a slow network, and its owner could still commit it in a later term.
+An owner cannot vouch only for its last confirmed step, since the age of that step is measured on the same clock.
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`.
+`crates/sim/tests/stories/hidden_pause.rs`. A third of the simulator's storms also stop clocks, and `age` judges them with only the first two allowances above.
+
+An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 
 ## Cost
 
-A read at the owner, a fresh read and an event that changes nothing take one more round trip, to the second nearest follower, with no disk. Each step
-that has any sends three heartbeats for the shard. An acknowledgement is about 6 bytes longer. [The sum of all fixes](cost-of-fixes.md) was measured, and this one alone was not.
-
-At 40 ms between nodes a fresh read takes 80 ms, where it took 40. In the check of the promises, a hot object's handlers with three such reads went from no
-timeouts to 7% with no fault, and writes to that object waited over 400 ms behind them. That cause was read from the record, and not confirmed by undoing the fix.
-
-An independent review paused nodes and switches 40 times under reads and writes. No read was old, and no clock was blamed. It could not stop a real clock.
+- A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.
+- So does an entry after a read of a replica by a watch, a timer, a call, a send, a handler's later turn or an HTTP request. The shard's later entries wait behind it.
+  A client's request pays it too if it is the client's first to that node in a second or so.
+- A peek over HTTP pays that round trip, and makes a fetch.
+- A fetch with no tie takes two round trips: see [bug 175](bug-175-hot-objects-time-out-when-far-apart.md).
+- A node asks each shard that it subscribes to for a reading about once a second, and ages are up to about 25 ms higher. That was not measured on a large cluster.
+- The wire has two more messages, and a clock in each batch, peek, view and watermark.

@@ -24,7 +24,6 @@ Only fixed examples would show it: those that run side by side in `19-styles`, `
 | Change | What is no longer required | Why it stands |
 |---|---|---|
 | A start whose callee pays and then fails is tested as paid once and closed | That it also starts once the fault has healed | Only a second call could answer it, and that would pay again. It stays closed until a deploy: a part of bug 60 |
-| `steady.rs`, an avatar's events that pass each other | 20 served at 40 ms. It tries four round trips now, and requires 10 at that one | Bug 34's fix doubles a fresh read. None may time out, as before |
 | `serial`'s `would_lose_update` | No `conflict` for a write after a view of the shop itself | The rule requires that conflict, if a rival changed the path during a sleep. The model also checks such writes now |
 | `serial`'s windows | That a stretch with changes stands at its call back's place in the book | No promise names that place. The stretch is still whole, and every value and real time must fit |
 | The simulator's `errors` | No `denied` for an offer from a bare name that a creator may have made | That is bug 39's rule. `access` now requires that such a trade does not happen |

@@ -24,7 +24,7 @@ scripts/measure world --rate 200000 --seconds 6 --nodes 8 --machines 4
 | Concurrency and availability that were lost | Bug |
 |---|---|
 | Handlers that wait with work left run one at a time, unless their code is plain. Twenty rivals of "price, call, count" under `pcall` take 820 ms at 40 ms, and took 82 | [19](bug-19-call-back-oversells.md) |
-| At 40 ms, a hot object's handlers with three fresh reads in a turn went from no timeouts to 7% | [34](bug-34-hidden-pause.md) |
+| Entries after a read of a replica wait one round trip, unless a client's clock vouches for the node's | [34](bug-34-hidden-pause.md) |
 | After a power cut, a shard waits 30 s for its fourth member | [11](bug-11-two-old-disks.md) |
 | A new world needs all its founders | [3](bug-03-shard-founded-again.md) |
 | A node that hears no other machine for a second refuses every token | [40](bug-40-revoked-token-at-new-node.md) |
