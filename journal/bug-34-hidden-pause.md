@@ -26,11 +26,11 @@ A reading from an owner that lies in the reader's future also shows lost time.
 
 ## What no fix can give
 
-- A pause can fall between the last check and the use. So a view's age counts back from when its request was sent, and not from when the script got it. For a client, that
+- A pause can fall between the last check and the use. So a view's age counts back from when its request was sent or its read was asked, and not from when the script got it. For a client, that
   is the same as a pause just after the read.
 - Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
   followers, can go unseen and add its length to an age.
-- If the clocks that are compared all stand still together, nothing shows it.
+- A clock that stands still with this one shows nothing. It takes two followers to show a pause, so that one bad clock deposes no one.
 
 ## Rejected
 
@@ -39,7 +39,7 @@ An owner cannot vouch only for its last confirmed step, since the age of that st
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`. A third of the simulator's storms also stop clocks, and `age` judges them with only the first two allowances above.
+`crates/sim/tests/stories/hidden_pause.rs`. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 
