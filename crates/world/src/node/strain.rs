@@ -37,7 +37,20 @@ struct Peer {
     node: NodeId,
     /// The least delay in the present spell of `MEMORY`, and in the last.
     quickest: [Micros; 2],
-    lateness: Mean,
+    /// The least in this window and the last few. A pause that a clock hides makes frames look quick for a moment.
+    least: [Micros; WINDOWS],
+    delay: Mean,
+}
+
+impl Peer {
+    /// Ends a window, and gives the mean of its frames' lateness.
+    fn take_lateness(&mut self) -> Option<Micros> {
+        let delay = self.delay.take()?;
+        self.quickest[0] = self.quickest[0].min(self.least.into_iter().fold(0, Micros::max));
+        self.least.rotate_right(1);
+        self.least[0] = Micros::MAX;
+        Some(delay.saturating_sub(self.quickest[0].min(self.quickest[1])))
+    }
 }
 
 #[derive(Default)]
@@ -67,10 +80,15 @@ impl StrainGauge {
         let delay = now - sent_after;
         match self.peers.iter_mut().find(|peer| peer.node == from) {
             Some(peer) => {
-                peer.quickest[0] = peer.quickest[0].min(delay);
-                peer.lateness.add(delay - peer.quickest[0].min(peer.quickest[1]));
+                peer.least[0] = peer.least[0].min(delay);
+                peer.delay.add(delay);
             }
-            None => self.peers.push(Peer { node: from, quickest: [delay; 2], lateness: Mean::default() }),
+            None => self.peers.push(Peer {
+                node: from,
+                quickest: [delay; 2],
+                least: [delay; WINDOWS],
+                delay: Mean::default(),
+            }),
         }
     }
 
@@ -85,7 +103,7 @@ impl StrainGauge {
     /// What throttled clients refuse themselves is in no counter.
     pub fn end_window(&mut self, now: Micros, counters: &Counters, is_throttled: bool) {
         let span = now - std::mem::replace(&mut self.window_began, now);
-        let mut lateness = Vec::from_iter(self.peers.iter_mut().filter_map(|peer| peer.lateness.take()));
+        let mut lateness = Vec::from_iter(self.peers.iter_mut().filter_map(Peer::take_lateness));
         lateness.sort_unstable();
         let middle = lateness.get(lateness.len().saturating_sub(1) / 2).copied();
         self.delays.rotate_right(1);
@@ -139,5 +157,13 @@ mod tests {
         assert_eq!(run(gauge, now, SECOND, |_| 3 * SECOND), 0, "a pause");
         assert_eq!(run(gauge, now, 3 * SECOND, |_| 55 * MS), 15 * MS);
         assert_eq!(run(gauge, now, SECOND, |_| 40 * MS), 0);
+    }
+
+    #[test]
+    fn frames_that_look_quick_after_a_hidden_pause_make_no_others_late() {
+        let (gauge, now) = (&mut StrainGauge::default(), &mut (10 * SECOND));
+        run(gauge, now, 5 * SECOND, |_| 40 * MS);
+        run(gauge, now, 40 * MS, |_| 0);
+        assert_eq!(run(gauge, now, 5 * SECOND, |_| 40 * MS), 0);
     }
 }
