@@ -10,7 +10,13 @@
 | A hidden pause gives old answers | [Bug 34](bug-34-hidden-pause.md) |
 | One of 512 nodes never became ready | Not tried |
 
-Found by reading, and not shown:
+Two more were found by reading, and then shown and fixed:
 
-- A node that can write its log but cannot save a snapshot is not ready once it falls behind. It is replaced only when its log's writes fail too.
-- A joiner whose log is damaged keeps its saved map. If that folder is also from an earlier world, the map can spread.
+- A node that could write its log but save no snapshot was never replaced, so its shards stayed at three copies. Snapshots that keep failing now count as a stuck write does: the node is not ready
+  after 2 s, and is replaced after 30. Only another try shows that the disk is well, so it is given copies again 10 s after its last failure. The test is
+  `a_node_that_can_save_no_snapshot_is_not_ready_and_is_replaced`.
+  It also showed that a node which died while its new disk was being filled was never replaced: the director waited for its shards to settle first.
+  It no longer does, as `a_node_that_dies_while_its_new_disk_is_being_filled_is_replaced` holds.
+- A joiner whose log was damaged kept its saved map, which spread if the folder was from an earlier world: [bug 4](bug-04-earlier-worlds-folder.md).
+
+`/readyz` and `status` now say why a node is not ready, and `status` names the shards that have two copies on one machine.

@@ -1,6 +1,6 @@
 # Bug 03: a shard that had moved was founded again, and acknowledged writes vanished
 
-**Partly fixed.** What remains needs every founder of a world to lose its folder and its credentials' folder.
+**Partly fixed.** What remains needs every founder of a world to lose its folder at once, while no node that joined can reach one.
 
 ## How it showed
 
@@ -19,6 +19,8 @@ Only a tombstone on a founder's disk said that a shard had ever been founded. A 
 - When the director has heard from an owner of every shard, the world is *whole*. That bit travels and is logged with the id,
   so a replaced disk learns both at once, and is not ready before it has saved them. A whole world founds nothing.
 - A released folder has neither. Until its director declares it whole, a founder skips any shard that its map has moved or split.
+- Blank founders listen for 1 s before they draw a world. A node that joined and still runs reaches them in that time, and they enter its world.
+  Before, they met each other first, and founded a second world beside it.
 - A drained founder leaves `drained-N` beside its credentials, and refuses an empty folder while that is there. One such
   founder keeps a new world from beginning.
 
@@ -26,20 +28,27 @@ A tombstone for each shard that a peer has held was rejected: it would also stop
 
 ## What remains
 
-If every founder is started on an empty folder, with fresh copies of the credentials, and no node that joined reaches one
-first, they found a second world. They have exactly the files, commands and messages of a first founding, so no rule in
-the node can tell the two apart. Only a founding step of its own could, and that would break every released way to start a cluster,
-including a restore under the old credentials. The second world has another id, so the two exchange nothing.
+If every founder is started on an empty folder, none has `drained-N`, and no node that joined reaches one within 1 s, they found a second world. It has another id, so
+the two exchange nothing, and the joiners keep their files. These are the manual's own steps for founding a world again before a restore. Each thing that a founder could notice is there in that case too:
+
+| It could notice | But |
+|---|---|
+| A mark that every founding leaves beside the credentials | A restore under the old credentials has it too, and 62b93f0's manual allows that |
+| A switch that has had another world's map | Switches may run on through a new founding |
+| A client that knows the earlier world | So does a game server that has run through a restore |
+| A joiner that comes later | So does one that was off during a restore, and it must not stop the new world ([bug 4](bug-04-earlier-worlds-folder.md)) |
+
+Only the operator knows which is meant. A founding step of its own would ask, and would break every released way to start a cluster.
 
 ## Tests
 
-`founders_whose_disks_were_replaced_in_turn_do_not_found_a_moved_shard_again` and
+`founders_whose_disks_were_replaced_in_turn_do_not_found_a_moved_shard_again`, `founders_that_are_all_blank_enter_the_world_of_a_joiner_that_is_running` and
 `four_blank_founders_found_nothing_while_the_others_are_away_or_once_they_are_back` in `crates/sim/tests/stories/folders.rs`, and
 `a_drained_founder_refuses_to_start_on_an_empty_folder` in `crates/cli/tests/worlds.rs`. What remains is marked there.
 
 ## Cost
 
-- Availability: a new world serves nothing until all its founders are up. Before, the shards whose four members were up served.
+- Availability: a new world serves nothing until all its founders have been up for 1 s. Before, the shards whose four members were up served.
 - Format: the log's files are version 2, with a `World` record. Earlier programs refuse them by name.
 - Protocol: four bytes on each frame between nodes, and two messages at a founding.
 

@@ -1,7 +1,5 @@
 # Bug 04: one folder from before a restore deleted the healthy nodes' copies
 
-**Partly fixed.** Between two worlds that were both founded by a release, copies are safe but the map is not.
-
 ## How it showed
 
 A world was restored on the same hosts under the same credentials. One node then started with its earlier folder, and the other
@@ -18,7 +16,7 @@ any membership that claimed to have removed it. A switch kept the highest versio
   covers the log, maps, reigns, letters and trades at once, which an id for each shard would not. Both sides log it. A node exits with
   an error if all the other members of one of its shards are of another world.
 - A switch keeps a map for each world that has a node attached, and follows the first (`grid`'s `worlds.rs`).
-- A founder whose log is lost forgets its saved map, since nothing then says which world that is of.
+- A node whose log is lost forgets its saved map, since nothing then says which world that is of. A joiner asks a seed for another.
 - Released folders all count as one world, so the log is more careful too. Only the first copy for a later seat ends the earlier one,
   and that is sent only to the disk that a committed change has seated. A removal is not believed from a disk that is known not to be its
   node's, nor from anyone but the owner while there is one.
@@ -26,21 +24,26 @@ any membership that claimed to have removed it. A switch kept the highest versio
 An independent review showed that an earlier world's joiner is refused too. It also left one folder full when founding a new world: the blank founders
 joined that world and waited, with no word of why. Their log now says so, and what to do.
 
-## What remains
+That left the map. It still spread between two worlds that releases founded, and a client that met the stranger's switch before the node exited kept its map. Now a saved map is
+doubted until others bear it out (`world`'s `node/map_proof.rs`):
 
-Two worlds that were both founded by 62b93f0 or earlier share an id, so the earlier one's map can still spread. Giving such a world an id later
-does not help by itself: a folder that lacks it may as well be a member that was down during the upgrade. A backup and a restore give the world an id.
+- Neither the node nor its switch gives a doubted map to a client, and a switch prefers any map that is not doubted.
+- In a world with no id, it goes to no peer either, takes no changes, and is borne out only by the very same map, compared by digest. A newer one replaces it whole.
+- The director has every map first. A node whose map is later than the director's, or differs at the same version, is a stranger and exits.
 
-A client that connects to the stranger's own switch, in the moment before that node exits, can take its map and keeps it until it is restarted.
+Giving such worlds an id later was rejected: a folder that lacks it may as well be a member that was down during the upgrade. A stranger whose map is the older one is treated as a replaced disk.
 
 ## Tests
 
-`a_folder_from_an_earlier_world_is_refused_by_name_and_harms_nothing` in `crates/sim/tests/stories/folders.rs`,
-`switches_that_outlive_a_world_serve_the_next_ones_map` in `crates/cli/tests/worlds.rs`, and
+`a_folder_from_an_earlier_world_is_refused_by_name_and_harms_nothing` and `an_earlier_worlds_map_does_not_spread_in_a_world_that_a_release_founded` in `crates/sim/tests/stories/folders.rs`,
+`switches_that_outlive_a_world_serve_the_next_ones_map`, `a_client_is_not_given_the_map_of_an_earlier_worlds_folder` and `a_joiner_whose_log_is_lost_does_not_bring_an_earlier_worlds_map` in `crates/cli/tests/worlds.rs`, and
 `a_disk_from_another_world_with_the_same_id_ends_no_copy` in `crates/log/tests/log/worlds.rs`.
 
 ## Cost
 
 That of bug 3. A switch whose nodes have all left no longer keeps a newer map than they bring back.
+
+A new binary client cannot start from a machine whose nodes have just started, until one has been vouched for. If all have, and the directory is down, that takes 40 s. In a world with no id,
+nodes that all restart with different maps wait for the director. A joiner whose log is damaged needs a seed.
 
 An independent review started an earlier world's joiner beside a restored world. It exited by name, harmed nothing, and joined again with an empty folder.

@@ -1,6 +1,6 @@
 # Bug 11: two old disks lost changes that a third still had
 
-**Partly fixed.** The changes are safe if the member that has them is back within 30 s.
+**Partly fixed.** Changes are lost only if the member that has them stays away for 30 s, and no one who is there knows of any entry that the two old disks lack.
 
 ## How it showed
 
@@ -16,23 +16,37 @@ Three members are a quorum, and a member cannot know that its disk has gone back
 A vote says whether its member has caught up with an owner since it started. A candidate counts at most one that has not, unless the fourth
 agrees too or has said that its copy is lost (`log`'s `group/tally.rs`). With all four, only the longest log wins.
 
-When three have agreed for 30 s they stop waiting, say so, and skip 1,024 terms, so that their entries cannot pass for the fourth's. A member whose committed entries an owner
-contradicts takes no further part, keeps its files, and says so.
+Of any three voters, two have each committed entry. So votes name their logs' ends, and the highest commit index that anyone is known to have had. If fewer than two reach it,
+a disk has gone back, and the three wait for the fourth without limit and say so. That index comes from:
+
+- the third member's own log, which is enough unless it has been away for as long as the two disks are old;
+- anything that the fourth has said since, even if it is cut off again or cannot stand;
+- the director, to whom every node reports the commit index of each copy every few seconds, and who answers with any higher one.
+
+The first try lost the changes all the same: an old member fetched the third's entries before it stood, which hid the sign. A member that has restarted no longer does that.
+
+With no such sign they stop waiting after 30 s, say so, and skip 1,024 terms. Each copy remembers where that was, in its snapshots too (`group/skips.rs`). A snapshot or a removal
+names those places. So a late member that has committed more takes no further part, keeps its files and says so, whether it is sent entries, a snapshot or its removal.
+Before, the last two replaced or deleted its copy in silence.
 
 An independent review broke the first version, which counted the 30 s from each node's start: two old disks that booted early had used
 up their wait before the third came. `the_wait_for_the_fourth_begins_when_the_third_is_there` holds that.
 
 ## What remains
 
-Three restarted members see exactly the same whether two of their disks are old or the fourth machine died in the power cut. They must either
-wait for ever, which breaks the promise that three of four serve, or go on at some time and lose what only the fourth has. The time is that after
-which a silent node is replaced. `two_old_disks_lose_nothing_however_late_the_fourth_is` is marked as expected to fail.
+Say that the third member was away since before the two disks were copied, the fourth is silent, and the director has restarted since, or is this shard's own owner. Then every running
+process has the disk and the messages that it would have if the power had failed at the moment of the copy, and the fourth machine had died of it. There the three must go on, since three of four serve.
+No rule can act differently in the two cases. `two_old_disks_lose_nothing_however_late_the_fourth_is` is marked as expected to fail.
 
-The late member sees the contradiction only while the owner still has the entries from where the logs part. After that it is sent a snapshot.
+The director keeps what it is told in memory. Logging it would cover a restart of the director too, but not a cluster of four, whose directory is on the same old disks, and would
+keep an idle world writing. That the fourth's node is alive proves nothing by itself, so only its commit index is used.
+
+A member learns that an entry is committed with the next one. If only the very last entries were lost, the late member cannot tell them from those that a power cut leaves unacknowledged, and drops them.
 
 ## Tests
 
-`three_that_have_restarted_wait_for_the_fourth` and the three after it in `crates/log/tests/log/two_disks.rs`, and
+`three_that_have_restarted_wait_for_the_fourth` and those after it in `crates/log/tests/log/two_disks.rs`,
+`the_director_keeps_two_old_disks_from_going_on_without_the_fourth` in `crates/sim/tests/stories/folders.rs`, and
 `random_faults_with_two_bad_disks_lose_nothing_and_heal`.
 
 The wait hides the log's older guards from the histories that are aimed at them. Those, and one story of resends, now call `Log::trust_disk`, and keep their limits.
@@ -40,7 +54,11 @@ The wait hides the log's older guards from the histories that are aimed at them.
 ## Cost
 
 A shard waits up to 30 s if two of its three running members have restarted and not caught up, as after a power cut that one machine does not survive.
-A start of all four waits for the last of them, where three were enough. One byte in each vote.
+A start of all four waits for the last of them, where three were enough.
+
+One old disk beside a member that is merely behind looks like two old disks. If the fourth is dead as well, and both have restarted, the shard waits until the fourth's node is started with an empty folder.
+
+The log's files are version 3, whose snapshots list the skips. Votes are three fields longer, and a report has two numbers for each copy.
 
 An independent review lost every write when the two old disks had been up alone for 32 s, since the wait counted from each node's start. That case now holds, as
 do 66 rounds of two bad disks under load. After a blackout that one machine did not survive, all was served in 32 s.

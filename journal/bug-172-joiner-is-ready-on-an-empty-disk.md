@@ -1,11 +1,35 @@
-# Bug 172: in one seed, nodes that had joined were ready at once on empty disks
+# Bug 172: nodes that had joined were ready at once on empty disks
 
-**Open.** Seed 9217258 shows it. No data was lost there, but this is [bug 5](bug-05-ready-with-doubled-copies.md)'s kind, which can lose some.
+## How it showed
 
-Disks were replaced one machine at a time. Nodes 8 and 9, which had joined, each said ready within 20 ms of starting empty. So two shards lost two copies at once, and
-were rebuilt from their other two. Node 10 then did not become ready in two minutes, which is what the checker reports.
+In seed 9217258, disks were replaced one machine at a time. Nodes 8 and 9, which had joined, each said ready within 20 ms of starting empty, so node 10 was
+emptied too. Two shards had all three among their four members. With one copy left they could elect no owner, which is why node 10 never became ready. The first
+guess, that nothing was lost and that node 10's wait was another fault, was wrong. In seed 10006694 a joiner was ready as soon, while a shard had two copies on one machine.
+In seed 10016271 four joiners were emptied within 120 ms.
 
-**Cause.** Not confirmed. A node is ready if it serves all that its own map gives it, which is nothing if that map is from before it joined. A real joiner with an empty folder
-asks the directory for the newest map before it starts, so the simulator may be at fault for the first half. Node 10's wait has not been traced.
+Real joiners did not show it in 20 starts on loopback, with empty folders and with old ones, alone and beside other nodes. Nothing but the order of two messages kept them from it.
 
-**Test.** `seeds_that_a_sweep_found_keep_every_promise` in `crates/cli/tests/sim.rs`, marked as expected to fail.
+## Cause
+
+A node was ready once it served all that its own map gave it. A joiner's first map gives it nothing. The simulator restarts an emptied joiner with that map. A real
+one asks a seed, but a real old folder has such a map too.
+
+A node whose map is current can be counted on as well, by a shard that the map has moved away and that has not finished moving. It learnt so only from the owner's next heartbeat.
+
+## Fix
+
+- A node already waited until the director, or nodes on several other machines, had vouched for its revoked tokens. Their answers now name their maps, and count only
+  once the node has one as new (`world`'s `node/map_proof.rs`).
+- It then listens for 500 ms for groups that count on it, unless its world is only being founded.
+
+Asking the director alone was rejected. With the directory down, a load balancer would drop every node that restarts. A node that the director's side cannot reach is
+given no new copy, so the map of its own side names all that it must have.
+
+## Tests
+
+`a_joiner_is_not_ready_on_an_old_map`, with an empty disk and an old one, and `an_emptied_node_is_not_ready_before_the_groups_that_count_on_it_have_been_heard`, in
+`crates/sim/tests/stories/folders.rs`. They replace the pinned seed.
+
+## Cost
+
+A start or a join is ready up to 500 ms later. A node that has missed a map checks no token until it has that map. The answer is two numbers longer.

@@ -648,6 +648,13 @@ paths:
                       type: object
                       required: [shard, down]
                       properties: { shard: { type: integer }, down: { type: array, items: { type: integer } } }
+                  doubled:
+                    type: array
+                    description: The shards with two copies on one machine, in a cluster of four machines or more.
+                    items:
+                      type: object
+                      required: [shard, machine]
+                      properties: { shard: { type: integer }, machine: { type: string } }
                   map_version: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/cluster/nodes/{node}/drain:
@@ -817,6 +824,7 @@ components:
         zone: { type: string }
         cell: { type: integer }
         ready: { type: boolean }
+        why_unready: { type: [string, "null"] }
         owned: { type: integer, description: Shards. }
         delay_ms: { type: number, description: How long work has lately waited for a core. }
         objects: { type: integer }

@@ -7,7 +7,7 @@ use crate::{Gateway, Shared, machines, metrics};
 use axum::Json;
 use axum::extract::{Path, State};
 use lanternfall_model::protocol::{Admin, Op};
-use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role, ShardInfo};
+use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, Role, Set, ShardInfo, ShardMap, VOTERS};
 use lanternfall_world::Status;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -23,6 +23,7 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(10);
 pub struct NodeLoad {
     id: NodeId,
     ready: bool,
+    why_unready: Option<String>,
     /// How many shards it owns.
     pub owned: usize,
     /// How long work has lately waited for a core.
@@ -49,6 +50,7 @@ impl NodeLoad {
         NodeLoad {
             id: status.node,
             ready: status.ready,
+            why_unready: status.why_unready.clone(),
             owned: status.owned.len(),
             delay_ms: status.strain.delay as f64 / 1e3,
             objects: status.owned.iter().map(|shard| shard.objects).sum(),
@@ -111,8 +113,19 @@ async fn survey(gateway: &Gateway) -> Result<Value, Error> {
     });
     let (nodes, machines, shards) = (Vec::from_iter(nodes), machines::survey(&map, &loads), map.shards.len());
     Ok(
-        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "map_version": map.version }),
+        json!({ "nodes": nodes, "machines": machines, "shards": shards, "waiting": waiting, "doubled": doubled_shards(&map), "map_version": map.version }),
     )
+}
+
+/// Those with two copies on one machine, in a cluster that has machines enough to keep them apart.
+fn doubled_shards(map: &ShardMap) -> Vec<Value> {
+    let is_spread = Set::from_iter(map.nodes.iter().map(|node| &node.machine)).len() >= VOTERS;
+    let doubled = |shard: &ShardInfo| {
+        let machines = Vec::from_iter(shard.members.iter().filter_map(|node| Some(&map.node(*node)?.machine)));
+        let at = (1..machines.len()).find(|at| machines[..*at].contains(&machines[*at]))?;
+        Some(json!({ "shard": shard.id, "machine": machines[at] }))
+    };
+    map.shards.iter().filter(|_| is_spread).filter_map(doubled).collect()
 }
 
 /// Where else to ask. Any client of the binary protocol learns as much from the map.
@@ -134,9 +147,9 @@ pub async fn health(State(gateway): Shared) -> Answer<Json<Value>> {
 }
 
 pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
-    let Status { node, ready, map, owned, .. } = gateway.status().await?;
-    if !ready {
-        Err(Code::Refused.because("this node is catching up, or one of its shards has no owner"))?;
+    let Status { node, why_unready, map, owned, .. } = gateway.status().await?;
+    if let Some(cause) = why_unready {
+        Err(Code::Refused.because(format!("this node is not ready: {cause}")))?;
     }
     // A rolling restart that went on before then would heap several machines' shards on one.
     let is_away = |shard: &ShardInfo| shard.members[0] == node && owned.iter().all(|own| own.shard != shard.id);
@@ -144,4 +157,25 @@ pub async fn readiness(State(gateway): Shared) -> Answer<Json<Value>> {
         Err(Code::Refused.because("this node is taking its shards back"))?;
     }
     Ok(Json(json!({})))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::NodeInfo;
+
+    #[test]
+    fn a_shard_is_listed_as_doubled_if_there_are_machines_enough() {
+        let on = |machines: u32| {
+            let node = |id| {
+                let (machine, zone) = (format!("m{}", id % machines), String::new());
+                NodeInfo { id, address: machine.clone(), http: format!("h{id}"), machine, zone, cell: 0 }
+            };
+            ShardMap::founding((1..=8).map(node).collect(), 1)
+        };
+        let mut map = on(4);
+        assert!(doubled_shards(&map).is_empty() && doubled_shards(&on(2)).is_empty());
+        map.shards[2].members = vec![1, 2, 3, 6];
+        assert_eq!(doubled_shards(&map), [json!({ "shard": 2, "machine": "m2" })]);
+    }
 }

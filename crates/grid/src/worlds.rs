@@ -8,12 +8,16 @@ use std::sync::Arc;
 
 /// Of a node that has named none.
 const NO_WORLD: u32 = 0;
+/// It is set in the world that a node names until it knows that its map is not from another. No world's id has it.
+pub const DOUBTED: u32 = 1 << 31;
 
 #[derive(Default)]
 pub struct Worlds {
     of_nodes: Map<NodeId, u32>,
     /// The one in use first.
     maps: Vec<(u32, Arc<ShardMap>)>,
+    /// Of the map that was last chosen, which the switch keeps when its nodes have left.
+    pub is_doubted: bool,
 }
 
 impl Worlds {
@@ -44,7 +48,8 @@ impl Worlds {
     /// The map to follow, unless no attached node has given one.
     pub fn choose(&mut self) -> Option<&Arc<ShardMap>> {
         self.maps.retain(|(world, _)| self.of_nodes.values().any(|other| other == world));
-        self.maps.sort_by_key(|(world, _)| *world == NO_WORLD);
+        self.maps.sort_by_key(|(world, _)| (*world == NO_WORLD, world & DOUBTED));
+        self.is_doubted = self.maps.first().map_or(self.is_doubted, |(world, _)| world & DOUBTED != 0);
         self.maps.first().map(|(_, map)| map)
     }
 }

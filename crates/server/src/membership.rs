@@ -148,9 +148,17 @@ async fn revocations(client: &Client) -> Result<Revocations, Error> {
     }
 }
 
+pub fn has_map(folder: &mut Folder) -> io::Result<bool> {
+    Ok(folder.list()?.contains(&MAP_FILE.into()))
+}
+
+pub fn forget_map(folder: &mut Folder) -> io::Result<()> {
+    folder.remove(MAP_FILE)
+}
+
 /// A damaged map, or one in another version's encoding, is as good as none: the cluster has it too.
 fn read_map(folder: &mut Folder) -> Option<Directory> {
-    let bytes = folder.list().ok()?.contains(&MAP_FILE.into()).then(|| folder.read(MAP_FILE).ok())??;
+    let bytes = has_map(folder).ok()?.then(|| folder.read(MAP_FILE).ok())??;
     let (body, checksum) = bytes.split_last_chunk()?;
     let encoded = body.strip_prefix(&MAP_VERSION.to_le_bytes())?;
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| wire::decode(encoded).ok())?

@@ -7,6 +7,7 @@ use lanternfall_model::Code;
 use lanternfall_world::ScriptUse;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
 
 const TABLE_ROWS: usize = 20;
 
@@ -26,6 +27,7 @@ struct Node {
     id: u32,
     up: bool,
     ready: bool,
+    why_unready: Option<String>,
     restoring: bool,
     waiting: u64,
     http: String,
@@ -36,6 +38,12 @@ struct Node {
     takeovers: u64,
     cpu_s: f64,
     memory_bytes: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Doubled {
+    shard: u32,
+    machine: String,
 }
 
 pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
@@ -57,7 +65,8 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
     let rows = if args.all { usize::MAX } else { TABLE_ROWS };
     if is_operator {
-        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, rows);
+        let doubled = Option::<Vec<Doubled>>::deserialize(&status["doubled"])?.unwrap_or_default();
+        show_nodes(nodes, &Vec::deserialize(&status["machines"])?, &doubled, rows);
         say("");
     }
     show_scripts(Vec::deserialize(&status["scripts"])?, rows);
@@ -68,7 +77,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     }
 }
 
-fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], rows: usize) {
+fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], doubled: &[Doubled], rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
     say(format_args!("{up} of {} nodes up, with {objects} objects", nodes.len()));
@@ -76,6 +85,12 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], rows: usize) {
         say("a restore has not finished: no timer runs, and no backup can be taken");
     }
     show_machines(machines, rows);
+    let mut risks = Vec::from_iter(describe_doubled(doubled));
+    risks.extend(
+        nodes.iter().filter_map(|it| Some(format!("node {} is not ready: {}", it.id, it.why_unready.as_ref()?))),
+    );
+    risks.iter().take(rows).for_each(say);
+    mention_the_rest(risks.len(), rows);
     say("");
     nodes.sort_by_key(|node| (node.up, node.ready, node.id));
     let heading =
@@ -112,6 +127,14 @@ fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], rows: usize) {
     };
     say_table(heading, nodes.iter().take(rows).map(row));
     mention_the_rest(nodes.len(), rows);
+}
+
+fn describe_doubled(doubled: &[Doubled]) -> impl Iterator<Item = String> {
+    let mut by_machine = BTreeMap::<&str, Vec<u32>>::new();
+    doubled.iter().for_each(|it| by_machine.entry(&it.machine).or_default().push(it.shard));
+    by_machine.into_iter().map(|(machine, shards)| {
+        format!("machine {machine} has two copies of shards {shards:?}, so do not take it away")
+    })
 }
 
 /// They come slowest first.

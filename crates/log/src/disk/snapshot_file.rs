@@ -1,6 +1,6 @@
 //! Reading a snapshot a piece at a time. Whole, it would double the memory of the state that is made from it.
 
-use super::format::{HEADER_BYTES, SnapshotMeta, snapshot_header};
+use super::format::{HEADER_BYTES, SnapshotMeta, has_skips, snapshot_header};
 use crate::Disk;
 use lanternfall_model::Reader;
 use std::io::{self, Read};
@@ -13,6 +13,7 @@ pub struct SnapshotFile<'a> {
     name: &'a str,
     body_bytes: usize,
     checksum: u64,
+    has_skips: bool,
     pub meta: SnapshotMeta,
 }
 
@@ -51,14 +52,15 @@ impl<'a> SnapshotFile<'a> {
     /// `None` is damage.
     pub fn check(disk: &mut dyn Disk, name: &'a str) -> io::Result<Option<SnapshotFile<'a>>> {
         let mut check = || {
-            let header = snapshot_header(name, &disk.read_spans(name, &[(0, HEADER_BYTES)])?)?;
-            let [body_bytes, checksum] = header.ok_or(io::ErrorKind::InvalidData)?;
-            let body_bytes = body_bytes as usize;
+            let header = disk.read_spans(name, &[(0, HEADER_BYTES)])?;
+            let [body_bytes, checksum] = snapshot_header(name, &header)?.ok_or(io::ErrorKind::InvalidData)?;
+            let (body_bytes, has_skips) = (body_bytes as usize, has_skips(&header));
             let mut pieces = io::BufReader::with_capacity(PIECE_BYTES, Body::new(disk, name, body_bytes, checksum));
             io::copy(&mut pieces, &mut io::sink())?;
-            let meta: SnapshotMeta = Reader::new(Body::new(disk, name, body_bytes, checksum), body_bytes).take()?;
+            let mut reader = Reader::new(Body::new(disk, name, body_bytes, checksum), body_bytes);
+            let meta = SnapshotMeta::read(&mut reader, has_skips)?;
             let is_valid = meta.membership.is_valid() && meta.position.is_valid();
-            io::Result::Ok(is_valid.then_some(SnapshotFile { name, body_bytes, checksum, meta }))
+            io::Result::Ok(is_valid.then_some(SnapshotFile { name, body_bytes, checksum, has_skips, meta }))
         };
         check().or_else(|error| match error.kind() {
             io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Ok(None),
@@ -73,6 +75,6 @@ impl<'a> SnapshotFile<'a> {
     /// What follows the meta. The checksum is tried again, as the file may have been replaced.
     pub fn machine<'d>(&'d self, disk: &'d mut dyn Disk) -> io::Result<Reader<'d>> {
         let mut reader = Reader::new(Body::new(disk, self.name, self.body_bytes, self.checksum), self.body_bytes);
-        reader.take::<SnapshotMeta>().map(|_| reader)
+        SnapshotMeta::read(&mut reader, self.has_skips).map(|_| reader)
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     disk::{RecoveredLog, SnapshotMeta},
     membership::{Membership, Replica},
-    message::{Body, ChunkAck, Health, Position},
+    message::{Body, Chunk, ChunkAck, Health, Position},
     transfer::Sending,
 };
 use bytes::Bytes;
@@ -155,6 +155,7 @@ impl Group {
         self.transfers.sending.retain(|sending| !sending.is_hopeless(cx.now));
         for at in 0..self.transfers.sending.len() {
             while let Some(chunk) = self.transfers.sending[at].poll(cx.now) {
+                let chunk = Chunk { skips: self.skips.clone(), ..chunk };
                 self.send(cx, self.transfers.sending[at].to, Body::Chunk(chunk));
             }
         }
@@ -197,7 +198,7 @@ impl Group {
         self.raft = start_raft(self.me, &meta, self.record().hard, entries);
         self.raft.msgs = unsent;
         self.follow_role(cx);
-        self.membership = meta.membership;
+        (self.membership, self.skips) = (meta.membership, meta.skips);
         self.unsynced.clear();
         self.snapshot_saved(index, bytes);
         self.loading.delivered_at = cx.now;
@@ -216,7 +217,7 @@ impl Group {
         let membership = Membership { outgoing, learners, since: Position::ORIGIN, ..self.membership.clone() };
         let is_new = earlier.is_none() && self.may_vote();
         let log = earlier.unwrap_or_else(|| RecoveredLog::empty(self.me.seat, Position::ORIGIN));
-        let mut child = Group::new(cx, SnapshotMeta { shard, position: Position::ORIGIN, membership }, None, log);
+        let mut child = Group::new(cx, SnapshotMeta::first(shard, membership), None, log);
         child.compaction.fork = Some((self.shard, self.applied()));
         child.transfers.no_copies_before = cx.now + FORK_GRACE;
         if is_new {

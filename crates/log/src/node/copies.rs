@@ -49,11 +49,12 @@ impl<M: Machine> Log<M> {
     /// Shows a member the membership that removed it, or that removed this node.
     pub(super) fn send_removal(&mut self, shard: ShardId, to: Replica) {
         let known = match self.groups.all.get(&shard) {
-            Some(group) => Some((group.replica().seat, group.membership())).filter(|(_, it)| it.has_removed(to)),
-            None => self.tombstones.get(&shard).and_then(|dead| Some((dead.seat, dead.removed_by.as_ref()?))),
+            Some(group) if !group.membership().has_removed(to) => None,
+            Some(group) => Some((group.replica().seat, group.membership(), Some(group.skips().to_vec()))),
+            None => self.tombstones.get(&shard).and_then(|dead| Some((dead.seat, dead.removed_by.as_ref()?, None))),
         };
-        if let Some((seat, membership)) = known {
-            self.reply(shard, seat, to, Body::Removed(Box::new(membership.clone())));
+        if let Some((seat, membership, skips)) = known {
+            self.reply(shard, seat, to, Body::Removed(Box::new(membership.clone()), skips));
         }
     }
 
@@ -148,6 +149,7 @@ impl<M: Machine> Log<M> {
             Ok(installed) => installed,
             Err(error) => return self.bulk_failed(format!("cannot save a new copy of shard {shard}: {error}")),
         };
+        self.bulk_failures = None;
         match group {
             Some(group) if group.ending.is_some() || !group.is_behind(meta.position) => return,
             Some(group) => group.install(&mut self.cx, meta, bytes),

@@ -9,7 +9,7 @@ use crate::{
     Founding, GroupStatus, Machine, World,
     disk::{Job, Record, SnapshotMeta},
     membership::{DiskId, Membership, is_target},
-    message::{Body, Item, Position, Standing},
+    message::{Body, Item, Standing},
 };
 use lanternfall_model::{NodeId, ShardId, VOTERS};
 use std::{collections::BTreeMap, io};
@@ -29,7 +29,7 @@ pub struct Awaited<M> {
 impl<M> Awaited<M> {
     pub fn status(&self, shard: ShardId) -> GroupStatus {
         let (voters, learners, silent) = (self.members.clone(), Vec::new(), Vec::new());
-        GroupStatus { shard, term: 0, leader: None, voters, learners, silent, caught_up: false }
+        GroupStatus { shard, term: 0, leader: None, voters, learners, silent, caught_up: false, committed: 0 }
     }
 }
 
@@ -126,8 +126,7 @@ impl<M: Machine> Log<M> {
             && self.installing.insert(shard)
         {
             let disks: Vec<_> = awaited.members.iter().map(|node| (*node, awaited.blank_disks[node])).collect();
-            let meta =
-                SnapshotMeta { shard, position: Position::ORIGIN, membership: Membership::founding(&disks, seat) };
+            let meta = SnapshotMeta::first(shard, Membership::founding(&disks, seat));
             self.jobs.push_back(Job::Found { meta, seat, machine: machine.clone() });
         }
     }

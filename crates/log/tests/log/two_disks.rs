@@ -2,7 +2,7 @@
 
 use crate::sim::{MemoryDisk, Setup, Sim};
 use lanternfall_known_bug::known_bug;
-use lanternfall_model::{MS, NodeId, SECOND};
+use lanternfall_model::{MS, Micros, NodeId, SECOND};
 
 fn four(seed: u64) -> Sim {
     let mut sim = Sim::settled(seed, Setup { nodes: 4, snapshot_after_bytes: 1 << 20, ..Setup::default() });
@@ -58,8 +58,15 @@ fn the_lost_disks_may_come_back_at_any_moment_of_a_rescue() {
 
 /// Nodes 0 and 1 have gone back, and node 3 has missed what only node 2, which is down, still has.
 fn with_two_old_disks() -> Sim {
-    let mut sim = four(1);
+    with_old_disks(four(1), 0)
+}
+
+/// Node 3 has kept up for `longer` than the two disks.
+fn with_old_disks(mut sim: Sim, longer: Micros) -> Sim {
     let old = [0, 1].map(|id| (id, sim.node(id).disk.clone()));
+    if longer > 0 {
+        sim.run_for(longer);
+    }
     sim.kill(3);
     sim.run_for(2 * SECOND);
     (0..3).for_each(|id| sim.kill(id));
@@ -118,4 +125,90 @@ fn a_fourth_that_comes_too_late_keeps_its_changes_and_says_so() {
     assert!(sim.node(2).notes.iter().any(|note| note.contains("has saved changes here that its owner")));
     assert!(!sim.status(2)[0].caught_up);
     assert!((acknowledged - 2..=acknowledged).contains(&sim.stored_count(2, 0)));
+}
+
+fn has_noted(sim: &mut Sim, id: NodeId, words: &str) -> bool {
+    sim.node(id).notes.iter().any(|note| note.contains(words))
+}
+
+#[test]
+fn three_that_can_see_a_disk_has_gone_back_wait_however_late_the_fourth_is() {
+    let mut sim = with_old_disks(four(1), 200 * MS);
+    sim.run_for(120 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    assert!(has_noted(&mut sim, 3, "waits for node 2"));
+    sim.start(2);
+    sim.settle();
+}
+
+#[test]
+fn a_fourth_that_was_heard_for_a_moment_is_waited_for() {
+    let mut sim = with_two_old_disks();
+    [0, 1].into_iter().for_each(|id| sim.cut_both_ways(id, 2));
+    sim.start(2);
+    sim.run_for(3 * SECOND);
+    sim.kill(2);
+    sim.run_for(120 * SECOND);
+    assert_eq!(sim.owner(0), None);
+    sim.cuts.clear();
+    sim.start(2);
+    sim.settle();
+}
+
+#[test]
+fn an_empty_disk_for_the_fourth_ends_the_wait() {
+    let mut sim = four(1);
+    let old = sim.node(0).disk.clone();
+    sim.kill(1);
+    sim.run_for(SECOND);
+    (0..4).for_each(|id| sim.kill(id));
+    sim.replace_disk(0, old);
+    [1, 3].into_iter().for_each(|id| sim.start(id));
+    sim.run_for(40 * SECOND);
+    sim.replace_disk(2, MemoryDisk::default());
+    sim.settle();
+}
+
+/// By the time that the fourth is back, the owner has only a snapshot to send it, or has replaced it.
+#[test]
+fn a_fourth_that_is_sent_a_snapshot_or_has_been_replaced_keeps_its_changes_and_says_so() {
+    for (is_replaced, have_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut sim = with_old_disks(Sim::settled(1, Setup::default()), 0);
+        let acknowledged = sim.histories[&0].acknowledged;
+        sim.garble = Some(|_, _| {});
+        sim.wait(35 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+        if is_replaced {
+            let owner = sim.owner(0).unwrap();
+            sim.process(owner).log.set_members(0, vec![0, 1, 3, 4]);
+        }
+        sim.run_for(20 * SECOND);
+        for id in [0, 1, 3, 4].into_iter().filter(|_| have_restarted) {
+            sim.kill(id);
+            sim.start(id);
+            sim.run_for(3 * SECOND);
+        }
+        for _ in 0..2 {
+            sim.node(2).notes.clear();
+            sim.start(2);
+            sim.run_for(10 * SECOND);
+            assert!(has_noted(&mut sim, 2, "has saved changes here that its owner"), "{is_replaced} {have_restarted}");
+            assert!((acknowledged - 2..=acknowledged).contains(&sim.stored_count(2, 0)));
+            sim.kill(2);
+        }
+    }
+}
+
+#[test]
+fn a_fourth_that_was_only_late_takes_a_snapshot_or_its_leave() {
+    for members in [vec![0, 1, 2, 3], vec![1, 2, 3, 4]] {
+        let mut sim = Sim::settled(1, Setup::default());
+        (0..4).for_each(|id| sim.cut_power(id));
+        (1..4).for_each(|id| sim.start(id));
+        sim.wait(33 * SECOND, 10 * MS, |sim| sim.owner(0).is_some());
+        let owner = sim.owner(0).unwrap();
+        sim.process(owner).log.set_members(0, members);
+        sim.run_for(20 * SECOND);
+        sim.start(0);
+        sim.settle();
+    }
 }

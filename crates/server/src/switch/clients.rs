@@ -61,10 +61,13 @@ impl Clients {
         let NewClient { grant, nonce, wants_map, is_gateway } = new;
         let hash = hmac::sign(&self.id_key, &wire::encode(&(&grant.holder, nonce)));
         let client = client_id(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a tag has 32 bytes")));
-        let (holder, map) = (grant.holder.clone(), wants_map.then(|| grid.map().clone()));
+        // A node's own gateway must answer for it while it starts, and ends with it if it is a stranger.
+        let is_local = is_gateway && stream.is_within_host();
+        let may_have_map = is_local || !grid.is_map_doubted();
+        let (holder, map) = (grant.holder.clone(), (wants_map && may_have_map).then(|| grid.map().clone()));
         let welcome = Welcome::Client { machine: grid.id(), client, holder, map };
         stream.queue(&encode_opening(&Ok::<_, Error>(welcome)));
-        let opening = if is_gateway && stream.is_within_host() { Opening::Local } else { Opening::Accepted };
+        let opening = if is_local { Opening::Local } else { Opening::Accepted };
         grid.link_opened(now, self.pool.insert(stream, grant), client, opening);
     }
 

@@ -94,6 +94,8 @@ pub enum Space {
     Full,
     /// Nothing can be written, as on a full copy-on-write file system.
     FullEvenInPlace,
+    /// The log can be written, and no snapshot can.
+    NoneForSnapshots,
 }
 
 #[derive(Clone, Default)]
@@ -193,10 +195,11 @@ impl Disk for SimDisk {
             self.files.insert(id, File::default());
             self.change_folder().insert(file.into(), id);
         }
-        let (space, offset) = (self.space, offset as usize);
+        let (space, offset, is_snapshot) = (self.space, offset as usize, file.contains("snapshot"));
         let file = self.file(file)?;
         let fits = match space {
-            Space::Plenty => bytes.len(),
+            Space::NoneForSnapshots if is_snapshot => 0,
+            Space::Plenty | Space::NoneForSnapshots => bytes.len(),
             Space::Full => file.len().next_multiple_of(BLOCK).saturating_sub(offset).min(bytes.len()),
             Space::FullEvenInPlace => 0,
         };

@@ -53,6 +53,7 @@ pub struct Setup {
     /// The true time at the start.
     pub begins_at: Micros,
     pub map: Arc<ShardMap>,
+    pub founding_wait: Micros,
     pub snapshot_after_bytes: u64,
     pub capacities: Capacities,
     /// Whether the cores also time their work, as servers do. Otherwise they only count it.
@@ -105,6 +106,7 @@ impl Setup {
             seed: 0,
             begins_at: 0,
             map: Arc::new(map),
+            founding_wait: 0,
             snapshot_after_bytes: 64 << 10,
             capacities: Capacities::default(),
             has_stopwatch: false,

@@ -4,7 +4,8 @@ use lanternfall_known_bug::known_bug;
 use lanternfall_log::World;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, SECOND, Set, ShardId};
-use lanternfall_sim::cluster::{Cluster, Crash, Setup, Space, create_op, node_info};
+use lanternfall_sim::cluster::{Address, Cluster, Crash, Fate, Packet, Setup, Space, create_op, node_info};
+use lanternfall_world::{FOUNDING_WAIT, PeerMessage};
 use serde_json::json;
 
 /// One object in each shard.
@@ -128,6 +129,22 @@ fn a_folder_from_an_earlier_world_is_refused_by_name_and_harms_nothing() {
 }
 
 #[test]
+fn founders_that_are_all_blank_enter_the_world_of_a_joiner_that_is_running() {
+    for seed in 0..6 {
+        let (mut cluster, _) = filled(Setup { seed, ..Setup::new(4, 1) });
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
+        cluster.add_node(5);
+        cluster.run_for(5 * SECOND);
+        (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        cluster.setup.founding_wait = FOUNDING_WAIT;
+        cluster.run_for(10 * SECOND + seed * 70 * MS);
+        replace_disks(&mut cluster, &[1, 2, 3, 4]);
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.host(5).is_up() && (1..=4).all(|node| !is_ready(&cluster, node)), "there is a second world");
+    }
+}
+
+#[test]
 fn founders_that_are_all_blank_found_no_second_world_beside_their_joiners() {
     known_bug(3, "a second world", || {
         let (mut cluster, ids) = filled(Setup::new(4, 1));
@@ -141,26 +158,52 @@ fn founders_that_are_all_blank_found_no_second_world_beside_their_joiners() {
     });
 }
 
+/// A world as a release would have founded it, after these nodes have asked to join.
+fn unnamed(setup: Setup, joiners: &[NodeId]) -> Cluster {
+    let mut cluster = Cluster::new(setup);
+    for node in cluster.nodes() {
+        cluster.host_mut(node).node_mut().unwrap().log().enter_world(World { id: World::UNNAMED, is_whole: false });
+    }
+    await_ready(&mut cluster);
+    for &joiner in joiners {
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(joiner))))).unwrap();
+    }
+    cluster.run_for(3 * SECOND);
+    cluster
+}
+
 #[test]
 fn an_earlier_worlds_map_does_not_spread_in_a_world_that_a_release_founded() {
-    let unnamed = |seed| {
-        let mut cluster = Cluster::new(Setup { seed, ..Setup::new(4, 1) });
-        for node in 1..=4 {
-            cluster.host_mut(node).node_mut().unwrap().log().enter_world(World { id: World::UNNAMED, is_whole: false });
-        }
-        await_ready(&mut cluster);
-        cluster
-    };
-    known_bug(4, "its map has spread", || {
-        let (mut earlier, mut cluster) = (unnamed(1), unnamed(2));
-        earlier.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(5))))).unwrap();
-        earlier.run_for(SECOND);
+    for (setup, joiners) in [Setup::new(4, 1), Setup::on_machines(8, 4, 1)]
+        .into_iter()
+        .flat_map(|setup| [&[][..], &[60], &[60, 61, 62]].map(|joiners| (setup.clone(), joiners)))
+    {
+        let earlier = unnamed(Setup { seed: 1, ..setup.clone() }, &[50]);
+        let mut cluster = unnamed(Setup { seed: 2, ..setup }, joiners);
         cluster.crash(1, Crash::Kill);
         cluster.host_mut(1).take_folder_of(earlier.host(1));
         cluster.start(1);
-        cluster.run_for(5 * SECOND);
-        assert!(cluster.host(2).map().node(5).is_none(), "its map has spread");
-    });
+        cluster.run_for(10 * SECOND);
+        let stranger = node_info(50).address;
+        for node in cluster.nodes().into_iter().filter(|node| cluster.host(*node).is_up()) {
+            assert!(cluster.host(node).map().nodes.iter().all(|it| it.address != stranger), "its map has spread");
+        }
+        assert!(cluster.nodes()[1..].iter().all(|node| cluster.host(*node).is_up()));
+        cluster.create("after", None, json!({}), &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_world_that_a_release_founded_starts_again_with_maps_of_any_age() {
+    let mut cluster = unnamed(Setup::on_machines(8, 4, 1), &[]);
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(9))))).unwrap();
+    cluster.add_node(9);
+    cluster.run_for(10 * SECOND);
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    [1, 2, 9].into_iter().for_each(|node| cluster.host_mut(node).forget_map());
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+    await_ready(&mut cluster);
+    assert!(cluster.nodes().into_iter().all(|node| cluster.host(node).map() == cluster.map()));
 }
 
 fn doubled_shards(cluster: &Cluster) -> usize {
@@ -180,6 +223,10 @@ fn a_mended_machine_is_ready_only_once_no_shard_has_two_copies_on_another() {
         assert!(doubled_shards(&cluster) > 0);
         assert!(cluster.nodes().iter().all(|node| nodes.contains(node) || is_ready(&cluster, *node)));
         replace_disks(&mut cluster, &nodes);
+        let says_why = |cluster: &Cluster, node: &NodeId| {
+            cluster.host(*node).status().and_then(|it| it.why_unready).is_some_and(|it| it.contains("two copies"))
+        };
+        assert!(cluster.poll_until(60 * SECOND, |cluster| nodes.iter().any(|node| says_why(cluster, node))));
         assert!(cluster.poll_until(60 * SECOND, |cluster| nodes.iter().all(|node| is_ready(cluster, *node))));
         assert_eq!(doubled_shards(&cluster), 0, "machine {machine} is ready too soon");
     }
@@ -219,4 +266,114 @@ fn shards_that_have_no_quorum_hold_up_no_other_rebuild() {
     let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
     let owned = statuses.flat_map(|it| it.groups.into_iter().filter(move |group| group.leader == Some(it.node)));
     assert_eq!(owned.filter(|group| group.voters.iter().any(|voter| dead.contains(voter))).count(), 0);
+}
+
+fn drop_if(packet: &Packet, is_lost: impl Fn(&PeerMessage) -> bool) -> Fate {
+    if packet.is_between_nodes() && packet.messages().iter().any(is_lost) { Fate::Drop } else { Fate::Pass }
+}
+
+/// It saved its map as it joined, before it had a shard.
+#[test]
+fn a_joiner_is_not_ready_on_an_old_map() {
+    for has_old_disk in [false, true] {
+        let (mut cluster, ids) = filled(Setup::new(6, 1));
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(7))))).unwrap();
+        cluster.add_node(7);
+        cluster.run_for(20 * MS);
+        let old_disk = cluster.host(7).disk.clone();
+        cluster.run_for(10 * SECOND);
+        cluster.crash(7, Crash::Kill);
+        cluster.host_mut(7).empty_folder();
+        if has_old_disk {
+            cluster.host_mut(7).disk = old_disk;
+        }
+        assert!(cluster.host(7).map().shards.iter().all(|shard| !shard.members.contains(&7)));
+        // The news of the map is slow, and so are the groups that count on the node.
+        cluster.intercept(|packet| {
+            let is_slow = |message: &PeerMessage| matches!(message, PeerMessage::Bulletin(_) | PeerMessage::Log(_));
+            if packet.to == Address::Node(7) { drop_if(packet, is_slow) } else { Fate::Pass }
+        });
+        cluster.start(7);
+        assert!(!cluster.run_until(3 * SECOND, |cluster| is_ready(cluster, 7)), "it is ready with no copy");
+        cluster.stop_intercepting();
+        assert!(cluster.run_until(60 * SECOND, |cluster| is_ready(cluster, 7)));
+        let kept = Vec::from_iter(cluster.map().shards.iter().filter(|shard| shard.members.contains(&7)));
+        assert!(!kept.is_empty() && kept.iter().all(|shard| holders(&cluster, shard.id).contains(&7)));
+        assert_all_served(&mut cluster, &ids);
+    }
+}
+
+/// The map has moved its shards to a node that is down, so they still count on it.
+#[test]
+fn an_emptied_node_is_not_ready_before_the_groups_that_count_on_it_have_been_heard() {
+    for seed in 0..8 {
+        let (mut cluster, _) = filled(Setup { seed, ..Setup::new(4, 1) });
+        for node in [5, 6] {
+            cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(node))))).unwrap();
+            cluster.add_node(node);
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.intercept(|packet| drop_if(packet, |it| matches!(it, PeerMessage::Log(message) if message.is_bulk())));
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(6)))).unwrap();
+        cluster.run_for(5 * SECOND);
+        cluster.crash(6, Crash::Kill);
+        cluster.host_mut(6).disk = Default::default();
+        cluster.run_for(seed * 10 * MS);
+        cluster.start(6);
+        assert!(!cluster.run_until(2 * SECOND, |cluster| is_ready(cluster, 6)), "it is ready with no copy");
+    }
+}
+
+fn is_no_voter(cluster: &Cluster, node: NodeId) -> bool {
+    let statuses = cluster.nodes().into_iter().filter_map(|node| cluster.host(node).status());
+    statuses.flat_map(|it| it.groups).all(|group| group.term == 0 || !group.voters.contains(&node))
+}
+
+#[test]
+fn a_node_that_can_save_no_snapshot_is_not_ready_and_is_replaced() {
+    let (mut cluster, ids) = filled(Setup::new(6, 1));
+    cluster.crash(2, Crash::Kill);
+    cluster.host_mut(2).empty_folder();
+    cluster.host_mut(2).disk.space = Space::NoneForSnapshots;
+    cluster.start(2);
+    assert!(cluster.poll_until(60 * SECOND, |cluster| is_no_voter(cluster, 2)), "its shards still have three copies");
+    assert!(!is_ready(&cluster, 2));
+    cluster.host_mut(2).disk.space = Space::Plenty;
+    await_ready(&mut cluster);
+    assert_all_served(&mut cluster, &ids);
+}
+
+#[test]
+fn a_node_that_dies_while_its_new_disk_is_being_filled_is_replaced() {
+    let (mut cluster, _) = filled(Setup::new(6, 1));
+    cluster.intercept(|packet| drop_if(packet, |it| matches!(it, PeerMessage::Log(message) if message.is_bulk())));
+    replace_disks(&mut cluster, &[2]);
+    cluster.run_for(2 * SECOND);
+    cluster.crash(2, Crash::PowerLoss);
+    cluster.stop_intercepting();
+    assert!(cluster.poll_until(60 * SECOND, |cluster| is_no_voter(cluster, 2)), "its shards still have three copies");
+}
+
+/// The three hold nothing that shows it, since the third has been down for as long as the two disks are old.
+#[test]
+fn the_director_keeps_two_old_disks_from_going_on_without_the_fourth() {
+    let (mut cluster, _) = filled(Setup::new(8, 1));
+    let directors = cluster.map().shard_of(MAP_OBJECT).members.clone();
+    let is_apart = |shard: &&lanternfall_model::ShardInfo| shard.members.iter().all(|it| !directors.contains(it));
+    let shard = cluster.map().shards.iter().find(is_apart).unwrap().clone();
+    let [one, two, third, fourth] = shard.members[..] else { unreachable!() };
+    cluster.run_for(SECOND);
+    cluster.crash(third, Crash::Kill);
+    let old = [one, two].map(|node| (node, cluster.host(node).disk.clone()));
+    let id = cluster.id_in(shard.id, "late");
+    cluster.create(&id, None, json!({ "saved": true }), &[]).unwrap();
+    cluster.run_for(5 * SECOND);
+    [one, two, fourth].into_iter().for_each(|node| cluster.crash(node, Crash::Kill));
+    old.into_iter().for_each(|(node, disk)| cluster.host_mut(node).disk = disk);
+    [one, two, third].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.owner_of(&id), None, "the three have gone on");
+    cluster.start(fourth);
+    await_ready(&mut cluster);
+    assert_all_served(&mut cluster, &[id]);
 }

@@ -265,6 +265,7 @@ fn damaged_files_and_snapshots_are_read_without_a_panic() {
             disk.write_at(name, 0, &mutated(rng, bytes.clone())).unwrap();
             let founding = cluster.setup.map.clone();
             let config = Config {
+                founding_wait: 0,
                 node: 1,
                 boot: 1,
                 founding,

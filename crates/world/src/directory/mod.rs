@@ -52,6 +52,8 @@ pub struct Director {
     /// As its object has it. It is read when first needed.
     pub directory: Option<Directory>,
     shards: Map<ShardId, Observed>,
+    /// The commit index that each shard's owner last named, or a higher one that a member has named since.
+    committed: Map<ShardId, u64>,
     heard: Map<NodeId, Heard>,
     reliefs: relief::Reliefs,
     next_plan: Option<Micros>,
@@ -62,6 +64,17 @@ impl Director {
     /// Only owners report, so all of them have been founded.
     pub fn has_heard_every_shard(&self, map: &ShardMap) -> bool {
         self.shards.len() >= map.shards.len() && map.shards.iter().all(|shard| self.shards.contains_key(&shard.id))
+    }
+
+    /// Gives the shards in which the node's copy is behind what is known, and their commit indexes.
+    pub fn compare_commits(&mut self, report: &Report) -> Vec<(ShardId, u64)> {
+        report.shards.iter().for_each(|owned| _ = self.committed.remove(&owned.shard));
+        let ahead = |&(shard, index): &(ShardId, u64)| {
+            let known = self.committed.entry(shard).or_default();
+            *known = index.max(*known);
+            (*known > index).then_some((shard, *known))
+        };
+        report.committed.iter().filter_map(ahead).collect()
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: Micros) {

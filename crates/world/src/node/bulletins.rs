@@ -46,7 +46,12 @@ impl Node {
 
     pub(super) fn handle_peer_bulletin(&mut self, from: NodeId, bulletin: Bulletin) {
         let version = if let Bulletin::Map(news) = &bulletin { news.version() } else { 0 };
-        self.handle_bulletin(bulletin);
+        // Changes would fit a stranger's map of the same version.
+        if !(matches!(bulletin, Bulletin::Map(MapNews::Changes(_))) && self.may_map_be_a_strangers()) {
+            let held = self.map().version;
+            self.handle_bulletin(bulletin);
+            self.is_map_proven |= self.map().version > held;
+        }
         if version > self.map().version {
             self.compare_maps(from, version);
         }
@@ -126,12 +131,13 @@ impl Node {
     }
 
     pub(super) fn ask_for_bulletins(&mut self, node: NodeId) {
-        let (map_version, revoked) = (self.map().version, self.bulletins.revoked.tally());
+        let map_version = if self.may_map_be_a_strangers() { 0 } else { self.map().version };
+        let revoked = self.bulletins.revoked.tally();
         self.cx.link.send(node, PeerMessage::WantBulletins { map_version, revoked });
     }
 
     pub(super) fn send_map(&mut self, to: NodeId, held: u64) {
-        if let Some(news) = self.map_news(held) {
+        if let Some(news) = self.map_news(held).filter(|_| !self.may_map_be_a_strangers()) {
             self.cx.link.send(to, PeerMessage::Bulletin(Bulletin::Map(news)));
         }
     }

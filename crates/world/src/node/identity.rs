@@ -2,20 +2,28 @@
 //!
 //! Every frame between nodes ends with its sender's world, and one from another world is dropped unread. A node with a
 //! blank disk enters the world of the first peer that has one. Only when *every* founder has said that it is blank does the
-//! first of them draw a new world, whose groups are then founded. The director declares it whole once all have had owners.
+//! first of them draw a new world, whose groups are then founded. It waits a moment first, for any node that joined an earlier
+//! one and still runs. The director declares the world whole once all groups have had owners.
 
 use super::Node;
 use crate::{Output, PeerMessage};
 use lanternfall_log::World;
 use lanternfall_model::{MS, Micros, NodeId, SECOND, Set, ShardInfo, ShardMap};
 
+/// Over twice as long as a running node and its switch take to reach a machine that has come back.
+pub const FOUNDING_WAIT: Micros = SECOND;
 const HAIL_INTERVAL: Micros = 100 * MS;
 const COMPLAINT_INTERVAL: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Identity {
     /// What the switch was last told.
-    announced: World,
+    announced: u32,
+    founding_wait: Micros,
+    /// When the world is drawn, once every founder has been heard.
+    founds_at: Option<Micros>,
+    /// No group can count on a copy that this node has lost before it started, or the node has listened for such groups.
+    has_listened: bool,
     /// The founders that have said that their disks are blank.
     blank_founders: Set<NodeId>,
     /// The nodes whose last frame was from another world.
@@ -25,8 +33,8 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn new(saved: World) -> Identity {
-        Identity { announced: saved, ..Identity::default() }
+    pub fn new(saved: World, founding_wait: Micros) -> Identity {
+        Identity { announced: saved.id, founding_wait, ..Identity::default() }
     }
 }
 
@@ -87,17 +95,33 @@ impl Node {
 
     /// At every turn. The log's ticks bring those often enough.
     pub(super) fn tend_identity(&mut self) {
-        let saved = self.world();
-        if saved.id != self.identity.announced.id {
-            self.identity.announced = saved;
+        let world = self.world_for_switch();
+        if world != self.identity.announced {
+            self.identity.has_listened |= self.is_being_founded();
+            self.identity.announced = world;
             let [_, map] = self.directory().bulletins();
-            self.cx.link.outputs.extend([Output::World(saved.id), Output::Bulletin(map)]);
+            self.cx.link.outputs.extend([Output::World(world), Output::Bulletin(map)]);
             for founder in std::mem::take(&mut self.identity.blank_founders) {
                 self.cx.link.send(founder, PeerMessage::Hailed);
             }
         }
         if self.log.world().is_blank() && self.first_map.version == 1 {
             self.seek_world();
+        }
+    }
+
+    fn is_being_founded(&self) -> bool {
+        let world = self.log.world();
+        self.identity.announced == World::BLANK && !world.is_whole && world.id != World::UNNAMED
+    }
+
+    /// The node has been heard by others, and its map is current. A shard that is leaving it is not in that map.
+    pub(super) fn note_first_contact(&mut self) {
+        if !self.log.world().is_blank()
+            && !std::mem::replace(&mut self.identity.has_listened, true)
+            && !self.is_being_founded()
+        {
+            self.log.listen_for_groups(self.cx.link.now);
         }
     }
 
@@ -114,7 +138,9 @@ impl Node {
         let mut missing =
             founders.iter().map(|it| it.id).filter(|it| *it != me && !identity.blank_founders.contains(it));
         if missing.clone().next().is_none() {
-            self.log.enter_world(World::drawn(self.cx.link.random.u64(..)));
+            if now >= *identity.founds_at.get_or_insert(now + identity.founding_wait) {
+                self.log.enter_world(World::drawn(self.cx.link.random.u64(..)));
+            }
         } else if now >= *identity.next_complaint.get_or_insert(now + COMPLAINT_INTERVAL) {
             let missing = Vec::from_iter(&mut missing);
             let note = format!("a new world needs all of its founders, and nodes {missing:?} have not been heard");

@@ -111,7 +111,8 @@ impl Owner {
         self.director.has_heard_every_shard(cx.link.routes.map())
     }
 
-    pub fn handle_report(&mut self, from: NodeId, report: Report, cx: &mut Context) {
+    pub fn handle_report(&mut self, from: NodeId, report: Report, cx: &mut Context) -> PeerMessage {
+        let answer = PeerMessage::Reported(self.director.compare_commits(&report));
         self.director.handle_report(from, report, cx.link.now);
         if self.director.is_due(cx.link.now) {
             let old = self.newest_map(cx);
@@ -119,5 +120,6 @@ impl Owner {
                 self.change_map(map, cx);
             }
         }
+        answer
     }
 }

@@ -2,16 +2,18 @@
 
 use super::Owner;
 use super::gate::Gated;
-use crate::{ListSource, PeerMessage};
-use lanternfall_model::NodeId;
+use crate::{ListSource, MapMark, PeerMessage};
+use lanternfall_log::World;
 use lanternfall_model::directory::Tally;
+use lanternfall_model::{NodeId, ShardMap};
 
 impl Owner {
     /// It waits at the gate, so a director that has been replaced vouches for nothing.
-    pub fn tell_revoked(&mut self, to: NodeId, held: Tally) {
+    pub fn tell_revoked(&mut self, to: NodeId, held: Tally, nodes_map: &ShardMap, world: World) {
         // A reign begins by loading the directory, if one has ever been saved.
         let numbers = self.director.directory.as_ref().map(|directory| directory.revoked.all_unknown_to(held).to_vec());
-        let answer = PeerMessage::Revoked { numbers: numbers.unwrap_or_default(), source: ListSource::Director };
+        let map = MapMark::of(self.director.directory.as_ref().map_or(nodes_map, |directory| &directory.map), world);
+        let answer = PeerMessage::Revoked { numbers: numbers.unwrap_or_default(), source: ListSource::Director, map };
         self.store.emit(Gated::ToNode(to, answer));
     }
 }

@@ -186,6 +186,7 @@ impl Cluster {
             node: id,
             boot: self.rng.u64(1..),
             founding: self.setup.map.clone(),
+            founding_wait: self.setup.founding_wait,
             snapshot_after_bytes: self.setup.snapshot_after_bytes,
             capacities: self.setup.capacities,
             watchdog: self.setup.has_stopwatch.then_some(stopwatch::read),

@@ -114,7 +114,7 @@ impl Cluster {
         let process = self.process(node).expect("it is about to step");
         (process.attached_to, process.commands, process.written_bytes) = (switch_life, Commands::default(), 0);
         let (mut first, mut batch) = (Commands::default(), Vec::new());
-        first.name_world(process.node.world().id);
+        first.name_world(process.node.world_for_switch());
         first.inform(&Bulletin::Map(MapNews::Whole(process.node.map().clone())));
         let mut commands = Vec::new();
         while first.take_batch(&mut batch) {

@@ -1,0 +1,63 @@
+//! Whether the map that a node has started with is current, and whether it is this world's at all.
+//!
+//! Those who vouch for a node's revocations name their maps too, and count only once it has one as new. Until then its map
+//! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, and must be the
+//! very one that the others have. The director has every map before anyone else, so a later one than its own is a stranger's.
+
+use super::Node;
+use crate::{ListSource, MapMark, Output};
+use lanternfall_grid::DOUBTED;
+use lanternfall_log::World;
+use lanternfall_model::{NodeId, ShardMap, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+impl MapMark {
+    /// It leaves out addresses, which each founder takes from its own hosts file.
+    pub fn of(map: &ShardMap, world: World) -> MapMark {
+        let digest = || {
+            let machines = Vec::from_iter(map.nodes.iter().map(|node| (node.id, &node.machine)));
+            xxh3_64(&wire::encode(&(&map.shards, &map.plan, machines)))
+        };
+        MapMark { version: map.version, digest: if world.id == World::UNNAMED { digest() } else { 0 } }
+    }
+}
+
+impl Node {
+    /// The founding map comes from the hosts file, and not from the folder.
+    pub(super) fn is_map_doubted(&self) -> bool {
+        !self.is_map_proven && self.map().version > 1
+    }
+
+    /// Whether even peers of the same world id may be of another world than the map.
+    pub(super) fn may_map_be_a_strangers(&self) -> bool {
+        self.is_map_doubted() && self.log.world().id == World::UNNAMED
+    }
+
+    /// What its switch is to file the node's maps under.
+    pub fn world_for_switch(&self) -> u32 {
+        match self.world().id {
+            World::UNNAMED if self.is_map_doubted() => DOUBTED | self.cx.link.me,
+            id if id != World::BLANK && self.is_map_doubted() => DOUBTED | id,
+            id => id,
+        }
+    }
+
+    /// Whether a peer with that map shows nothing wrong with this node's. Otherwise the node asks for a better one, or stops.
+    pub(super) fn is_map_borne_out(&mut self, by: NodeId, source: ListSource, theirs: MapMark) -> bool {
+        let version = self.map().version;
+        if theirs.version > version {
+            self.compare_maps(by, theirs.version);
+            return false;
+        }
+        if !self.may_map_be_a_strangers() || theirs == MapMark::of(self.map(), self.log.world()) {
+            return true;
+        }
+        if source == ListSource::Director {
+            self.cx.link.outputs.push_back(Output::Stop(format!(
+                "this folder is from another world, as from before a restore: its map {version} is not one that the \
+                 directory has had. Its data is kept. To join the others, start the node with an empty folder"
+            )));
+        }
+        false
+    }
+}
