@@ -37,6 +37,8 @@ A reading from an owner that lies in the reader's future also shows lost time.
 Followers cannot refuse a late entry: they cannot tell a stopped clock from a slow network, and its owner could still commit it in a later term.
 An owner cannot vouch only for its last confirmed step, since the age of that step is measured on the same clock.
 
+The first draft of the ties asked for a reading by way of the map, and panicked when a stream named a shard that the map did not have yet. `replica/tests.rs` has that case.
+
 ## Tests
 
 `crates/sim/tests/stories/hidden_pause.rs`. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
@@ -46,7 +48,7 @@ An independent review paused real nodes and switches 40 times under reads and wr
 ## Cost
 
 - A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.
-- So does an entry after a read of a replica by a watch, a timer, a call, a send, a handler's later turn or an HTTP request. The shard's later entries wait behind it.
+- So does an entry after a read of a replica by a watch, a timer, a call, a send, a handler's later turn or an HTTP request to the owner's own machine. The shard's later entries wait behind it.
   A client's request pays it too if it is the client's first to that node in a second or so.
 - A peek over HTTP pays that round trip, and makes a fetch.
 - A fetch with no tie takes two round trips: see [bug 175](bug-175-hot-objects-time-out-when-far-apart.md).

@@ -78,3 +78,21 @@ fn a_watermark_follows_every_saved_change_however_many_subscribe_and_while_their
         assert!(watermarks >= 3, "{subscribers} subscribers got {watermarks} watermarks");
     }
 }
+
+#[test]
+fn a_stream_may_name_a_shard_that_is_not_yet_in_this_nodes_map() {
+    let (mut replicas, mut link, id) = (super::Replicas::default(), owners_link(), Name::from("stage"));
+    let owner = link.routes.route(link.routes.shard_of(&id)).node;
+    (link.me, link.now) = (owner % 4 + 1, MS);
+    replicas.pin(&id, Pace::UNBOUNDED, &mut link);
+    replicas.flush(&mut link);
+    let [PeerMessage::Subscribe(Subscribe { epoch, .. })] = sent_to(owner, &mut link)[..] else { panic!("it asks") };
+    let view = Saved(1).saved_view(9, &id);
+    replicas.handle_feed(
+        owner,
+        Feed::First { epoch, shard: 9, reign: 1, leased: None, is_held: false, view },
+        0,
+        &mut link,
+    );
+    assert!(matches!(sent_to(owner, &mut link)[..], [PeerMessage::WantReading { shard: 9, .. }]));
+}
