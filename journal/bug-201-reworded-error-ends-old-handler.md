@@ -17,6 +17,7 @@ Then each of the four programs ran the same 52,332 calls under `pcall`: 98 built
 | A vector was no value, and a list with a gap had other words | Vectors are values |
 | `after`, `every` and `cancel` ignored a further argument | It names the timer |
 | `world.store` did not exist | It does |
+| `buffer`, `string.pack`, `table.maxn` and a few more were nil, which portable code asks | They exist |
 | `%%b` in a pattern counted as `%b` | It does not |
 | `getmetatable` showed a list's mark, which reading the code found | It gives nil |
 
@@ -25,4 +26,5 @@ Then each of the four programs ran the same 52,332 calls under `pcall`: 98 built
 
 **Tests.** `a_handler_of_5364db3_gets_the_words_that_it_had` and the two after it, in `crates/script/tests/engine/releases.rs`.
 
-**Cost.** Such a handler may be replayed three times.
+**Cost.** Such a handler may be replayed three times, and its script is loaded once more, with the old globals. Two ways to look for
+a newer builtin still find it: reading `world.store` without calling it, and `pack` or `unpack` as a string's method.

@@ -113,7 +113,7 @@ impl Compiler {
 
     /// A restore may block for `RESTORE_ALLOWANCE` times as long.
     pub fn compile_for(&mut self, purpose: Purpose, name: &str, source: &str) -> Result<Script, Error> {
-        let most_ms = COMPILE_TIME_MS * if purpose == Purpose::Restore { RESTORE_ALLOWANCE } else { 1 };
+        let most_ms = COMPILE_TIME_MS * if purpose == Purpose::Deploy { 1 } else { RESTORE_ALLOWANCE };
         compile::check_size(name, source)?;
         let unavailable = |cause| Code::Refused.because(format!("cannot start the compiler: {cause}"));
         let running =

@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use lanternfall_model::Code;
-use lanternfall_script::{compile, lint};
+use lanternfall_script::{Purpose, compile, compile_for, lint};
 use serde_json::json;
 
 #[test]
@@ -137,4 +137,21 @@ fn a_field_that_a_metamethod_has_changed_is_not_folded() {
         );
         assert_eq!(result_of(&body), 5, "{passing}");
     }
+}
+
+#[test]
+fn a_restored_handler_gets_the_folding_that_it_had() {
+    let source = handler(
+        "local bag, setter = { n = 1 }, setmetatable({}, { __add = function(_, other) other.n = 5; return 0 end })
+        local _ = setter + bag; return bag.n",
+    );
+    let resumed = |digest| compile_for(Purpose::Resume(digest), "s", &source).unwrap();
+    let mut rig = Rig::module(&source, json!({}));
+    let (right, wrong) = (rig.script.code_digest(), resumed(None).code_digest());
+    for (digest, result) in [(Some(right), 5), (None, 1), (Some(wrong), 1), (Some(right), 5)] {
+        rig.script = resumed(digest);
+        assert_eq!(rig.run().unwrap(), result);
+    }
+    let plain = handler("return 1");
+    assert_eq!(compile_for(Purpose::Resume(None), "s", &plain).unwrap().hash, compile("s", &plain).unwrap().hash);
 }

@@ -66,6 +66,8 @@ fn a_handler_of_5364db3_gets_the_words_that_it_had() {
         ("world.store('rows')", "script_error: world.store does not exist"),
         ("world.stor('rows')", "script_error: world.stor does not exist"),
         ("world.after(100, 'go', nil, 5); world.cancel('go', {})", "nil"),
+        ("assert(not (buffer or newproxy or require or string.pack or table.maxn or table.foreach))", "nil"),
+        ("assert(not table.maxn and table.unpack({ ('x'):rep(1) }) == string.lower('X'))", "nil"),
         ("assert(getmetatable(self.state.list))", "nil"),
         (
             "string.find(string.rep('x', 70000), '%%b')",

@@ -210,13 +210,13 @@ impl Export<'_> {
             }
             return caller.into_iter().for_each(|caller| self.answer(caller, Err(no_such_object(&object))));
         }
+        let script = ledger.scripts.get(&start.script).expect("a handler's code is kept");
         if page.sources.iter().all(|source| source.hash != start.script) {
-            let script = ledger.scripts.get(&start.script).expect("a handler's code is kept");
             page.bytes += script.source.len();
             let (hash, name) = (script.hash, script.name.clone());
             page.sources.push(backup::Source { hash, name, text: text(&script.source) });
         }
-        let frame = HandlerFrame::encode(saved, ledger.clock_ms);
+        let frame = HandlerFrame::encode(saved, script, ledger.clock_ms);
         page.bytes += frame.len();
         page.handlers.push(backup::Handler { object, code: start.script, frame, caller });
     }

@@ -36,7 +36,7 @@ pub struct HandlerFrame {
 }
 
 impl HandlerFrame {
-    pub fn encode(SavedHandler { start, notes, progress }: &SavedHandler, clock_ms: u64) -> Vec<u8> {
+    pub fn encode(SavedHandler { start, notes, progress }: &SavedHandler, code: &Script, clock_ms: u64) -> Vec<u8> {
         let mut progress = progress.clone();
         for wait in &mut progress.waits {
             // A letter sets out again, and needs time for that.
@@ -46,7 +46,17 @@ impl HandlerFrame {
         let Start { event, depth, is_init, origin, .. } = Start::clone(start);
         let is_awaited = origin.is_some();
         let (key, notes) = (origin.and_then(|origin| origin.key), notes.concat().into());
-        wire::encode(&(FORMAT, HandlerFrame { event, depth, is_init, key, notes, progress }, is_awaited))
+        wire::encode(&(
+            FORMAT,
+            HandlerFrame { event, depth, is_init, key, notes, progress },
+            is_awaited,
+            code.code_digest(),
+        ))
+    }
+
+    /// That of the handler's code, if the frame has it.
+    pub fn code_digest(bytes: &[u8]) -> Option<u64> {
+        wire::decode::<(u8, HandlerFrame, bool, u64)>(bytes).ok().map(|(.., digest)| digest)
     }
 
     /// Also says whether a caller waited for it.
@@ -57,7 +67,7 @@ impl HandlerFrame {
         let is_awaited = match rest {
             // Before format 5 a frame ended here.
             [] => frame.key.is_some() || frame.event.avatar.is_some(),
-            _ => wire::decode(rest)?,
+            _ => wire::decode::<(bool, u64)>(rest)?.0,
         };
         require(frame.key.as_ref().is_none_or(|key| key.life_ms <= limits::COUNT_END), "a key lives too long")?;
         let mut tickets = Set::from_iter([START_AGAIN, RUN_AGAIN, NO_TICKET]);
