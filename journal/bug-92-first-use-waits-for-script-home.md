@@ -1,20 +1,26 @@
-# Bug 92: a script's first use waits for the node that keeps it
+# Bug 92: a script's first use waited for the node that keeps it
 
-**Open.**
+**How it showed.** An object on a healthy node spawned one with a script that its shard had never used. The node that keeps that script was paused, and the
+spawn's first call waited for its failover: about 300 ms, against 40. Later uses in that shard did not wait, since the shard logs the code.
 
-**How it shows.** An object on a healthy node spawns one with a script that its shard has never used. The node that keeps that script is paused, and the
-spawn's first call waits for its failover: about 300 ms, against 40. Later uses in that shard do not wait, since the shard logs the code.
+**Cause.** Only the script's home had the code in memory, and only it could say which version was current, or that a creator had no script of that name.
 
-**Cause.** Only the script's home has the code in memory, and only it can say which version is current.
+**Fix.** An owner streams the current version of each of its scripts to its three followers, who keep them in memory (`owner/copies.rs`). A deploy is answered once two of them
+have heard of it. A lookup whose home has not answered in 25 ms asks the followers, and takes the newer of two answers. Any two include one that knows of each answered deploy,
+so a first use gets the code that it got before. No single paused follower delays a deploy or a lookup.
 
-**What was considered.**
+A follower gives nothing from an earlier reign than it or the asker knows of, after a gap in its stream, or 7 s after the owner's last message. That time bounds two cases in which the two
+sets need not meet: an asker that has missed a change of the shard's members, and a deploy that is resent and answered from its logged outcome. The shard's subscription then brings the new code, as after any deploy.
 
-| Way | Why not |
+| Other ways | Why not |
 |---|---|
-| Another member of the home shard serves it | Followers hold only bytes. Loading the shard is most of a failover |
-| Any shard that has the code serves it | A script that no one has used is in none. And such a copy may be old, where a first use today always gets the last deploy |
-| Every node subscribes to every script | Each creator may keep 64 MiB of scripts in every shard, so that needs a bound, and past it the wait is back. A node would also have to know that a creator has no script of that name before it takes the operator's |
+| A follower loads the shard | That is most of a failover |
+| Any shard that has the code serves it | A script that no one has used is in none, and such a copy may be old |
+| Every node subscribes to every script | Each node would hold every creator's code |
+| A deploy also saves the script in a second shard | Both may have one owner. The deploy would wait for that shard's failover, scripts that releases saved would have no second copy, and backups would have to leave them out |
 
-None was built.
+**Tests.** `crates/sim/tests/stories/script_homes.rs`.
 
-**Test.** `a_scripts_first_use_does_not_wait_for_the_node_that_keeps_it` in `crates/sim/tests/stories/script_homes.rs`, marked as expected to fail.
+**Cost.** A deploy takes one more round trip. An idle shard sends each follower a message every 2 s. Each new reign searches its objects for scripts, 4,096 at a time, and sends their code three times.
+The followers keep a twelfth of a shard's budget of code for each shard, which is one budget for a node. A script that does not fit still waits for its home, as do all
+while a home has had no owner for over 5 s. The wire has four new messages.

@@ -30,7 +30,7 @@ fn ask(cluster: &mut Cluster, id: &str, op: &Op) -> Result<(), Code> {
 fn far_from_its_script() -> (Cluster, Name, Op) {
     let mut cluster = world();
     let id = cluster.id_on(cluster.owner_of(&script_object_id(OPERATOR, "kit")).unwrap() % 5 + 1, "door");
-    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_) | PeerMessage::WantCopy(_)));
     (cluster, id, create_op(Some("kit"), json!({}), &[]))
 }
 

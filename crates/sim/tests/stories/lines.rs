@@ -373,7 +373,7 @@ fn a_create_that_is_given_up_while_its_script_is_fetched_leaves_its_id_free() {
     let mut hall = Hall::new();
     let home = hall.cluster.owner_of(&script_object_id(OPERATOR, "kit")).unwrap();
     let id = hall.cluster.id_on(home % 9 + 1, "new");
-    hall.cluster.hold(|it| matches!(it, PeerMessage::Fetched { .. } | PeerMessage::Feed(_)));
+    hall.cluster.hold(|it| matches!(it, PeerMessage::Fetched { .. } | PeerMessage::Feed(_) | PeerMessage::WantCopy(_)));
     let create = || create_op(Some("kit"), json!({}), &[]);
     for _ in 0..25 {
         hall.cluster.submit(0, Call::new(id.clone(), create()).timeout_ms(50));

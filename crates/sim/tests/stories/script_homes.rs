@@ -1,9 +1,14 @@
 //! Promise 5, for the node that keeps a script.
 
-use crate::world::world;
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::{MS, OPERATOR, SECOND, script_object_id};
-use serde_json::json;
+use crate::world::{World, world, world_of};
+use lanternfall_client::Call;
+use lanternfall_model::limits::Capacities;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, MS, Micros, NodeId, OPERATOR, Principal, Role, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use serde_json::{Value as Json, json};
 
 const THING: &str = "return {
     blink = function() end,
@@ -28,7 +33,127 @@ fn a_scripts_first_use_does_not_wait_for_the_node_that_keeps_it() {
         cluster.now() - began
     };
     let (usual, paused) = (time_to_plant(&flowers[0], 1), time_to_plant(&flowers[1], 3 * SECOND));
-    known_bug(92, "waited for the script's home", || {
-        assert!(paused < usual + 150 * MS, "the spawn waited for the script's home: {paused} µs against {usual}");
-    });
+    assert!(paused < usual + 150 * MS, "the spawn waited for the script's home: {paused} µs against {usual}");
+}
+
+/// Well short of a failover.
+const PROMPT: Micros = 150 * MS;
+
+fn edition(number: u64) -> String {
+    format!("return {{ which = function() return {number} end }}")
+}
+
+/// Names of the creator's scripts that `node` keeps.
+fn kept_on(cluster: &Cluster, node: NodeId, creator: &str, count: usize) -> Vec<String> {
+    let is_kept = |name: &String| cluster.owner_of(&script_object_id(creator, name)) == Some(node);
+    (0..).map(|number| format!("flower{number}")).filter(is_kept).take(count).collect()
+}
+
+/// Makes an object of the script on node 1 while `home` is paused. Returns its edition, and whether that was prompt.
+fn first_use(cluster: &mut Cluster, home: NodeId, script: &str) -> (Result<Json, Error>, bool) {
+    let (id, began) = (cluster.id_on(1, script), cluster.now());
+    cluster.pause(home, 3 * SECOND);
+    let edition =
+        cluster.create(&id, Some(script), json!({}), &[]).and_then(|_| cluster.event(&id, "which", json!(null)));
+    (edition, cluster.now() < began + PROMPT)
+}
+
+#[test]
+fn it_gets_the_last_deploy_that_was_answered() {
+    for deploys in 0..3 {
+        let mut cluster = world();
+        let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+        cluster.run_for(SECOND);
+        (1..=deploys).for_each(|number| _ = cluster.deploy(&name, &edition(number)).unwrap());
+        let (got, is_prompt) = first_use(&mut cluster, 3, &name);
+        let expected = if deploys == 0 { Err(Code::NotFound) } else { Ok(json!(deploys)) };
+        assert_eq!((got.map_err(|error| error.code), is_prompt), (expected, true));
+    }
+}
+
+#[test]
+fn a_follower_that_has_missed_a_deploy_holds_up_neither_it_nor_the_new_code() {
+    for behind in 1..4 {
+        let mut cluster = world();
+        let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+        cluster.deploy(&name, &edition(1)).unwrap();
+        cluster.run_for(SECOND);
+        let behind = Address::Node(cluster.map().shard_of(&script_object_id(OPERATOR, &name)).members[behind]);
+        cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::ScriptCopies(_)) if packet.to == behind => Fate::Hold,
+            _ => Fate::Pass,
+        });
+        let began = cluster.now();
+        cluster.deploy(&name, &edition(2)).unwrap();
+        assert!(cluster.now() < began + 100 * MS + PROMPT);
+        assert_eq!(first_use(&mut cluster, 3, &name), (Ok(json!(2)), true));
+    }
+}
+
+#[test]
+fn a_deploy_is_not_answered_while_followers_would_give_the_old_code() {
+    let mut cluster = world();
+    let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&name, &edition(1)).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::ScriptCopies(_)));
+    let deploy = cluster.begin(&script_object_id(OPERATOR, &name), Op::Deploy { source: edition(2) });
+    cluster.run_for(400 * MS);
+    assert!(cluster.outcome(deploy).is_none());
+    cluster.let_go();
+    assert!(cluster.outcome(deploy).is_some_and(Result::is_ok));
+}
+
+#[test]
+fn a_creator_gets_the_operators_script_only_if_they_have_none() {
+    for has_own in [false, true] {
+        let mut cluster = world();
+        let name = kept_on(&cluster, 3, "cleo", 1).remove(0);
+        let cleo = cluster.add_client(Principal { role: Role::Creator, name: "cleo".into() }, false);
+        let as_cleo = |cluster: &mut Cluster, id: &str, op| {
+            let request = cluster.submit(cleo, Call::new(id, op));
+            cluster.wait(request).unwrap();
+        };
+        cluster.deploy(&name, &edition(1)).unwrap();
+        let (first, id) = (cluster.id_on(1, "first"), cluster.id_on(1, "second"));
+        as_cleo(&mut cluster, &format!("{first}:thing"), create_op(None, json!({}), &[]));
+        cluster.run_for(SECOND);
+        if has_own {
+            as_cleo(&mut cluster, &script_object_id("cleo", &name), Op::Deploy { source: edition(2) });
+        }
+        let (id, began) = (format!("{id}:thing"), cluster.now());
+        cluster.pause(3, 3 * SECOND);
+        as_cleo(&mut cluster, &id, create_op(Some(&name), json!({}), &[]));
+        assert!(cluster.now() < began + PROMPT);
+        assert_eq!(cluster.event(&id, "which", json!(null)).unwrap(), 1 + u64::from(has_own));
+    }
+}
+
+#[test]
+fn followers_get_their_copies_again_after_a_restart_or_a_failover() {
+    for restarted in 0..4 {
+        let mut cluster = world();
+        let names = kept_on(&cluster, 3, OPERATOR, 40);
+        let padding = format!("--{}\n", "x".repeat(30_000));
+        names.iter().for_each(|name| _ = cluster.deploy(name, &(padding.clone() + &edition(7))).unwrap());
+        let home = script_object_id(OPERATOR, &names[0]);
+        let members = cluster.map().shard_of(&home).members.clone();
+        for node in [members[restarted], members[(restarted + 1) % 4]] {
+            cluster.crash(node, Crash::PowerLoss);
+            cluster.run_for(SECOND);
+            cluster.start(node);
+            cluster.run_for(10 * SECOND);
+        }
+        assert_eq!(cluster.owner_of(&home), Some(3));
+        assert_eq!(first_use(&mut cluster, 3, &names[39]), (Ok(json!(7)), true), "{restarted}");
+    }
+}
+
+#[test]
+fn followers_keep_no_more_code_than_their_share_and_none_that_is_old() {
+    let capacities = Capacities { shard_bytes: 480_000, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, ..Setup::new(5, 1) });
+    let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&name, &edition(1)).unwrap();
+    cluster.deploy(&name, &format!("--{}\n{}", "x".repeat(50_000), edition(2))).unwrap();
+    assert_eq!(first_use(&mut cluster, 3, &name), (Ok(json!(2)), false));
 }

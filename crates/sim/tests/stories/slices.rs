@@ -7,6 +7,7 @@ use lanternfall_model::{MS, Micros, Name, OPERATOR, SECOND, format_name, script_
 use lanternfall_sim::cluster::{Crash, create_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::Gauges;
+use lanternfall_world::PeerMessage;
 use serde_json::json;
 
 fn slow_world() -> Cluster {
@@ -126,7 +127,7 @@ fn thousands_of_objects_that_waited_for_one_script_are_put_in_order_once() {
     cluster.deploy("fresh", "return {}").unwrap();
     let home = cluster.owner_of(&script_object_id(OPERATOR, "fresh")).unwrap();
     let region = cluster.id_on(home % 5 + 1, "r");
-    cluster.hold(|message| matches!(message, lanternfall_world::PeerMessage::Fetch(_)));
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_) | PeerMessage::WantCopy(_)));
     let create = |number| cluster.begin(&format_name!("{region}:{number}"), create_op(Some("fresh"), json!({}), &[]));
     let creations = Vec::from_iter((0..1_000).map(create));
     cluster.run_for(100 * MS);

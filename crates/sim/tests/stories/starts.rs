@@ -158,7 +158,7 @@ fn an_id_is_free_after_its_creation_has_timed_out_waiting_for_a_script() {
         deploy(&mut cluster, "jar", "");
         let id = cluster.id_on(cluster.owner_of(&script_object_id(OPERATOR, "jar")).unwrap() % 5 + 1, "jar");
         cluster.run_for(phase_ms * MS);
-        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_) | PeerMessage::WantCopy(_)));
         let create = Op::Create(Box::new(Create { script: Some("jar".into()), ..Create::default() }));
         cluster.submit(0, Call::new(id.clone(), create).timeout_ms(100));
         cluster.run_for(3 * SECOND);

@@ -1,0 +1,195 @@
+//! Keeps a copy of the shard's scripts in its followers' memory, so that a first use need not wait for a failed home.
+//!
+//! Each follower gets a numbered stream, one message at a time: first every script, and then the changes. Every message
+//! names all the scripts that have changed since the last, so taking it *covers* the log up to then. A deploy is answered
+//! once all followers but one have covered it. Any two followers therefore know of it, and a lookup needs two.
+//! `node/script_copies.rs` is the followers' side.
+
+use super::Owner;
+use super::gate::Gated;
+use super::scripts::{CURRENT, stored};
+use crate::context::Context;
+use crate::table::PARTS;
+use crate::{CopiesTaken, PeerMessage, ScriptCopies, ScriptCopy};
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, SCRIPT_PREFIX, SECOND};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// A follower's copies count for this long after their last message was sent.
+pub const COPIES_LIFE: Micros = 7 * SECOND;
+/// A stream with nothing to say sends a message this often.
+const RENEWAL: Micros = 2 * SECOND;
+/// After this long with no word of a message, another asks whether it came.
+const SILENCE: Micros = 500 * MS;
+/// The objects that are searched for scripts before each message.
+const ROWS: usize = 4_096;
+/// A node usually follows this many shards, so the code that it keeps for them takes one shard's budget at most.
+const FOLLOWED_SHARDS: usize = 12;
+
+#[derive(Default)]
+struct Stream {
+    to: NodeId,
+    /// When the last message left, unless it has been taken.
+    sent: Option<Micros>,
+    /// That of the last message, or 0 before the first.
+    number: u64,
+    /// The next part of the ledger to search.
+    part: usize,
+    changed: BTreeSet<Name>,
+    /// The scripts whose code is still to go.
+    backlog: BTreeSet<Name>,
+    is_whole: bool,
+    covered: u64,
+}
+
+/// A deploy's answer.
+struct Held {
+    revision: u64,
+    since: Micros,
+    not_before: Micros,
+    answer: Gated,
+}
+
+#[derive(Default)]
+pub struct Copies {
+    streams: Vec<Stream>,
+    last_number: u64,
+    held: VecDeque<Held>,
+    /// The size of each script whose code the followers keep, and the sum.
+    sizes: Map<Name, usize>,
+    bytes: usize,
+    next_renewal: Micros,
+    pub next_check: Micros,
+}
+
+impl Copies {
+    /// An entry that changes these objects is saved.
+    #[inline]
+    pub fn note_saved(&mut self, changed: &[Name]) {
+        for id in changed.iter().filter(|id| id.starts_with(SCRIPT_PREFIX)) {
+            self.streams.iter_mut().for_each(|stream| _ = stream.changed.insert(id.clone()));
+            self.next_check = 0;
+        }
+        if !self.held.is_empty() {
+            self.next_check = 0;
+        }
+    }
+
+    pub fn handle_taken(&mut self, from: NodeId, taken: CopiesTaken) {
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.to == from) else { return };
+        (stream.covered, self.next_check) = (stream.covered.max(taken.revision), 0);
+        if taken.number == stream.number {
+            stream.sent = None;
+            if taken.has_gap {
+                *stream = Stream { to: from, covered: stream.covered, ..Stream::default() };
+            }
+        }
+    }
+
+    /// Whether the followers have room for this script's code.
+    fn admit(&mut self, id: &Name, bytes: usize, most: usize) -> bool {
+        self.bytes -= self.sizes.remove(id).unwrap_or(0);
+        let fits = self.bytes + bytes <= most;
+        if fits {
+            self.bytes += bytes;
+            self.sizes.insert(id.clone(), bytes);
+        }
+        fits
+    }
+}
+
+impl Owner {
+    /// Gives the answer to a deploy once its followers know of it, and not before `not_before`.
+    pub(super) fn answer_when_copied(&mut self, answer: Gated, not_before: Micros, cx: &Context) {
+        self.copies.held.push_back(Held { revision: self.store.revision, since: cx.link.now, not_before, answer });
+    }
+
+    pub fn handle_copies_taken(&mut self, from: NodeId, taken: CopiesTaken) {
+        if taken.reign == self.reign {
+            self.copies.handle_taken(from, taken);
+        }
+    }
+
+    pub(super) fn send_copies(&mut self, cx: &mut Context) {
+        let now = cx.link.now;
+        if now < self.copies.next_check {
+            return;
+        }
+        let mut old = std::mem::take(&mut self.copies.streams);
+        let followers = cx.link.routes.members(self.shard).iter().filter(|member| **member != cx.link.me);
+        let mut streams = Vec::from_iter(followers.map(|&to| {
+            let kept = old.iter().position(|stream| stream.to == to).map(|at| old.swap_remove(at));
+            kept.unwrap_or(Stream { to, ..Stream::default() })
+        }));
+        let is_renewal = now >= self.copies.next_renewal;
+        self.copies.next_renewal = (now + 1).next_multiple_of(RENEWAL);
+        let saved = self.store.saved_revision();
+        let awaited = self.copies.held.iter().map(|held| held.revision).take_while(|it| *it <= saved).last();
+        for stream in &mut streams {
+            let has_news = !stream.changed.is_empty() || awaited.is_some_and(|revision| revision > stream.covered);
+            let has_more = !stream.is_whole || !stream.backlog.is_empty();
+            if stream.sent.map_or(has_news || has_more || is_renewal, |sent| now >= sent + SILENCE) {
+                let message = self.next_copies(stream, cx);
+                cx.link.send(stream.to, PeerMessage::ScriptCopies(Box::new(message)));
+            }
+        }
+        let silences = streams.iter().filter_map(|stream| Some(stream.sent? + SILENCE));
+        self.copies.next_check = silences.fold(self.copies.next_renewal, Micros::min);
+        self.copies.streams = streams;
+        self.answer_copied(now);
+    }
+
+    fn answer_copied(&mut self, now: Micros) {
+        let Copies { streams, held, .. } = &mut self.copies;
+        // A follower that has not covered a deploy for so long has no copies that count.
+        let is_known = |held: &mut Held| {
+            streams.iter().filter(|stream| stream.covered < held.revision).count() <= 1
+                || now >= held.since + COPIES_LIFE + SECOND
+        };
+        while let Some(Held { revision, not_before, answer, .. }) = held.pop_front_if(is_known) {
+            match not_before > now {
+                true => self.store.emit_at(not_before, answer),
+                false => self.store.emit_after(revision, answer),
+            }
+        }
+    }
+
+    fn next_copies(&mut self, stream: &mut Stream, cx: &mut Context) -> ScriptCopies {
+        // A silent follower is sent no code, which would only pile up.
+        let is_heard = stream.sent.replace(cx.link.now).is_none();
+        let mut rows = 0;
+        while is_heard && stream.part < PARTS && rows < ROWS {
+            let ids = self.store.objects.iter_part(stream.part).map(|(id, _)| id).inspect(|_| rows += 1);
+            stream.backlog.extend(ids.filter(|id| id.starts_with(SCRIPT_PREFIX)).cloned());
+            stream.part += 1;
+        }
+        cx.rows_walked += rows as u64;
+
+        let mut changed = std::mem::take(&mut stream.changed);
+        let (mut scripts, mut room) = (Vec::new(), if is_heard { self.capacities.frame_bytes } else { 0 });
+        while let Some(id) = changed.pop_first().or_else(|| (room > 0).then(|| stream.backlog.pop_first())?) {
+            let Some(contents) = self.store.saved_view(&id).object else { continue };
+            let bytes = contents.state.field(CURRENT.as_bytes()).len();
+            let is_kept = self.copies.admit(&id, bytes, self.capacities.shard_bytes / FOLLOWED_SHARDS);
+            if is_kept && room == 0 {
+                stream.backlog.insert(id.clone());
+            }
+            let code = (is_kept && room > 0).then(|| stored(&contents.state, CURRENT)).flatten().map(Arc::new);
+            room = room.saturating_sub(id.len() + if code.is_some() { bytes } else { 0 });
+            scripts.push((id, ScriptCopy { version: contents.version, code }));
+        }
+        stream.is_whole |= stream.part == PARTS && stream.backlog.is_empty();
+        self.copies.last_number += 1;
+        let follows = std::mem::replace(&mut stream.number, self.copies.last_number);
+        ScriptCopies {
+            shard: self.shard,
+            reign: self.reign,
+            slots: (self.store.first_slot, self.store.last_slot),
+            number: stream.number,
+            follows: (follows > 0).then_some(follows),
+            revision: self.store.saved_revision(),
+            is_whole: stream.is_whole,
+            scripts,
+        }
+    }
+}
