@@ -29,3 +29,6 @@ would look as if it counted.
 a load that is near its limit, for up to 5 s at a time.
 
 An independent review had 62b93f0 suspend handlers whose scans were close to a turn's limit. All finished after the upgrade. It tried no new way to hang a node.
+
+For a while `top-level-code-hangs-nodes` passed only because none of its deploys was accepted. So 62b93f0 accepted that script, and the nodes were upgraded. Since
+[bug 130](bug-130-length-of-table-with-gaps.md) its tosses always fall the same way, so every load took the slow path. Each failed with `limit`, and all 24 doors answered, also after a restart.

@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use lanternfall_model::{Code, Packed};
-use lanternfall_script::Handler;
+use lanternfall_script::{Handler, compile};
 use serde_json::{Value as Json, json};
 
 /// Another changes `list[1]` during the first sleep. The handler runs under the rules of `lived`, and is replayed in its
@@ -83,6 +83,8 @@ fn a_handler_of_5364db3_gets_the_words_that_it_had() {
         let handler = rig.resume(handler, 0).waits();
         let handler = rig.as_format(handler, Some(FIRST_FORMAT));
         assert_eq!(rig.resume(handler, 0).outcome().unwrap(), outcome, "{call}");
+        rig.script = compile("next", &crate::rig::handler("return buffer ~= nil")).unwrap();
+        assert_eq!(rig.run().unwrap(), true, "another script has today's globals");
     }
 }
 

@@ -12,7 +12,9 @@ use serde_json::json;
 fn a_search_for_the_old_objects_script_leaves_the_new_one_alone() {
     let mut plaza = Plaza::new();
     let (parent, child) = (plaza.object("mallory", "parent", json!({})), plaza.id("child1"));
-    plaza.cluster.hold(|message| matches!(message, PeerMessage::Fetched { .. } | PeerMessage::Feed(_)));
+    plaza.cluster.hold(|message| {
+        matches!(message, PeerMessage::Fetched { .. } | PeerMessage::Feed(_) | PeerMessage::WantCopy(_))
+    });
     plaza.cluster.event(&parent, "spawn", json!({ "from": 1, "to": 1, "script": "missing", "bytes": 0 })).unwrap();
     plaza.cluster.call(&child, Op::Delete).unwrap();
     plaza.object("mallory", "child1", json!({ "watch": parent, "nap_ms": 3_000 }));
