@@ -256,6 +256,17 @@ fn overload_of_the_machines_is_refused_by_the_client_and_deposes_no_one() {
 }
 
 #[test]
+fn a_burst_deposes_no_one_whenever_it_comes() {
+    for phase in 0..47 {
+        let mut slow = SlowMachines::new(2, 3_000);
+        slow.cluster.run_for(phase * 43 * MS);
+        slow.peak(1_000);
+        slow.cluster.run_for(SECOND);
+        assert_eq!(slow.cluster.total(|counters| counters.depositions), 0, "phase {phase}");
+    }
+}
+
+#[test]
 fn large_writes_past_capacity_are_refused_and_none_times_out() {
     three_times_the_machines_peak(1, 60_000, 100);
 }
