@@ -105,7 +105,9 @@ pub async fn on_local_cluster(layout: Layout, load: Load, faults: Faults, manner
     let operator = Operator { program, cluster: dir.join("cluster.json"), file, keeps_all };
     let joiners = faults.rounds * kinds.iter().filter(|kind| **kind == Kind::Join).count();
     let mut cluster = Local::start(layout, !manner.direct, joiners).await?;
-    if !load.extras.is_empty() {
+    if load.extras.contains(&Extra::Throng) {
+        cluster.restart_with_memory(load::throng::NODE_MEMORY_BYTES).await?;
+    } else if !load.extras.is_empty() {
         cluster.limit_memory(NODE_MEMORY_BYTES)?;
     }
     let driver = Driver::connect(&cluster.file, cluster.via.clone()).await?;

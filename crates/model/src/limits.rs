@@ -129,6 +129,33 @@ pub struct Capacities {
     pub unheard_bytes: usize,
 }
 
+/// From this size a request or a view waits for room in memory, or on its way. Smaller ones are bounded by their number.
+pub const LARGE_BYTES: usize = 2 << 10;
+
+impl Capacities {
+    /// For a node that has this much memory for each shard.
+    pub fn for_shards_of(shard_bytes: usize) -> Capacities {
+        let usual = Capacities::default();
+        // An owner has a copy of what is unsaved for its disk, and one for each follower.
+        let unsaved_bytes = usual.unsaved_bytes.min(shard_bytes / 32);
+        // The letters to a failed shard must not fill the part of the budget that is for all letters.
+        let queued_message_bytes = usual.queued_message_bytes.min(shard_bytes / 12);
+        Capacities { shard_bytes, unsaved_bytes, queued_message_bytes, ..usual }
+    }
+
+    /// What a node's peers may have yet to read of its large letters and views.
+    #[inline]
+    pub fn transit_bytes(&self) -> usize {
+        (self.shard_bytes / 4).min(64 << 20)
+    }
+
+    /// What it sends in one step of large updates, and what a shard does of its followers' views, and of their emits.
+    #[inline]
+    pub fn burst_bytes(&self) -> usize {
+        self.transit_bytes() / 4
+    }
+}
+
 impl Default for Capacities {
     fn default() -> Capacities {
         Capacities {

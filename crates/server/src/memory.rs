@@ -4,15 +4,29 @@ use lanternfall_model::{NodeId, ShardMap};
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
+/// The program, its threads and the switch's buffers.
+const FIXED_BYTES: u64 = 256 << 20;
 const SHARD_BYTES_MIN: u64 = 16 << 20;
+const BUFFER_BYTES_MIN: u64 = 32 << 20;
 
 pub fn shard_bytes(node: NodeId, map: &ShardMap) -> anyhow::Result<usize> {
+    let (of_machine, of_process) = memory()?;
+    Ok(divide(of_machine, of_process, node, map) as usize)
+}
+
+/// For each of a switch's eight bounds. They are seldom reached at once.
+pub fn buffer_bytes() -> anyhow::Result<usize> {
+    let (of_machine, of_process) = memory()?;
+    Ok((of_machine.min(of_process.unwrap_or(u64::MAX)) / 32).max(BUFFER_BYTES_MIN) as usize)
+}
+
+/// The machine's or the cgroup's, and the process's own limit.
+fn memory() -> anyhow::Result<(u64, Option<u64>)> {
     let (mut system, own) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
     let of_cgroup = system.process(own).and_then(|process| process.cgroup_limits()).map(|limits| limits.total_memory);
-    let of_process = getrlimit(Resource::Data).current;
-    Ok(divide(of_cgroup.unwrap_or(u64::MAX).min(system.total_memory()), of_process, node, map) as usize)
+    Ok((of_cgroup.unwrap_or(u64::MAX).min(system.total_memory()), getrlimit(Resource::Data).current))
 }
 
 /// A machine's nodes share its memory. A node may come to own twice its usual shards, whose reserves are as large
@@ -22,7 +36,7 @@ fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap
     let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;
     let usual_shards = map.shards.len().div_ceil(map.nodes.len()) as u64;
     let memory = (of_machine / neighbours).min(of_process.unwrap_or(u64::MAX));
-    (memory / (4 * usual_shards + 4)).max(SHARD_BYTES_MIN)
+    (memory.saturating_sub(FIXED_BYTES) / (4 * usual_shards + 4)).max(SHARD_BYTES_MIN)
 }
 
 #[cfg(test)]
@@ -37,8 +51,8 @@ mod tests {
             NodeInfo { id, address, http: String::new(), machine, zone: String::new(), cell: 0 }
         };
         let map = ShardMap::founding((1..=8).map(node).collect(), 4);
-        assert_eq!(divide(40 << 30, None, 1, &map), 1 << 30);
-        assert_eq!(divide(40 << 30, Some(10 << 30), 1, &map), 512 << 20);
+        assert_eq!(divide((40 << 30) + 2 * FIXED_BYTES, None, 1, &map), 1 << 30);
+        assert_eq!(divide(40 << 30, Some((10 << 30) + FIXED_BYTES), 1, &map), 512 << 20);
         assert_eq!(divide(1 << 20, None, 1, &map), SHARD_BYTES_MIN);
         assert!(shard_bytes(1, &map).unwrap() as u64 > SHARD_BYTES_MIN, "this machine's memory was not found");
     }

@@ -81,11 +81,11 @@ async fn indulge(greed: Extra, creator: &Client, objects: &[Name]) {
             }
             sleep(Duration::from_secs(60)).await;
         },
-        Extra::Values | Extra::Starts => unreachable!("those are no kinds of greed"),
+        Extra::Values | Extra::Starts | Extra::Throng => unreachable!("those are no gluttons"),
     }
 }
 
-async fn remove(operator: &Client, id: &Name) -> Result<(), String> {
+pub(super) async fn remove(operator: &Client, id: &Name) -> Result<(), String> {
     let began = Instant::now();
     loop {
         match operator.request(Call::new(id.clone(), Op::Delete)).await {

@@ -12,6 +12,7 @@ mod market;
 mod objects;
 mod seedlings;
 pub mod shops;
+pub mod throng;
 
 use crate::cast;
 use crate::driver::{Ask, Driver, event};
@@ -66,6 +67,8 @@ pub enum Extra {
     Hoard,
     /// A creator's timers need several times the core that their shard has
     Runaway,
+    /// Twenty creators grow objects, watches, letters, sleepers, timers and stores, on nodes of 1 GiB
+    Throng,
 }
 
 /// What a reading at rest sends to an object before it reads it.
@@ -177,6 +180,7 @@ impl Lane {
         match extra {
             Extra::Values => attics::start(self).await,
             Extra::Starts => seedlings::start(self).await,
+            Extra::Throng => throng::start(self, cluster).await,
             greed => gluttons::start(self, cluster, greed).await,
         }
     }

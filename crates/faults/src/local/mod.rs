@@ -183,7 +183,8 @@ impl Local {
         for (process, name, words) in stopped {
             // With this signal ignored, a write past the file size limit fails as it would on a full disk.
             let mut command = Command::new("sh");
-            command.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"]);
+            let limit = self.memory_bytes.map(|bytes| format!("ulimit -d {};", bytes >> 10)).unwrap_or_default();
+            command.args(["-c", &format!("trap '' XFSZ; {limit} exec \"$@\""), "sh"]);
             command.args(self.layout.cpus.iter().flat_map(|cpus| ["taskset", "-c", cpus])).args(words);
             let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
             // The log goes through a pipe, which that limit does not reach.
@@ -193,7 +194,7 @@ impl Local {
             tokio::spawn(async move { tokio::io::copy(&mut stderr, &mut log).await });
             self.running.insert(process, child);
         }
-        self.memory_bytes.map_or(Ok(()), |bytes| self.limit_memory(bytes))
+        Ok(())
     }
 
     /// Makes each process's allocations past this fail, also after it has been started again.
@@ -203,6 +204,14 @@ impl Local {
             prlimit(Some(pid_of(child)?), Resource::Data, Rlimit { current: Some(bytes), maximum: None })?;
         }
         Ok(())
+    }
+
+    /// The same, so that nodes know of it: they work out their budgets when they start.
+    pub async fn restart_with_memory(&mut self, bytes: u64) -> Result<()> {
+        self.memory_bytes = Some(bytes);
+        self.stop(&Vec::from_iter(self.running.keys().copied()), Signal::KILL).await?;
+        self.start_stopped()?;
+        self.await_ready().await.map_or(Ok(()), |(node, why)| bail!("node {node} {why}"))
     }
 
     pub fn signal(&self, process: impl Into<Process>, signal: Signal) -> Result<()> {

@@ -3,7 +3,6 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND, format_name};
@@ -297,12 +296,12 @@ fn new_watches_ask_for_no_more_than_their_shard_has_room_for() {
     for (watcher, ids) in watchers.iter().zip(ids.chunks(50)) {
         yard.cluster.begin(watcher, event("follow", json!(ids)));
     }
-    let replicas = (0..100).map(|_| {
+    let replica_bytes = (0..1_000).map(|_| {
         yard.cluster.run_for(MS);
-        yard.gauges().replicas
+        yard.gauges().replica_bytes
     });
-    let bytes = replicas.max().unwrap() as usize * 50_000;
-    known_bug(150, "were fetched at once", || assert!(bytes <= 2 * BUDGET, "{bytes} bytes were fetched at once"));
+    let bytes = replica_bytes.max().unwrap() as usize;
+    assert!((BUDGET / 8..=2 * BUDGET).contains(&bytes), "{bytes} bytes were fetched at once");
 }
 
 /// Makes objects on node 2.

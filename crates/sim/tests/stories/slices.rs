@@ -2,7 +2,7 @@
 
 use crate::world::{World, world_of};
 use lanternfall_model::limits::Capacities;
-use lanternfall_model::protocol::{Op, Reply};
+use lanternfall_model::protocol::{Op, Reply, ScriptQuery};
 use lanternfall_model::{MS, Micros, Name, OPERATOR, SECOND, format_name, script_object_id};
 use lanternfall_sim::cluster::{Crash, create_op};
 use lanternfall_sim::{Cluster, Setup};
@@ -140,4 +140,30 @@ fn thousands_of_objects_that_waited_for_one_script_are_put_in_order_once() {
     }));
     assert!(versions.is_sorted());
     assert_eq!(cluster.total(|it| it.takeovers), takeovers);
+}
+
+#[test]
+fn a_first_listing_of_scripts_holds_up_no_one() {
+    let mut cluster = slow_world();
+    let (region, _) = crowd(&mut cluster, None);
+    let listing = cluster.begin(&region, Op::Scripts(Box::new(ScriptQuery { creator: None, after: Name::default() })));
+    assert!((0..2).all(|_| time_to_write(&mut cluster, &region) < 50 * MS), "a write waited for the listing");
+    assert_eq!(cluster.outcome(listing), None, "the shard was scanned in one turn");
+    assert!(matches!(cluster.wait(listing), Ok(Reply::Scripts { .. })));
+}
+
+#[test]
+fn a_large_shard_is_split_in_slices() {
+    let mut cluster = slow_world();
+    let (region, ids) = crowd(&mut cluster, None);
+    let shards = cluster.map().shards.len();
+    cluster.join_five();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.map().shards.len(), 2 * shards);
+    let rows = cluster.host(1).largest_step.1;
+    assert!((30..200).contains(&rows), "one step walked {rows} rows");
+    cluster.set_n(&region, 1);
+    assert!(ids.iter().step_by(100).all(|id| cluster.get(id).is_ok()));
+    cluster.audit_owners();
+    cluster.run_for(SECOND);
 }

@@ -1,42 +1,67 @@
 //! Cutting a ledger in two. Everything goes with the object that it belongs to.
+//!
+//! Each half begins as a clone of the whole, which costs nothing, and is *trimmed* to its own slots. An owner does that
+//! in slices, as the first part of its takeover.
 
 use super::{Ledger, outcome_bytes};
+use crate::table::PARTS;
 use lanternfall_model::{ShardId, Slot, slot_of};
 
+/// Each part of the tables is first cut, and then counted.
+pub const TRIM_SLICES: usize = 2 * PARTS;
+
 impl Ledger {
-    /// Gives the slots from `first_slot` up to a new shard.
+    /// Gives the slots from `first_slot` up to a new shard. Both halves must then be trimmed.
     ///
-    /// Both halves keep the revision, the clock, the scripts and every session, so versions go on rising, timers keep
+    /// They keep the revision, the clock, the scripts and every session, so versions go on rising, timers keep
     /// their times, and a resend finds its outcome on either side.
     pub(super) fn split_off(&mut self, shard: ShardId, first_slot: Slot) -> Option<Ledger> {
-        self.splits = self.splits.checked_add(1)?;
-        let mut upper = Ledger { shard, first_slot, ..self.clone() };
+        (self.splits, self.is_untrimmed) = (self.splits.checked_add(1)?, true);
+        let upper = Ledger { shard, first_slot, ..self.clone() };
         self.last_slot = first_slot.checked_sub(1)?;
-        self.keep_own()?;
-        upper.keep_own()?;
         Some(upper)
     }
 
-    fn keep_own(&mut self) -> Option<()> {
+    pub(super) fn trim(&mut self) -> Option<()> {
+        (0..TRIM_SLICES).try_for_each(|slice| self.trim_slice(slice).map(drop))
+    }
+
+    /// Gives about how many rows that was.
+    pub(crate) fn trim_slice(&mut self, slice: usize) -> Option<usize> {
+        let rows = self.objects.len() + self.handlers.len() + self.outbox.len() + self.keys.len();
+        if slice == 0 {
+            self.forget_sizes();
+            self.key_use.clear();
+        }
+        match slice.checked_sub(PARTS) {
+            None => self.keep_own(slice),
+            Some(part) => self.count_own(part)?,
+        }
+        self.is_untrimmed = slice + 1 < TRIM_SLICES;
+        Some(rows / PARTS)
+    }
+
+    fn keep_own(&mut self, part: usize) {
         let slots = self.first_slot..=self.last_slot;
         let is_own = |id: &str| slots.contains(&slot_of(id));
-        self.objects.retain(|id, _| is_own(id));
-        self.state_versions.retain(|id, _| is_own(id));
-        self.stores.retain(|id, _| is_own(id));
-        self.undelivered.retain(|id, _| is_own(id));
-        self.told.retain(|id, _| is_own(id));
-        self.plans.retain(|id, _| is_own(id));
-        self.holds.retain(|id, _| is_own(id));
-        self.handlers.retain(|_, handler| is_own(&handler.start.event.object));
-        self.outbox.retain(|_, letter| is_own(&letter.sender.object));
-        self.verdicts.retain(|_, verdict| is_own(&verdict.coordinator));
-        self.keys.retain(|_, key| slots.contains(&key.slot));
-        self.count_sizes()?;
-        self.key_use.clear();
-        for (_, key) in self.keys.iter() {
+        self.objects.retain_part(part, |id, _| is_own(id));
+        self.state_versions.retain_part(part, |id, _| is_own(id));
+        self.stores.retain_part(part, |id, _| is_own(id));
+        self.undelivered.retain_part(part, |id, _| is_own(id));
+        self.told.retain_part(part, |id, _| is_own(id));
+        self.plans.retain_part(part, |id, _| is_own(id));
+        self.holds.retain_part(part, |id, _| is_own(id));
+        self.handlers.retain_part(part, |_, handler| is_own(&handler.start.event.object));
+        self.outbox.retain_part(part, |_, letter| is_own(&letter.sender.object));
+        self.verdicts.retain_part(part, |_, verdict| is_own(&verdict.coordinator));
+        self.keys.retain_part(part, |_, key| slots.contains(&key.slot));
+    }
+
+    fn count_own(&mut self, part: usize) -> Option<()> {
+        for (_, key) in self.keys.iter_part(part) {
             let used = self.key_use.entry(key.holder).or_default();
             (used.keys, used.bytes) = (used.keys + 1, used.bytes + outcome_bytes(&key.outcome));
         }
-        Some(())
+        self.count_sizes_in(part)
     }
 }

@@ -63,9 +63,10 @@ impl Ledger {
         Some(())
     }
 
-    pub(super) fn count_store_sizes(&mut self) -> Option<()> {
-        self.store_sizes.clear();
+    pub(super) fn count_store_sizes(&mut self, part: usize) -> Option<()> {
         let stores = self.stores.clone();
-        stores.iter().try_for_each(|(id, stores)| self.resize_stores(self.objects.get(id)?.kind, 0, bytes(stores)))
+        stores
+            .iter_part(part)
+            .try_for_each(|(id, stores)| self.resize_stores(self.objects.get(id)?.kind, 0, bytes(stores)))
     }
 }

@@ -152,13 +152,9 @@ impl Ledger {
         places.iter().try_for_each(|place| self.remove_undelivered(id, place))
     }
 
-    /// The totals must have been cleared.
-    pub(super) fn count_undelivered_sizes(&mut self) -> Option<()> {
-        self.undelivered_sizes.clear();
-        self.failed_sizes.clear();
-        self.refused_senders.clear();
+    pub(super) fn count_undelivered_sizes(&mut self, part: usize) -> Option<()> {
         let all = self.undelivered.clone();
-        all.iter()
+        all.iter_part(part)
             .try_for_each(|(id, kept)| kept.all().try_for_each(|it| self.count_delivery(id, it, usize::checked_add)))
     }
 }

@@ -14,7 +14,7 @@
 
 use super::Owner;
 use crate::context::Context;
-use crate::ledger::KeyUse;
+use crate::ledger::{Baseline, Effect, KeyUse};
 use lanternfall_model::{Code, Error, MS, Micros, Name, OPERATOR, Set, wire};
 
 const TIMES_FREE: usize = 3;
@@ -32,9 +32,9 @@ struct Kinds {
 
 #[derive(Default)]
 pub struct Budget {
-    /// What the shard came with.
-    opened: Kinds,
-    opened_kept: usize,
+    opened: Baseline,
+    /// The ledger lacks that, and gets it once the shard is large.
+    is_baseline_unlogged: bool,
     /// As last measured: what is not counted as it comes, what the operators hold past their half, and what any
     /// one creator holds past the most that the operators leave it.
     records: Kinds,
@@ -68,7 +68,28 @@ impl Owner {
         // A key does not say whose it is. So these are the operators', until another holder uses them.
         self.budget.operators_keys = self.store.key_use.keys().copied().collect();
         self.measure_records(cx);
-        (self.budget.opened, self.budget.opened_kept) = (self.counted(), self.waiting.kept.total());
+        let (Kinds { lasting, passing, .. }, budget) = (self.counted(), self.capacities.shard_bytes);
+        self.budget.opened = Baseline { budget, lasting, passing, kept: self.waiting.kept.total() };
+        self.budget.is_baseline_unlogged = true;
+    }
+
+    /// A shard that has grown under a like budget keeps the reserves that it had, or each takeover would raise them.
+    pub(super) fn resume_reserve(&mut self, cx: &Context) {
+        self.open_reserve(cx);
+        let budget = self.capacities.shard_bytes;
+        if let Some(opened) = self.store.baseline.filter(|it| it.budget.abs_diff(budget) <= budget / 8) {
+            (self.budget.opened, self.budget.is_baseline_unlogged) = (opened, false);
+        }
+    }
+
+    pub(super) fn log_baseline(&mut self, cx: &Context) {
+        if self.budget.is_baseline_unlogged
+            && self.shard_bytes() > self.capacities.shard_bytes / 8
+            && !self.store.is_restoring
+        {
+            self.budget.is_baseline_unlogged = false;
+            self.record(Effect::Baseline(Box::new(self.budget.opened)), cx);
+        }
     }
 
     pub(super) fn measure_records(&mut self, cx: &Context) {
@@ -172,7 +193,7 @@ impl Owner {
             return (!had_effect).then_some(most);
         }
         let most = most.min(self.capacities.shard_bytes);
-        Some(if had_effect { most.max(self.budget.opened_kept) + most / 2 } else { most })
+        Some(if had_effect { most.max(self.budget.opened.kept) + most / 2 } else { most })
     }
 
     fn key_bytes_of(&self, holder: u64) -> usize {
@@ -204,7 +225,11 @@ impl Owner {
     /// For a letter.
     #[inline]
     pub(super) fn check_reserve(&self, creator: &Name, growth: usize) -> Result<(), Error> {
-        let fits = self.has_passing_memory_for(creator, growth, self.budget.is_under_way);
+        let (is_under_way, quarter) = (self.budget.is_under_way, self.capacities.shard_bytes / 4);
+        // One that is refused becomes a failure, which lasts, however full the shard is by then.
+        let size = if is_under_way { 2 * (quarter + self.budget.opened.passing) } else { quarter };
+        let is_few = || self.fits(|| self.outbox.bytes_of(creator), growth, self.outbox.bytes(), size);
+        let fits = self.has_passing_memory_for(creator, growth, is_under_way) && (creator == OPERATOR || is_few());
         if fits { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
     }
 

@@ -24,8 +24,9 @@ const LISTINGS: usize = 1_024;
 pub struct Listing {
     askers: VecDeque<Asker>,
     window: Option<Window>,
-    /// Every script's id, once anyone has asked.
-    scripts: Option<BTreeSet<Name>>,
+    /// Every script's id in so many parts of the table, which are scanned once anyone has asked.
+    scripts: BTreeSet<Name>,
+    script_parts: usize,
 }
 
 /// One token holder's listings, in order.
@@ -104,21 +105,31 @@ impl Listing {
         Some(page)
     }
 
-    pub fn scripts(&mut self, ledger: &Ledger, ScriptQuery { creator, after }: &ScriptQuery) -> Vec<Name> {
-        let scan =
-            || ledger.objects.iter().map(|(id, _)| id).filter(|id| id.starts_with(SCRIPT_PREFIX)).cloned().collect();
+    /// The page, if the scan has ended before `rows_left` do.
+    fn scripts(&mut self, ledger: &Ledger, query: &ScriptQuery, rows_left: &mut usize) -> Option<Vec<Name>> {
+        while self.script_parts < PARTS {
+            if *rows_left == 0 {
+                return None;
+            }
+            let ids = ledger.objects.iter_part(self.script_parts).map(|(id, _)| id);
+            let ids = ids.inspect(|_| *rows_left = rows_left.saturating_sub(1));
+            self.scripts.extend(ids.filter(|id| id.starts_with(SCRIPT_PREFIX)).cloned());
+            self.script_parts += 1;
+        }
+        let ScriptQuery { creator, after } = query;
         let prefix = creator.as_ref().map_or(SCRIPT_PREFIX.into(), |creator| script_object_id(creator, ""));
-        let ids = self.scripts.get_or_insert_with(scan).range::<Name, _>((Excluded(after.max(&prefix)), Unbounded));
+        let ids = self.scripts.range::<Name, _>((Excluded(after.max(&prefix)), Unbounded));
         let is_listed = |id: &&Name| ledger.objects.get(*id).is_some_and(|object| is_live(&object.state));
-        ids.take_while(|id| id.starts_with(&*prefix)).filter(is_listed).take(limits::LIST_PAGE).cloned().collect()
+        let ids = ids.take_while(|id| id.starts_with(&*prefix)).inspect(|_| *rows_left = rows_left.saturating_sub(1));
+        Some(ids.filter(is_listed).take(limits::LIST_PAGE).cloned().collect())
     }
 
     #[inline]
     pub fn note(&mut self, effect: &Effect) {
-        if let (Some(scripts), Effect::Create { id, .. }) = (&mut self.scripts, effect)
+        if let Effect::Create { id, .. } = effect
             && id.starts_with(SCRIPT_PREFIX)
         {
-            scripts.insert(id.clone());
+            self.scripts.insert(id.clone());
         }
         let scans = self.askers.iter_mut().filter_map(|asker| asker.scan.as_mut());
         match effect {
@@ -147,10 +158,20 @@ impl Owner {
         while let Some(mut asker) = self.listing.askers.pop_front_if(|_| rows_left > 0) {
             let (job, mut scan) = (asker.jobs.pop_front().expect("an asker has a listing"), asker.scan.take());
             if let Some(job) = self.unless_overdue(job, cx) {
-                let Op::List { after, limit } = &job.op else { unreachable!("only listings wait here") };
-                let (before, wanted) = (rows_left, (region_of(&job.object), after, *limit as usize));
-                match self.listing.page(&self.store, wanted, &mut scan, &mut rows_left) {
-                    Some(ids) => self.answer(job.origin, Ok(Reply::Ids(ids)), Some(self.store.revision), cx),
+                let (before, slots) = (rows_left, (self.store.first_slot, self.store.last_slot));
+                let reply = match &job.op {
+                    Op::List { after, limit } => {
+                        let wanted = (region_of(&job.object), after, *limit as usize);
+                        self.listing.page(&self.store, wanted, &mut scan, &mut rows_left).map(Reply::Ids)
+                    }
+                    Op::Scripts(query) => self
+                        .listing
+                        .scripts(&self.store, query, &mut rows_left)
+                        .map(|ids| Reply::Scripts { ids, slots }),
+                    _ => unreachable!("only listings wait here"),
+                };
+                match reply {
+                    Some(reply) => self.answer(job.origin, Ok(reply), Some(self.store.revision), cx),
                     None => {
                         asker.scan = scan;
                         asker.jobs.push_front(job);

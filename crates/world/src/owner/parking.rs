@@ -29,7 +29,10 @@ impl Owner {
     pub(super) fn park_at_object(&mut self, job: Job, cx: &mut Context) {
         let id = job.object.clone();
         // Only a request can start a dormant object.
-        if self.queues.parked[&id].len() < self.capacities.parked_per_object || self.is_dormant(&id) {
+        let is_in_the_way = job.is_send() && job.bulk.is_some() && self.is_bulk_scarce();
+        let has_room = self.queues.parked[&id].len() < self.capacities.parked_per_object
+            && !(is_in_the_way && self.store.objects.get(&id).is_some());
+        if has_room || self.is_dormant(&id) {
             return self.park_request(&id, job, cx);
         }
         if !job.is_send() || self.store.objects.get(&id).is_none() {

@@ -12,6 +12,8 @@ use lanternfall_model::{Code, Error, Map, Name, NodeId, ShardId, Slot};
 use std::collections::{VecDeque, hash_map::Entry};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Sessions expire in whole minutes, so one housekeeping forgets only this many steps' worth of their outcomes.
+const STEPS_OF_EXPIRY: usize = 20;
 /// The expiry of a session of letters.
 pub const NEVER: u64 = u64::MAX;
 
@@ -255,29 +257,29 @@ impl Session {
 }
 
 impl Sessions {
-    pub fn restore(ledger: &Ledger) -> Sessions {
-        let restored = ledger.sessions.iter().map(|(id, saved)| {
-            let unheard = saved.outcomes.iter().filter(|(seq, _)| *seq >= saved.heard);
-            let mut outcomes: Vec<_> = unheard
-                .map(|(seq, outcome)| Taken { seq: *seq, outcome: Some(outcome.clone()), ..Taken::default() })
-                .collect();
-            outcomes.sort_by_key(|taken| taken.seq);
-            let is_refusal = |taken: &&Taken| matches!(&taken.outcome, Some(Err(it)) if it.code == Code::Overloaded);
-            let session = Session {
-                shed_up_to: outcomes.iter().rfind(is_refusal).map_or(0, |taken| taken.seq),
-                heard: saved.heard,
-                also_heard: ledger.also_heard.get(id).cloned().map(Box::new),
-                expires_ms: saved.expires_ms,
-                sender: saved.sender,
-                logged: Some((saved.heard, saved.expires_ms)),
-                has_logged_outcomes_up_to: outcomes.last().map_or(0, |taken| taken.seq),
-                outcome_bytes: outcomes.iter().flat_map(|taken| &taken.outcome).map(outcome_bytes).sum(),
-                outcomes: outcomes.into(),
-                ..Session::default()
-            };
-            (*id, session)
-        });
-        Sessions { by_id: restored.collect(), ..Sessions::default() }
+    /// Takes one of the ledger's sessions over, and returns how many outcomes it has.
+    pub fn restore(&mut self, id: u64, ledger: &Ledger) -> usize {
+        let saved = ledger.sessions.get(&id).expect("the set-up ends no session");
+        let unheard = saved.outcomes.iter().filter(|(seq, _)| *seq >= saved.heard);
+        let mut outcomes: Vec<_> = unheard
+            .map(|(seq, outcome)| Taken { seq: *seq, outcome: Some(outcome.clone()), ..Taken::default() })
+            .collect();
+        outcomes.sort_by_key(|taken| taken.seq);
+        let is_refusal = |taken: &&Taken| matches!(&taken.outcome, Some(Err(it)) if it.code == Code::Overloaded);
+        let session = Session {
+            shed_up_to: outcomes.iter().rfind(is_refusal).map_or(0, |taken| taken.seq),
+            heard: saved.heard,
+            also_heard: ledger.also_heard.get(&id).cloned().map(Box::new),
+            expires_ms: saved.expires_ms,
+            sender: saved.sender,
+            logged: Some((saved.heard, saved.expires_ms)),
+            has_logged_outcomes_up_to: outcomes.last().map_or(0, |taken| taken.seq),
+            outcome_bytes: outcomes.iter().flat_map(|taken| &taken.outcome).map(outcome_bytes).sum(),
+            outcomes: outcomes.into(),
+            ..Session::default()
+        };
+        self.by_id.insert(id, session);
+        saved.outcomes.len()
     }
 
     /// Counts a session towards its creator's account, unless that is overdrawn.
@@ -404,9 +406,15 @@ impl Owner {
         cx.link.send_to_shard(shard, PeerMessage::Remind { slot, to: self.shard, session: id });
     }
 
-    pub(super) fn expire_sessions(&mut self, cx: &Context) {
-        let clock_ms = self.clock_ms;
-        let expired: Vec<_> = self.sessions.by_id.extract_if(|_, session| session.expires_ms < clock_ms).collect();
+    pub(super) fn expire_sessions(&mut self, cx: &mut Context) {
+        let (clock_ms, most, mut rows) = (self.clock_ms, STEPS_OF_EXPIRY * self.capacities.due_per_step, 0);
+        let is_next = |_: &u64, session: &mut Session| {
+            let is_next = rows < most && session.expires_ms < clock_ms;
+            rows += usize::from(is_next) * (1 + session.outcomes.len());
+            is_next
+        };
+        let expired: Vec<_> = self.sessions.by_id.extract_if(is_next).collect();
+        cx.rows_walked += rows as u64;
         for (id, mut session) in expired {
             session.account.iter_mut().for_each(|account| self.sessions.accounts.settle(account, 0));
             if session.logged.is_some() {

@@ -74,6 +74,7 @@ pub struct Watches {
     pub running: Runs,
     groups_made: Map<usize, usize>,
     next_weighing: Micros,
+    weighed_growth: usize,
     next_check: Micros,
 }
 
@@ -263,11 +264,11 @@ impl Owner {
                 self.queues.push_watch(queue, object, target);
             }
         }
+        self.weigh_watches(cx);
         if now < self.watches.next_check {
             return;
         }
         self.watches.next_check = (now + 1).next_multiple_of(CHECK_INTERVAL);
-        self.weigh_watches(cx);
         for (target, groups) in &mut self.watches.by_target {
             let groups = groups.iter_mut().filter(|group| group.crowded_out.is_none());
             for group in groups.filter(|group| now >= group.next_check.max(group.rests_until)) {

@@ -50,6 +50,8 @@ pub struct Frames {
 
 pub struct Host {
     pub frames: Frames,
+    /// The most bytes that one step has put out, and the most rows that one has walked.
+    pub largest_step: (usize, u64),
     pub machine: MachineNumber,
     pub disk: SimDisk,
     /// Added to every disk job that starts.
@@ -162,6 +164,7 @@ impl Cluster {
             node,
             Host {
                 frames: Frames::default(),
+                largest_step: (0, 0),
                 machine,
                 disk,
                 disk_slowness: 0,

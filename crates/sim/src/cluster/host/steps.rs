@@ -177,7 +177,8 @@ impl Cluster {
         } else {
             process.node.step()
         }
-        process.rests_until += process.node.take_rows_walked() * self.setup.row_time;
+        let rows = process.node.take_rows_walked();
+        process.rests_until += rows * self.setup.row_time;
         if self.setup.witnesses_calls {
             let (calls, moves) = process.node.take_witnessed();
             self.witnessed.entry(id).or_default().extend(calls);
@@ -189,6 +190,8 @@ impl Cluster {
         let sent_before = self.host(id).frames.bytes_sent;
         outputs.iter_mut().for_each(|output| self.tag(id, output));
         let output_bytes = (self.host(id).frames.bytes_sent - sent_before) as usize;
+        let largest = &mut self.host_mut(id).largest_step;
+        *largest = (largest.0.max(output_bytes), largest.1.max(rows));
         self.machine_mut(machine_number).processor.spend(now, NODE_EFFORT * (input_bytes + output_bytes));
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it has just stepped");
         if let Some(span) = process.pause_in_step.take_if(|_| !outputs.is_empty()) {

@@ -35,10 +35,12 @@ impl Watches {
 
 impl Owner {
     pub(super) fn weigh_watches(&mut self, cx: &mut Context) {
-        if cx.link.now < self.watches.next_weighing {
+        let has_swollen = cx.replicas.pinned_growth - self.watches.weighed_growth > self.capacities.shard_bytes / 4;
+        if cx.link.now < self.watches.next_weighing && !has_swollen {
             return;
         }
         self.watches.next_weighing = cx.link.now + WEIGHING_INTERVAL;
+        self.watches.weighed_growth = cx.replicas.pinned_growth;
         let operators = self.queues.position_of(&OPERATOR.into());
         let (mut wants, mut has_crowded_out) = (Map::<usize, usize>::default(), false);
         for (target, groups) in &self.watches.by_target {
@@ -61,7 +63,7 @@ impl Owner {
                     let fits = *used + weight <= part;
                     *used += if fits { weight } else { 0 };
                     if is_followed && !fits {
-                        cx.replicas.unpin(target);
+                        cx.replicas.evict(target);
                         (group.crowded_out, group.is_lost) = (Some(weight), true);
                         group.queue_all(target, &mut self.queues);
                     } else if !is_followed && fits {

@@ -1,0 +1,55 @@
+//! A node has memory for the states of about half of the shards that it is a member of, if they are large.
+//!
+//! After a restart of all, the first nodes to be up would win nearly every election. So one that has no room stands later,
+//! and later still for each further shard. It does stand in the end, since a shard needs an owner more than a node needs room.
+
+use super::Group;
+use crate::context::Context;
+use lanternfall_model::{Micros, SECOND};
+use raft::StateRole;
+
+const DELAY_FOR_EACH_SHARD: Micros = 2 * SECOND;
+const DELAYS_MAX: u64 = 8;
+
+#[derive(Default)]
+pub struct Room {
+    /// What a full shard takes, or 0 if there is no limit.
+    pub shard_bytes: u64,
+    /// What the node has memory for, and what it has loaded or stood for.
+    pub bytes: u64,
+    pub claimed_bytes: u64,
+}
+
+impl Group {
+    /// About how large its state is. A long log may only have changed the same things again and again.
+    fn weight(&self, room: &Room) -> u64 {
+        (self.snapshot_bytes() + self.places.bytes()).min(room.shard_bytes).max(self.snapshot_bytes())
+    }
+
+    fn has_claim(&self) -> bool {
+        self.raft.state != StateRole::Follower || self.standby_index.is_some()
+    }
+
+    pub fn claimed_bytes(&self, room: &Room) -> u64 {
+        if self.has_claim() { self.weight(room) } else { 0 }
+    }
+
+    /// By how many full shards this one would take the node past its room.
+    pub(super) fn excess(&self, room: &Room) -> u64 {
+        if room.shard_bytes == 0 || self.has_claim() || self.is_new {
+            return 0;
+        }
+        let excess = (room.claimed_bytes + self.weight(room)).saturating_sub(room.bytes).min(room.claimed_bytes);
+        excess.div_ceil(room.shard_bytes.max(self.weight(room)))
+    }
+
+    /// Says whether this member, whose time to stand has come, may do so now.
+    pub(super) fn claim_room(&mut self, cx: &mut Context) -> bool {
+        let since = *self.loading.crowded_since.get_or_insert(cx.now);
+        let may_stand = cx.since(since) >= self.excess(&cx.room).min(DELAYS_MAX) * DELAY_FOR_EACH_SHARD;
+        if may_stand && !self.has_claim() {
+            cx.room.claimed_bytes += self.weight(&cx.room);
+        }
+        may_stand
+    }
+}

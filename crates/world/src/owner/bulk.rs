@@ -1,0 +1,33 @@
+//! The memory of creators' large requests, from when a shard takes them until they run.
+//!
+//! Every other shard's outbox may be addressed to this one, so their bounds are none here. A creator may hold no more than
+//! is free, and what waits for one object counts twice, so an object that takes no events leaves its senders room.
+
+use super::Owner;
+use crate::pool::{Charge, Groups};
+use lanternfall_model::limits::LARGE_BYTES;
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, Name, OPERATOR};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+impl Owner {
+    /// Whether large sends should be logged at an object that takes no events, before they come to hold up their channels.
+    pub(super) fn is_bulk_scarce(&self) -> bool {
+        self.bulk.total() > self.capacities.shard_bytes / 32
+    }
+
+    /// `asker` is the creator who asks, if any. One who holds nothing always has room.
+    #[inline]
+    pub(super) fn charge_bulk(&self, asker: Option<&Name>, id: &Name, op: &Op) -> Result<Option<Box<Charge>>, Error> {
+        let Some(asker) = asker.filter(|asker| op.payload_bytes() >= LARGE_BYTES && **asker != OPERATOR) else {
+            return Ok(None);
+        };
+        let (bytes, of_asker) = (op.payload_bytes(), xxh3_64(asker.as_bytes()));
+        let for_object = xxh3_64_with_seed(id.as_bytes(), of_asker);
+        let held = self.bulk.held_by(of_asker) + self.bulk.held_by(for_object);
+        if held > 0 && held + self.bulk.total() + bytes > self.capacities.shard_bytes / 4 {
+            return Err(Code::Overloaded.because("too many of this creator's large requests are waiting in the shard"));
+        }
+        Ok(Some(Box::new(self.bulk.charge(Groups { first: of_asker, others: Some([for_object].into()) }, bytes))))
+    }
+}
