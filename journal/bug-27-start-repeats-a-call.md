@@ -13,9 +13,9 @@ the past. A caught timeout had closed the letter, a restore moves deadlines, and
   The start's wait is logged with the letter `SPENT`, and each try gets that error.
 - A call back runs inside the start that caused it (`owner/init.rs`). It used to wait for the start, which waited for it, so every try failed after the callee had paid.
 
-**What cannot be had.** The pet whose registry paid it and then timed out neither starts nor is paid twice. To start it would take
-the registry's answer, and only a second run of the registry could give one. Letting a callee wait out the fault, as a start does, would
-keep its claims for a whole outage at any caller's wish. The error names the two ways out: code that catches it, and `set-script --init`.
+**What cannot be had.** The pet whose registry paid it and then failed neither starts nor is paid twice. To start it would take
+the registry's answer, and only a second run of the registry could give one. The error names the two ways out: code that catches it, and `set-script --init`.
+So a registry that only meets an outage does not fail, and waits: see [bug 60](bug-60-start-never-succeeds.md).
 
 **Tests.** `crates/cli/tests/bugs/starts-repeat-nothing.test.luau`, and the first two stories of `crates/sim/tests/stories/repeats.rs`.
 

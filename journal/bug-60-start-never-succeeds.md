@@ -1,7 +1,7 @@
 # Bug 60: an `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up
 
-**Partly fixed.** A start that catches an outage's error, saves a turn and then raises the error again still fails until its creator acts.
-So, since the fix of bug 27, does one whose callee had an effect and then failed.
+**Partly fixed.** A start that catches an outage's error, then waits for another object, and then raises the error still fails until its creator acts.
+So does one whose callee has given up.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -9,19 +9,34 @@ So, since the fix of bug 27, does one whose callee had an effect and then failed
 | One plain write during `_upgrade` closed the object | Each try replayed the old read, and raised `conflict` | After a `conflict` the start is replayed with today's values for the fields that it has only read. If it makes the same calls and changes, it goes on with those (`owner/stalls.rs`) |
 | `set-script --init` said "try again when they end" for ever | It counted handlers that were themselves waiting for the upgrade | It counts only those that have had an effect (`owner/rescript.rs`) |
 | After a `set-script --init`, an earlier handler never finished | It waited for the claim of an `_init` that had stalled | A stalled start gives up its claim if other handlers are there |
+| It caught an outage's error, slept and raised it again, at every try | The error was saved with the turn that slept | Before that turn counts, the start is run on through its sleeps on a host that does nothing. If it would fail, the turn fails now (`owner/forecast.rs`) |
+| Its callee paid and then timed out. Since the fix of bug 27 it could not be called again | The callee had ended, and only a second run could give an answer | A call says that a start waits for it. Its handler then stalls in an outage as a start does, and tries its own failed call again (`owner/respites.rs`) |
 
 Holding plain writes back would not have covered a sleep or a stall, during which they must pass. Starting again would have repeated calls.
 A start that has acted on the old value, or has listed the whole state, keeps its `conflict`.
 
-**What is left.** To make the caught call again, the start would have to go back to before turns that are saved. In
-`ok, why = pcall(call); amount *= 100; world.sleep(1); assert(ok, why)` that multiplies twice. Going back is sound only if those turns did nothing but
-assign and sleep, and the call's letter would have to stay open until the start ends. That was designed, and not built. A deploy or `set-script --init` ends it.
+Going back to before saved turns was the first design for the caught error. In `ok, why = pcall(call); amount *= 100; world.sleep(1); assert(ok, why)` that
+multiplies twice. Not saving the turn needs no way back, and a wrong forecast can only delay a start until the fault has healed.
 
-A start whose callee had an effect and then failed used to recover, by repeating that effect. It now stays closed, which is the lesser bug. No answer exists
-for it to go on with, as [bug 27](bug-27-start-repeats-a-call.md) explains.
+**What is left, and why no fix is sound in general.**
 
-**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the last two cases are marked, and two on starts in the stories' `channels.rs`.
+```luau
+local worked, why = pcall(world.write, "bank:vault", { add = { pets = 1 } })
+world.write("town:till", { add = { fees = if worked then 10 else 5 } })
+assert(worked, why)
+```
 
-**Cost.** None.
+Once the till has taken 5, every run that succeeds writes to it again, which repeats an effect. Holding that write back would need its answer, since the same
+lines followed by `assert(worked or fee_was_taken)` are a fallback that must work in the outage. A forecast could go on through reads, or try both outcomes of a
+write, and that has not been built.
 
-**Independent review.** Ten runs of a plain write during five styles of `_upgrade`, with crashes, repeated no call and lost no write.
+A callee gives up after a day, or after ten minutes if it keeps another handler waiting, since two of them could be waiting for each other. One that fails in its
+own code after an effect has met no fault that could heal. Neither can be called again, as [bug 27](bug-27-start-repeats-a-call.md) explains. A deploy or `set-script --init` ends all of these.
+
+**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the program above is marked, and two on starts in the stories' `channels.rs`.
+
+**Cost.** A start's callee keeps its claim and locks through an outage, so its rivals can time out for ten minutes, where it used to end half-way after two seconds.
+A start that catches its call's error now gets `timeout` from such a callee. A turn that catches an outage's error and sleeps runs twice, and if it is found to
+fail, its sends and changes are dropped. A start's calls carry one more entry among their claims.
+
+**Independent review.** Of the first four rows, ten runs of a plain write during five styles of `_upgrade`, with crashes, repeated no call and lost no write.

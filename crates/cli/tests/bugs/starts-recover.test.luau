@@ -70,15 +70,73 @@ test("but not if a saved turn has acted on the old value", function()
     expect(purse_after(upgrade), { false, { gold = 15, silver = 12, bag = { gems = 2 } } })
 end)
 
+local WRITE = 'local worked, why = pcall(world.write, "bank:vault", { add = { pets = 1 } })\n'
+
+local function cut_off_vault()
+    sim.spawn("bank:vault", { state = { pets = 0 } })
+    sim.cut("bank:vault")
+end
+
+for name, init in
+    {
+        ["notes an outage's error, backs off and raises it again"] = WRITE
+            .. "if not worked then self.state.has_failed = true; world.sleep(100); error(why) end; self.state.n = 100",
+        ["multiplies between the error and its raising"] = "self.state.n = 1; "
+            .. WRITE
+            .. "self.state.n *= 10; world.sleep(1); self.state.n *= 10; world.sleep(1); if not worked then error(why) end",
+        ["raises an error of its own"] = WRITE .. 'world.sleep(100); assert(worked, "no vault"); self.state.n = 100',
+        ["gives up after three reads"] = [[
+            local worked, why
+            for _ = 1, 3 do
+                worked, why = pcall(world.read, "bank:vault", { fresh = true, timeout_ms = 200 })
+                world.sleep(100)
+            end
+            if not worked then error(why) end
+            self.state.n = 100
+            world.write("bank:vault", { add = { pets = 1 } })
+        ]],
+    }
+do
+    for _, crashes in { false, true } do
+        test(`an _init that {name} starts once that has healed{if crashes then ", with a crash" else ""}`, function()
+            cut_off_vault()
+            pet(init)
+            sim.advance(3000)
+            sim.heal()
+            if crashes then
+                sim.crash("hill:pet")
+            end
+            sim.advance(30000)
+            expect(sim.send("hill:pet", "ping"), "ready")
+            expect({ sim.get("hill:pet").state.n, sim.get("bank:vault").state.pets }, { 100, 1 })
+        end)
+    end
+end
+
+for name, after in
+    {
+        ["does without"] = "world.sleep(500)",
+        ["waits for the clock"] = "local due = world.now() + 500; repeat world.sleep(1) until world.now() >= due",
+        ["waits for a write"] = 'world.sleep(2000); assert(self.state.is_helped, "no help")',
+    }
+do
+    test(`an _init that catches an outage's error and {name} starts in the outage, and does each thing once`, function()
+        cut_off_vault()
+        pet(`self.state.n = 1; {WRITE} self.state.n *= 10; {after}`)
+        sim.advance(2500)
+        expect(sim.get("hill:pet").state.n, 10)
+        sim.write("hill:pet", { set = { is_helped = true } })
+        sim.advance(2000)
+        expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.n }, { "ready", 10 })
+    end)
+end
+
 test(
-    "an _init that notes an outage's error, backs off and raises it again starts once that has healed",
+    "an _init that pays for having met an outage, and then raises its error, starts once that has healed",
     known_bug(60, "the _init of hill:pet failed", function()
-        sim.spawn("bank:vault")
-        sim.cut("bank:vault")
-        pet([[
-            local worked, why = pcall(world.write, "bank:vault", { add = { pets = 1 } })
-            if not worked then self.state.has_failed = true; world.sleep(100); error(why) end
-        ]])
+        sim.spawn("town:till", { state = { fees = 0 } })
+        cut_off_vault()
+        pet(WRITE .. 'world.write("town:till", { add = { fees = if worked then 10 else 5 } }); assert(worked, why)')
         sim.advance(3000)
         sim.heal()
         sim.advance(30000)
@@ -86,18 +144,56 @@ test(
     end)
 )
 
-test(
-    "an _init whose callee paid and then timed out starts once the fault has healed, and is paid once",
-    known_bug(60, "is not made again", function()
-        local join = 'world.trade({ with = event.from, give = { coins = 10 } }); return world.read("sky:calendar").state.day'
-        sim.deploy("registry", `return \{ join = function(_, event) {join} end }`)
-        sim.spawn("town:registry", { script = "registry", items = { coins = 100 } })
-        sim.spawn("sky:calendar", { state = { day = 7 } })
-        sim.cut("sky:calendar")
-        pet('world.call("town:registry", "join", nil, { timeout_ms = 5000 })')
-        sim.advance(5000)
-        sim.heal()
-        sim.advance(30000)
-        expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").items.coins }, { "ready", 10 })
-    end)
-)
+local function registry(rest: string)
+    local join = `self.state.members += 1; world.trade(\{ with = event.from, give = \{ coins = 10 } }); {rest}`
+    sim.deploy("registry", `return \{ join = function(self, event) {join} end, count = function(self) return self.state.members end }`)
+    sim.deploy("clerk", [[return {
+        day = function() return world.read("sky:calendar").state.day end,
+        stamp = function(self) self.state.stamps += 1; world.sleep(1); return world.read("sky:calendar").state.day end,
+    }]])
+    sim.spawn("town:registry", { script = "registry", state = { members = 0 }, items = { coins = 100 } })
+    sim.spawn("town:clerk", { script = "clerk", state = { stamps = 0 } })
+    sim.spawn("sky:calendar", { state = { day = 7, marks = 0 } })
+    sim.cut("sky:calendar")
+    pet('self.state.born = world.call("town:registry", "join", nil, { timeout_ms = 5000 })')
+end
+
+local READ = 'world.read("sky:calendar").state.day'
+local MARK = 'world.write("sky:calendar", { add = { marks = 1 } })'
+for name, case in
+    {
+        ["read"] = { `return {READ}` },
+        ["write"] = { `{MARK}; return 7`, marks = 1 },
+        ["trade"] = { 'world.trade({ with = "sky:calendar", give = { coins = 1 } }); return 7' },
+        ["read and write at once"] = { `return world.all(\{ function() return {READ} end, function() {MARK} end })[1]`, marks = 1 },
+        ["write, which it catches and raises"] = {
+            `local worked, why = pcall(function() {MARK} end); world.sleep(10); if not worked then error(why) end; return 7`,
+            marks = 1,
+        },
+        ["callee's read"] = { 'return world.call("town:clerk", "day")' },
+        ["callee's read after an effect"] = { 'return world.call("town:clerk", "stamp")', stamps = 1 },
+    }
+do
+    for _, crashes in { false, true } do
+        test(`an _init starts, and is paid once, though its callee's {name} times out{if crashes then ", with a crash" else ""}`, function()
+            registry(case[1])
+            sim.advance(6000)
+            sim.heal()
+            if crashes then
+                sim.crash("town:registry")
+            end
+            sim.advance(30000)
+            expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.born }, { "ready", 7 })
+            expect({ sim.get("hill:pet").items.coins, sim.send("town:registry", "count") }, { 10, 1 })
+            expect({ sim.get("sky:calendar").state.marks, sim.get("town:clerk").state.stamps }, { case.marks or 0, case.stamps or 0 })
+        end)
+    end
+end
+
+test("a start's callee that keeps another waiting gives up after ten minutes", function()
+    registry(`local day = {READ}; self.state.members += 0 * day`)
+    sim.advance(500000)
+    expect_error("timeout", sim.send, "town:registry", "count")
+    sim.advance(110000)
+    expect({ sim.send("town:registry", "count"), sim.get("hill:pet").items.coins }, { 1, 10 })
+end)

@@ -52,7 +52,7 @@ for _, start in { "_init", "_upgrade" } do
 
         for name, last_line in
             {
-                ["times out"] = 'return world.read("sky:calendar").state.day',
+                ["says that it timed out"] = 'world.sleep(1); error({ code = "timeout", message = "late" })',
                 ["is overloaded"] = 'world.sleep(1); error({ code = "overloaded", message = "busy" })',
                 ["has a mistake"] = 'world.sleep(1); error("a mistake")',
             }
@@ -78,6 +78,16 @@ for _, start in { "_init", "_upgrade" } do
                 expect({ sim.send(PET, "ping"), sim.get(PET).items.coins }, { "ready", 10 })
             end)
         end
+
+        test(`a call whose handler pays and then times out is made once: {case}`, function()
+            registry('return world.read("sky:calendar").state.day')
+            sim.cut("sky:calendar")
+            pet(start, 'self.state.born = world.call("town:registry", "join", nil, { timeout_ms = 5000 })')
+            wait(10000)
+            sim.heal()
+            wait(10000)
+            expect({ sim.send(PET, "ping"), sim.get(PET).state.born, sim.get(PET).items.coins }, { "ready", 7, 10 })
+        end)
 
         test(`a caught call whose handler paid and failed is made once, though the next turn fails: {case}`, function()
             registry('world.sleep(1); error("a mistake")')
