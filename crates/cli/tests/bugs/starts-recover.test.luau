@@ -162,21 +162,21 @@ local READ = 'world.read("sky:calendar").state.day'
 local MARK = 'world.write("sky:calendar", { add = { marks = 1 } })'
 for name, case in
     {
-        ["read"] = { `return {READ}` },
-        ["write"] = { `{MARK}; return 7`, marks = 1 },
-        ["trade"] = { 'world.trade({ with = "sky:calendar", give = { coins = 1 } }); return 7' },
-        ["read and write at once"] = { `return world.all(\{ function() return {READ} end, function() {MARK} end })[1]`, marks = 1 },
+        ["read"] = { rest = `return {READ}` },
+        ["write"] = { rest = `{MARK}; return 7`, marks = 1 },
+        ["trade"] = { rest = 'world.trade({ with = "sky:calendar", give = { coins = 1 } }); return 7' },
+        ["read and write at once"] = { rest = `return world.all(\{ function() return {READ} end, function() {MARK} end })[1]`, marks = 1 },
         ["write, which it catches and raises"] = {
-            `local worked, why = pcall(function() {MARK} end); world.sleep(10); if not worked then error(why) end; return 7`,
+            rest = `local worked, why = pcall(function() {MARK} end); world.sleep(10); if not worked then error(why) end; return 7`,
             marks = 1,
         },
-        ["callee's read"] = { 'return world.call("town:clerk", "day")' },
-        ["callee's read after an effect"] = { 'return world.call("town:clerk", "stamp")', stamps = 1 },
+        ["callee's read"] = { rest = 'return world.call("town:clerk", "day")' },
+        ["callee's read after an effect"] = { rest = 'return world.call("town:clerk", "stamp")', stamps = 1 },
     }
 do
     for _, crashes in { false, true } do
         test(`an _init starts, and is paid once, though its callee's {name} times out{if crashes then ", with a crash" else ""}`, function()
-            registry(case[1])
+            registry(case.rest)
             sim.advance(6000)
             sim.heal()
             if crashes then
