@@ -32,11 +32,29 @@ fn world(seed: u64, ids: &[&str]) -> Cluster {
     cluster
 }
 
-fn one_shard(seed: u64) -> Cluster {
+/// Any world overfills each quota on what a shard keeps.
+fn no_room() -> Capacities {
+    Capacities {
+        shard_bytes: 1,
+        resting_bytes: 1,
+        parked_per_object: 1,
+        parked_bytes: 1,
+        queued_messages: 1,
+        queued_message_bytes: 1,
+        undelivered_bytes: 1,
+        suspended_handlers: 1,
+        keys_per_holder: 1,
+        made_keys_per_holder: 1,
+        key_outcome_bytes: 1,
+        ..Capacities::default()
+    }
+}
+
+fn one_shard(seed: u64, capacities: Capacities) -> Cluster {
     let mut map = ShardMap::founding((1..=4).map(node_info).collect(), 1);
     map.shards.truncate(1);
     map.plan = Default::default();
-    Cluster::ready(Setup { seed, capacities: few_keys(), ..Setup::with_map(map) })
+    Cluster::ready(Setup { seed, capacities, ..Setup::with_map(map) })
 }
 
 fn failures(cluster: &mut Cluster, id: &str) -> Failures {
@@ -93,7 +111,11 @@ fn contents(pages: &[Page]) -> Vec<(&'static str, Vec<u8>)> {
 
 /// Returns the kinds of record that there were.
 fn assert_comes_back(old: &mut Cluster, random: &mut Rng) -> Vec<&'static str> {
-    let (pages, mut new) = (back_up(old, random), one_shard(random.u64(..)));
+    assert_comes_back_under(few_keys(), old, random)
+}
+
+fn assert_comes_back_under(capacities: Capacities, old: &mut Cluster, random: &mut Rng) -> Vec<&'static str> {
+    let (pages, mut new) = (back_up(old, random), one_shard(random.u64(..), capacities));
     new.restore(&pages, random).unwrap();
     new.run_for(SECOND);
     let (before, after) = (contents(&pages), contents(&back_up(&mut new, random)));
@@ -133,6 +155,7 @@ fn generated_worlds_come_back_equal_in_one_shard() {
         old.begin_event("a", "call", json!({ "to": "b", "name": "doze" }));
         old.run_for(SECOND);
         kinds.extend(assert_comes_back(&mut old, random));
+        assert_comes_back_under(no_room(), &mut old, random);
     }
     let all = ["delivery", "handler", "key", "letter", "object", "script", "store", "timer", "transfer", "watch"];
     assert_eq!(Vec::from_iter(kinds), all);
@@ -191,7 +214,7 @@ fn a_call_is_answered_after_a_restore_though_its_senders_quota_of_keys_is_full()
         let call = Call::new("reader", call).key(Key::Caller("order".into())).timeout_ms(30_000);
         old.submit(0, call.clone());
         old.run_for(50 * MS);
-        let mut new = one_shard(1);
+        let mut new = one_shard(1, few_keys());
         new.restore(&back_up(&mut old, random), random).unwrap();
         let resent = new.submit(0, call);
         assert_eq!((new.wait_for_result(resent), new.field("shelf", "dozes")), (Ok(json!("rested")), json!(1)));
@@ -243,7 +266,7 @@ fn records_that_cannot_be_taken_are_named_and_the_rest_is_restored() {
             }
         }
     }
-    let mut new = one_shard(1);
+    let mut new = one_shard(1, few_keys());
     let aside = new.restore_file(&file_of(&pages), random, |_| {}).unwrap();
     assert_eq!(aside.len(), 3, "{aside:?}");
     for (whose, held) in [("of ada", "every_ms\":0"), ("of bo", "no name!"), ("operator/door", "return (")] {
