@@ -8,15 +8,14 @@
 | A log that is cut short, or a sync that lied, counts as an old disk, unseen | It still cannot be told from a torn write. Every restarted member is now doubted alike, so two of these are covered as two old disks are. |
 | No one checks files in the background | Not changed. Damage that is found on two members at once is now rebuilt as two empty disks are. The log's random faults corrupt two. |
 | A hidden pause gives old answers | [Bug 34](bug-34-hidden-pause.md) |
-| One of 512 nodes never became ready | Not tried |
+| One of 512 nodes never became ready | [Not reproduced](log-on-disk.md#the-node-that-never-became-ready). It began with a start over nodes that still ran, and a new world now waits for every founder. 512 simulated nodes on as many machines all became ready. It was not tried again on real machines |
 
-Two more were found by reading, and then shown and fixed:
+These were found by reading or by a test, and then shown and fixed:
 
 - A node that could write its log but save no snapshot was never replaced, so its shards stayed at three copies. Snapshots that keep failing now count as a stuck write does: the node is not ready
   after 2 s, and is replaced after 30. Only another try shows that the disk is well, so it is given copies again 10 s after its last failure. The test is
   `a_node_that_can_save_no_snapshot_is_not_ready_and_is_replaced`.
-  It also showed that a node which died while its new disk was being filled was never replaced: the director waited for its shards to settle first.
-  It no longer does, as `a_node_that_dies_while_its_new_disk_is_being_filled_is_replaced` holds.
+- That test also showed [bug 360](bug-360-refilled-node-is-never-replaced.md).
 - A joiner whose log was damaged kept its saved map, which spread if the folder was from an earlier world: [bug 4](bug-04-earlier-worlds-folder.md).
 
 `/readyz` and `status` now say why a node is not ready, and `status` names the shards that have two copies on one machine.

@@ -47,3 +47,5 @@ A new binary client cannot start from a machine whose nodes have just started, u
 nodes that all restart with different maps wait for the director. A joiner whose log is damaged needs a seed.
 
 An independent review started an earlier world's joiner beside a restored world. It exited by name, harmed nothing, and joined again with an empty folder.
+
+With frames from other worlds let in again, the simulator's `upkeep` checker fails on seed 40.

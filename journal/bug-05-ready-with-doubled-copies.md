@@ -34,3 +34,5 @@ An independent review mended three of four unequal machines in turn on real proc
 
 On real processes under keyed writes, all four machines' disks were replaced in turn, each after 36 s away. Each was ready after 11 to 13 s, and
 all 41,424 acknowledged writes were there.
+
+With the map's two causes of unreadiness taken out, the simulator's `upkeep` checker fails on seed 10006694. None of seeds 1 to 200 does.

@@ -22,3 +22,5 @@ Its report tells the director how its disk is. After 30 s on one write it counts
 One byte in each report. A follower that overload puts 2 s behind now answers 503 on `/readyz`.
 
 An independent review stopped the writes of one node of six, killed another after 45 s, and then healed the first. No request failed.
+
+With the disk's state ignored again, the simulator's `upkeep` checker fails on seed 183.

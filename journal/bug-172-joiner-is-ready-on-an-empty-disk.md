@@ -5,7 +5,7 @@
 In seed 9217258, disks were replaced one machine at a time. Nodes 8 and 9, which had joined, each said ready within 20 ms of starting empty, so node 10 was
 emptied too. Two shards had all three among their four members. With one copy left they could elect no owner, which is why node 10 never became ready. The first
 guess, that nothing was lost and that node 10's wait was another fault, was wrong. In seed 10006694 a joiner was ready as soon, while a shard had two copies on one machine.
-In seed 10016271 four joiners were emptied within 120 ms.
+In seeds 10016271 and 10020726, four nodes were emptied within 120 ms. All four seeds pass now.
 
 Real joiners did not show it in 20 starts on loopback, with empty folders and with old ones, alone and beside other nodes. Nothing but the order of two messages kept them from it.
 
