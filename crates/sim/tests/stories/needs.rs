@@ -131,6 +131,13 @@ fn wait_of_a_count_of_held_items() -> Micros {
     fair.time_of(count)
 }
 
+fn wait_of_a_trade_for_held_items() -> Micros {
+    let mut fair = Fair::new();
+    let transfer = Transfer { to: fair.avatar.clone(), give: Items::NONE, take: Items::of([("coins", 2)]) };
+    let trade = fair.begin(&fair.gates[1].clone(), Op::Transfer(transfer.into()));
+    fair.time_of(trade)
+}
+
 /// The earlier send is tried again for a day, unless its shard comes back at `heals_after`.
 fn wait_of_a_pairs_later_send(heals_after: Micros) -> Micros {
     let mut fair = Fair::new();
@@ -152,6 +159,7 @@ fn a_wait_that_an_order_forces_ends_by_the_deadline_of_what_it_waits_for() {
     for wait in [wait_of_an_avatars_later_event, wait_of_a_claims_rival, wait_of_a_count_of_held_items] {
         assert!(wait() < DEADLINE + PROMPT, "{} ms", wait() / MS);
     }
+    assert!(wait_of_a_trade_for_held_items() < DEADLINE + PROMPT);
     let wait = wait_of_a_pairs_later_send(3 * SECOND);
     assert!(wait < 3 * SECOND + 2 * DEADLINE, "{} ms", wait / MS);
 }
@@ -188,6 +196,20 @@ fn an_event_that_is_held_for_an_upgrade_runs_as_soon_as_the_last_sleeper_has_end
     fair.time_of(greet);
     assert_eq!(code(fair.cluster.wait(greet)), None);
     assert!(fair.cluster.now() < woken_at + PROMPT, "{} ms late", (fair.cluster.now() - woken_at) / MS);
+}
+
+#[test]
+fn an_event_that_is_held_for_an_upgrade_is_answered_when_a_deploy_closes_its_object() {
+    let mut fair = Fair::with_script(KEPT_ELSEWHERE);
+    let [gate, other] = fair.gates.clone();
+    fair.drain(&gate, event("nap", json!(1_000)));
+    let greet = fair.begin(&gate, event("greet", json!(other)));
+    fair.cluster.run_for(20 * MS);
+    let unfit = include_str!("needs.luau").replace("return booth", "booth.state_version = 2 return booth");
+    fair.cluster.deploy(KEPT_ELSEWHERE, &unfit).unwrap();
+    let wait = fair.time_of(greet);
+    assert!(wait < SECOND, "it was held for {} ms", wait / MS);
+    assert_eq!(code(fair.cluster.wait(greet)), Some(Code::Conflict));
 }
 
 #[test]
