@@ -1,5 +1,7 @@
 -- A count of an object ends, though the counter's own object keeps trading that item with it.
 
+local known_bug = require("./known_bug")
+
 local function look(count, pay)
     sim.deploy("payer", string.format([[return {
         pay = function() world.trade({ with = "ada", give = { coins = 1 } }) end,
@@ -35,9 +37,28 @@ for name, count in {
     end)
 end
 
-test("a count after an effect ends within its timeout", function()
-    local answer = look('world.write(self.id, { add = { n = 1 } }); world.count("ada", "coins")', function()
-        sim.start("bank:payer", "pay")
+local AFTER_AN_EFFECT = 'world.write(self.id, { add = { n = 1 } }); world.count("ada", "coins"); world.trade({ with = "ada", give = { coins = 1 } })'
+
+-- Every payment must succeed.
+local function look_beside_payments(count)
+    local payments = {}
+    local answer = look(count, function()
+        table.insert(payments, sim.start("bank:payer", "pay"))
     end)
-    expect({ answer[1] == "counted" or answer[1] == "timeout", answer[2] }, { true, true })
+    for _, payment in payments do
+        sim.wait(payment)
+    end
+    return answer
+end
+
+test("a count after an effect returns beside a trade every 30 ms", known_bug(62, "the count got timeout", function()
+    local answer = look_beside_payments(AFTER_AN_EFFECT)
+    assert(answer[1] == "counted", `the count got {answer[1]}`)
+    expect(answer[2], true)
+end))
+
+test("a count after an effect ends within its timeout", function()
+    local timed = `local began = world.now(); local ok, got = pcall(function() {AFTER_AN_EFFECT} end); `
+        .. 'assert(ok or got.code == "timeout"); assert(world.now() - began <= 2050)'
+    expect(look_beside_payments(timed), { "counted", true })
 end)
