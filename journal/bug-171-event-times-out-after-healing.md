@@ -17,3 +17,6 @@ A relative of [bug 200](bug-200-avatar-stays-refused.md) and a cost of the gate 
 in `stories/needs.rs`, holds the product to what the checker now assumes. It passed before too.
 
 **Cost.** None in the product.
+
+**Two more seeds.** 10000904 failed in the same words, and was a real hang: [bug 312](bug-312-held-events-outlast-a-closed-object.md). In 10014070, `service` found no cause for a refusal. The line had served two turns of 2 s each when it refused,
+and three quick ones while the answer was on its way. The checker judged the pace at the answer's arrival, and now also at the moment when the turn was undone.

@@ -11,8 +11,8 @@ A burn or delete waits for the verdicts of undecided trades, and its client's la
 
 ## Fix
 
-Once a request has stood behind one for 50 ms, the burn or delete is done without its verdicts (`end_long_lines`, in
-`owner/order.rs`). If it still needs them it gets `conflict`, as it always could. Later burns in that line do not begin the 50 ms anew.
+Once a request has stood behind one for 25 ms, the burn or delete is done without its verdicts (`end_long_lines`, in
+`owner/order.rs`). If it still needs them it gets `conflict`, as it always could. Later burns in that line do not begin the 25 ms anew.
 
 Answering `conflict` at once was simpler. But a client that has just been told of its purchase would then often fail to burn what
 it bought, with no fault at all. A burn with nothing behind it still waits until its deadline.
@@ -20,13 +20,11 @@ it bought, with no fault at all. A burn with nothing behind it still waits until
 ## Test
 
 `a_clients_events_do_not_wait_for_the_verdict_that_its_burns_need`, in `crates/sim/tests/stories/needs.rs`. The simulator's
-`isolation` now allows such a line 50 ms, where it allowed any time. The stories of a line's order hold verdicts back for longer,
+`isolation` allows such a line no time of its own, where it allowed any. For that the wait was cut from 50 ms to 25, which is within what it allows every request. The stories of a line's order hold verdicts back for longer,
 so they set a longer `line_patience`.
 
-An independent review reran the case, and the event took 51 ms. It tried no relatives.
+An independent review reran the case while the wait was 50 ms, and the event took 51 ms. It tried no relatives.
 
 ## Cost
 
-A burn or delete with a request behind it gets `conflict` if a verdict takes over 50 ms. No format changed.
-
-An independent review reran the input, and the request waited 51 ms. It tried no other shape.
+A burn or delete with a request behind it gets `conflict` if a verdict takes over 25 ms. No format changed.

@@ -178,7 +178,7 @@ impl Default for Capacities {
             holds_per_object: 1_024,
             suspended_handlers: 100_000,
             settling_requests: 100_000,
-            line_patience: 50 * crate::MS,
+            line_patience: 25 * crate::MS,
             keys_per_holder: 1_000_000,
             made_keys_per_holder: 2_000_000,
             key_outcome_bytes: 128 << 20,

@@ -88,13 +88,13 @@ fn diary_of_host<'h>(history: &'h History, step: Tag) -> impl Iterator<Item = &'
 }
 
 /// `_init` sleeps. It signs the diary in its last turn.
-fn may_have_met_init(history: &History, attempt: &Attempt) -> bool {
-    diary_of_host(history, attempt.tag).any(|mark| mark.tag == 0 && attempt.began <= mark.at + SCRIPT_TICK)
+pub fn may_have_met_init(history: &History, handler: Tag, attempt: &Attempt) -> bool {
+    diary_of_host(history, handler).any(|mark| mark.tag == 0 && attempt.began <= mark.at + SCRIPT_TICK)
 }
 
 /// The `_upgrade` that a deploy brings sleeps. It is over once a mark has been signed by code of that shape.
-fn may_have_met_upgrade(history: &History, attempt: &Attempt) -> bool {
-    let earlier = diary_of_host(history, attempt.tag).filter(|mark| mark.at + SCRIPT_TICK < attempt.began);
+pub fn may_have_met_upgrade(history: &History, handler: Tag, attempt: &Attempt) -> bool {
+    let earlier = diary_of_host(history, handler).filter(|mark| mark.at + SCRIPT_TICK < attempt.began);
     let shape = earlier.map(|mark| state_version_of((mark.signature % 10) as u8)).max().unwrap_or(state_version_of(0));
     let is_newer = |tag: &Tag| matches!(*history.plan.action(*tag), Action::Deploy { edition } if state_version_of(edition) > shape);
     let mut deploys = history.plan.tags().filter(is_newer).flat_map(|tag| &history.attempts[tag]);
@@ -109,7 +109,7 @@ fn may_have_waited(history: &History, request: Tag) -> bool {
         return false;
     }
     let [attempt] = &history.attempts[request][..] else { return true };
-    if may_have_met_init(history, attempt) || may_have_met_upgrade(history, attempt) {
+    if may_have_met_init(history, attempt.tag, attempt) || may_have_met_upgrade(history, attempt.tag, attempt) {
         return true;
     }
     let waits = plan.tags().filter(|tag| {

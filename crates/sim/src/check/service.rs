@@ -3,11 +3,11 @@
 
 use super::Verdict;
 use super::claims::{self, lines};
-use super::isolation::{first_in_line_at, never_queues};
-use crate::history::{Attempt, History};
+use super::isolation::never_queues;
+use crate::history::{Attempt, History, Party};
 use crate::scenario::Trouble;
 use crate::workload::{Action, Bound, Part, market};
-use lanternfall_model::{Code, MS, limits};
+use lanternfall_model::{Code, MS, Micros, limits};
 
 pub fn check(history: &History) -> Verdict {
     let is_calm = history.scenario.trouble == Trouble::Calm;
@@ -53,4 +53,26 @@ fn waited_for_verdicts(history: &History, attempt: &Attempt) -> bool {
         |step| matches!(&step.action, Action::Trade { with, .. } if ids.contains(with) || ids.contains(&step.host)),
     );
     *part != Part::State && is_traded && bound.ms().is_some_and(|ms| waited > u64::from(ms) * MS)
+}
+
+/// A client's request keeps its place behind that client's earlier burns and deletes, but only briefly.
+/// A keyed request is answered with its earlier copies, so it shares their places.
+fn first_in_line_at(history: &History, attempt: &Attempt) -> Micros {
+    let copies = history.attempts[attempt.tag].iter().filter(|copy| copy.began <= attempt.ended);
+    let copies = copies.filter(|copy| matches!(copy.by, Party::Client(_)));
+    copies.filter_map(|copy| line_ends_at(history, copy)).fold(attempt.began, Micros::max)
+}
+
+fn line_ends_at(history: &History, attempt: &Attempt) -> Option<Micros> {
+    let host = &history.plan.steps[attempt.tag].host;
+    let is_ahead = |earlier: &&Attempt| {
+        let step = &history.plan.steps[earlier.tag];
+        (&earlier.by, &step.host) == (&attempt.by, host)
+            && earlier.began <= attempt.began
+            && matches!(step.action, Action::Write { coins: ..0, .. } | Action::Delete)
+    };
+    // One that its client gave up on still waits.
+    let patience = history.scenario.capacities.line_patience;
+    let ends_at = |earlier: &Attempt| if earlier.is_in_doubt() { Micros::MAX } else { earlier.ended };
+    history.all_attempts().filter(is_ahead).map(|earlier| ends_at(earlier).min(attempt.began + patience)).max()
 }

@@ -103,8 +103,16 @@ pub fn explain_refusal(history: &History, request: &Attempt) -> bool {
         if error.message.contains("wait their turn") {
             // It keeps half of the time as a margin, also for the one at its head.
             let is_visit = matches!(history.plan.action(copy.tag), Action::Visit(_));
-            let line = if is_visit { line_at_shop(history, copy, now) } else { line_for_claims(&course, copy, now) };
-            return left < 2 * line.ahead.max(1) as u64 * line.turn_time(history, now);
+            let trails = shops::trails(history, &history.plan.steps[copy.tag].host);
+            let own = trails.iter().filter(|it| it.began_at(copy.tag).is_some()).filter_map(|it| it.undone_at());
+            // The line judged it as its turn was undone, and may have got faster while the answer was on its way.
+            let undone_at = own.chain(course.undone_before(copy.tag, now)).max();
+            let undone_at =
+                undone_at.filter(|at| (now.saturating_sub(history.scenario.unhindered())..now).contains(at));
+            return undone_at.into_iter().chain([now]).any(|at| {
+                let line = if is_visit { line_at_shop(history, copy, at) } else { line_for_claims(&course, copy, at) };
+                left < 2 * line.ahead.max(1) as u64 * line.turn_time(history, at - u64::from(at < now))
+            });
         }
         let lines = [line_behind_events(&course, copy, now), line_behind_burns(history, copy, now)];
         error.message.contains("this client's requests")

@@ -5,6 +5,7 @@
 
 pub mod contests;
 mod course;
+pub mod events;
 pub mod lines;
 mod shops;
 

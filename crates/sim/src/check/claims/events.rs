@@ -1,0 +1,55 @@
+//! How long a whole event may take, if neither it nor anything that it can wait for needs a failed node.
+//!
+//! An actor's code is opaque, so it may wait for any handler of its object that is under way, and each for its callees.
+//! The event takes no longer than all of those would, one after the other.
+
+use super::course::Course;
+use crate::history::{Attempt, History};
+use crate::workload::{Action, Tag};
+use lanternfall_model::{MS, Micros};
+
+pub struct Events<'h>(Course<'h>);
+
+impl<'h> Events<'h> {
+    pub fn of(history: &'h History<'h>) -> Events<'h> {
+        Events(Course::of(history))
+    }
+
+    /// The handlers that the event may wait for, and its own.
+    pub fn group(&self, event: &Attempt) -> Vec<Tag> {
+        let (course, plan) = (&self.0, self.0.history.plan);
+        let overlaps = |handler: &Tag| {
+            let copies = course.history.attempts[*handler].iter().map(|it| it.ended);
+            course.asked_at(*handler).is_some_and(|at| at <= event.ended)
+                && course.ended_at(*handler).or(copies.max()).is_none_or(|at| at >= event.began)
+        };
+        let mut group = vec![event.tag];
+        for at in 0.. {
+            let Some(&member) = group.get(at) else { break };
+            let callee = |step| if let Action::Call { handler } = plan.action(step) { Some(*handler) } else { None };
+            let rivals = course.handlers_of(&plan.steps[member].host).filter(overlaps);
+            for other in rivals.chain(course.steps_of(member).filter_map(callee)) {
+                if !group.contains(&other) {
+                    group.push(other);
+                }
+            }
+        }
+        group
+    }
+
+    pub fn steps<'a>(&'a self, group: &'a [Tag]) -> impl Iterator<Item = Tag> {
+        group.iter().flat_map(|handler| self.0.steps_of(*handler))
+    }
+
+    /// Each wait may come twice, since a turn may run again.
+    pub fn time_allowed(&self, group: &[Tag]) -> Micros {
+        let (plan, unhindered) = (self.0.history.plan, self.0.history.scenario.unhindered());
+        let time = |step| match plan.action(step) {
+            Action::Sleep { ms } | Action::Bump { ms } => 2 * ms * MS + unhindered,
+            Action::Read { .. } | Action::Write { .. } | Action::Trade { .. } | Action::Call { .. } => 2 * unhindered,
+            Action::Handler(_) | Action::Spin { .. } => unhindered,
+            _ => 0,
+        };
+        self.steps(group).map(time).sum()
+    }
+}
