@@ -50,6 +50,10 @@ for ms = 100, 500, 50 do
     test(`it does so after a crash at {ms} ms`, function()
         visit_each_other("", "nil", ms)
     end)
+
+    test(`a caller that had counted its visit does so after a crash at {ms} ms`, function()
+        visit_each_other("self.state.visits += 1", "nil", ms)
+    end)
 end
 
 test("so does a caller that had used nothing of what the rival used", function()
