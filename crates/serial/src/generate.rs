@@ -3,7 +3,8 @@
 
 use crate::lines::Act::{self, *};
 use crate::lines::{
-    APPLES, Deal, GOODS, LOCALS, Line, PEARLS, Place, QUEUE, SCORES, Style, Sum, Test, Way, flatten, is_in_store,
+    APPLES, Deal, GIFT, GOODS, LOCALS, Line, PEARLS, PURCHASE, Place, QUEUE, SCORES, SWORDS, Style, Sum, TOKENS, Test,
+    Way, flatten, is_in_store,
 };
 use crate::market::{Market, Route, Shop, TIGHT_BOUND_MS, Visit, WHO};
 use fastrand::Rng;
@@ -39,12 +40,14 @@ impl Market {
     /// `name` gives the id of an object from its part and a number.
     pub fn draw(rng: &mut Rng, name: impl Fn(&str, usize) -> Name) -> Market {
         let (entries, is_doomed) = (rng.usize(1..6), rng.u8(..6) == 0);
+        // It is drawn apart, so that all other markets are the same with or without those that deal in swords.
+        let has_wares = !is_doomed && Rng::with_seed(!rng.get_seed()).u8(..5) == 0;
         let count = entries + rng.usize(1..4);
         // A market that keeps to a few places has more clashes, and one in a plain style has more exact claims.
         let all = FIELDS.into_iter().chain(KEYS);
         let places = [2, 3, FIELDS.len() + KEYS.len()][rng.usize(..3)];
         let (places, disguise) = (rng.choose_multiple(all, places), [0.0, 0.1, 0.4][rng.usize(..3)]);
-        let mut author = Author { rng, places, disguise, is_doomed, callees: 0..0, is_called: false };
+        let mut author = Author { rng, places, disguise, is_doomed, has_wares, callees: 0..0, is_called: false };
         let mut handler = |index: usize| {
             (author.callees, author.is_called) = (entries.max(index + 1)..count, index >= entries);
             author.handler()
@@ -57,7 +60,7 @@ impl Market {
             let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
             Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
-        Market { handlers, entries, has_transfers: false, shops: (0..2).map(shop).collect() }
+        Market { handlers, entries, has_transfers: false, has_wares, shops: (0..2).map(shop).collect() }
     }
 
     /// A market of drafts whose items change while they wait. One counts its pearls and then its buyer's: if it runs again
@@ -72,7 +75,7 @@ impl Market {
             vec![lines(count), lines([Trade(Deal::GivePearl, 0)]), lines(sell), lines([Trade(Deal::Restock, 0)])];
         handlers.iter_mut().for_each(|lines| number(lines, &mut 0));
         let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[60, 20, 0]; 3])).collect();
-        Market { entries: handlers.len(), has_transfers: true, handlers, shops }
+        Market { entries: handlers.len(), has_transfers: true, has_wares: false, handlers, shops }
     }
 
     /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
@@ -112,6 +115,7 @@ struct Author<'a> {
     /// The share of lines that are not written directly.
     disguise: f32,
     is_doomed: bool,
+    has_wares: bool,
     /// The handlers that this one may call.
     callees: std::ops::Range<usize>,
     /// Such a handler has no offer, and neither sleeps nor locks.
@@ -154,7 +158,8 @@ impl Author<'_> {
     }
 
     fn handler(&mut self) -> Vec<Line> {
-        let mut lines = lines(self.shape());
+        let mut lines =
+            lines(if self.has_wares && self.rng.u8(..4) > 0 { self.shape_with_wares() } else { self.shape() });
         let extra = if lines.is_empty() { self.rng.usize(2..9) } else { self.rng.usize(..6).saturating_sub(2) };
         for _ in 0..extra {
             let (at, act) = (self.rng.usize(..=lines.len()), self.any_act());
@@ -205,8 +210,8 @@ impl Author<'_> {
                 act if act.lets_others_in() && self.is_called => *act = Look(self.pick(&LOOKS)),
                 _ => {}
             }
-            past.may_have_effect |=
-                line.act.lets_others_in() || matches!(line.act, Trade(..) | Tell(_) | Invoke { .. } | All(_));
+            past.may_have_effect |= line.act.lets_others_in()
+                || matches!(line.act, Trade(..) | HandBack | Tell(_) | Invoke { .. } | All(_));
             self.finish(line.act.inner_mut(), past);
         }
     }
@@ -274,6 +279,24 @@ impl Author<'_> {
             32 | 33 => vec![Tell(TELLS[0]), Tell(TELLS[1])],
             34..38 => vec![Load(0, "stock"), store("stock", Some(0), -1), wait, If(Test(0, -99, 1), lines([Destroy]))],
             _ => vec![Load(0, place), wait, store(place, Some(0), 1)],
+        }
+    }
+
+    fn shape_with_wares(&mut self) -> Vec<Act> {
+        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS)), self.places[0]);
+        match self.rng.u8(..9) {
+            // A deposit that is kept for its refund, in a call back whose caller may give up, and a rival for it.
+            0..4 if self.is_called => vec![order, tell, HandBack],
+            0 => vec![self.invoke_by(Way::Own)],
+            1 => vec![self.invoke_by(Way::Back)],
+            2 | 3 => vec![HandBack],
+            // "If I have no sword, buy one", and a count that an offer must not outdate.
+            4 => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(PURCHASE)],
+            5 => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
+            // An order that is counted or only checked, and a rival that sees both that and the swords.
+            6 => vec![Add { place, across: None }, order],
+            7 => vec![Load(0, place), order],
+            _ => vec![Add { place, across: None }, CountItems(0, SWORDS)],
         }
     }
 

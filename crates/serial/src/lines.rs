@@ -18,6 +18,14 @@ pub const APPLES: &str = "apples";
 /// They only ever leave a shop, so a count of them says how many trades it shows.
 pub const PEARLS: &str = "pearls";
 pub const GOODS: [&str; 3] = [COINS, APPLES, PEARLS];
+/// A shop gets swords from its book, as a gift or for a token. No buyer has either.
+pub const SWORDS: &str = "swords";
+pub const TOKENS: &str = "tokens";
+pub const WARES: [&str; 2] = [SWORDS, TOKENS];
+/// How many tokens a shop begins with, and how many swords its book does.
+pub const PLENTY: i64 = 10_000;
+pub const GIFT: &str = "world.call(book, \"supply\", visit.here.id)";
+pub const PURCHASE: &str = "world.call(book, \"sell\", nil, { offer = { give = { tokens = 1 } } })";
 pub const HIGHEST_PRICE: i64 = 3;
 
 #[derive(Clone, Debug)]
@@ -72,6 +80,8 @@ pub enum Act {
     Look(&'static str),
     /// The price depends on a local, so a second run may make another trade.
     Trade(Deal, Local),
+    /// Gives the book a sword. It logs 1 if it has, 0 if it had none, and -1 for any other error.
+    HandBack,
     /// A Luau call that writes to the book or calls it.
     Tell(&'static str),
     /// Calls another generated handler. The local becomes 1 if that returns, and otherwise 0.
@@ -199,16 +209,28 @@ impl Act {
         matches!(self, Act::Store { .. } | Act::Add { .. } | Act::Push(_) | Act::Pop(_))
     }
 
+    /// What the shop gains of each of [`WARES`], if it succeeds.
+    pub fn wares(&self) -> Option<[i64; 2]> {
+        match *self {
+            Act::Tell(GIFT) => Some([1, 0]),
+            Act::Tell(PURCHASE) => Some([1, -1]),
+            Act::HandBack => Some([-1, 0]),
+            _ => None,
+        }
+    }
+
     /// Whether it uses its own shop.
     pub fn is_touch(&self) -> bool {
         use Act::*;
-        self.place().is_some() || matches!(self, CountItems(..) | Trade(..) | Destroy | Invoke { way: Way::Own, .. })
+        self.place().is_some()
+            || self.wares().is_some()
+            || matches!(self, CountItems(..) | Trade(..) | Destroy | Invoke { way: Way::Own, .. })
     }
 
     pub fn is_wait(&self) -> bool {
         use Act::*;
         let is_read = matches!(self, LoadOwnView(..) | Add { across: Some(_), .. } | CountItems(..) | Audit | Look(_));
-        is_read || self.lets_others_in() || matches!(self, Trade(..) | Tell(_) | Invoke { .. })
+        is_read || self.lets_others_in() || matches!(self, Trade(..) | HandBack | Tell(_) | Invoke { .. })
     }
 
     pub fn lets_others_in(&self) -> bool {

@@ -1,6 +1,6 @@
 //! A market's objects, and the requests that make and visit them.
 
-use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, PEARLS, QUEUE};
+use crate::lines::{APPLES, COINS, GOODS, HIGHEST_PRICE, Line, PEARLS, PLENTY, QUEUE, SWORDS, TOKENS};
 use lanternfall_model::protocol::{Create, Op, Transfer};
 use lanternfall_model::{Error, Items, Name, Offer, Packed, limits};
 use serde_json::{Value as Json, json};
@@ -17,6 +17,8 @@ pub struct Market {
     pub(crate) entries: usize,
     /// Transfers may land between turns, so only a market whose counts of pearls take one turn has them.
     pub(crate) has_transfers: bool,
+    /// Whether its shops deal in swords with their books.
+    pub(crate) has_wares: bool,
     pub shops: Vec<Shop>,
 }
 
@@ -111,16 +113,17 @@ impl Market {
 
     /// `script` is the name under which the source is deployed.
     pub fn creations(&self, script: &str) -> Vec<(&Name, Op)> {
-        let create = |script: Option<&str>, state: Json, goods: [u64; 3]| {
-            let items = Items::of(GOODS.into_iter().zip(goods).filter(|(_, count)| *count > 0));
+        let create = |script: Option<&str>, state: Json, goods: [u64; 3], ware: Option<&'static str>| {
+            let ware = ware.filter(|_| self.has_wares).map(|ware| (ware, PLENTY as u64));
+            let items = Items::of(GOODS.into_iter().zip(goods).chain(ware).filter(|(_, count)| *count > 0));
             let (script, state) = (script.map(Name::from), Packed::from_json(&state));
             Op::Create(Box::new(Create { script, state, items, creator: None }))
         };
         let mut creations = Vec::new();
         for Shop { id, book, buyers, stock, purses } in &self.shops {
-            creations.push((id, create(Some(script), opening_state(), *stock)));
-            creations.push((book, create(Some(script), json!({ "lines": "" }), [0; 3])));
-            creations.extend(buyers.iter().zip(purses).map(|(id, purse)| (id, create(None, json!({}), *purse))));
+            creations.push((id, create(Some(script), opening_state(), *stock, Some(TOKENS))));
+            creations.push((book, create(Some(script), json!({ "lines": "" }), [0; 3], Some(SWORDS))));
+            creations.extend(buyers.iter().zip(purses).map(|(id, purse)| (id, create(None, json!({}), *purse, None))));
         }
         creations
     }

@@ -251,6 +251,11 @@ impl Writer {
             Act::Audit => format!("{begin}; got = world.count(buyer, \"pearls\", {{ fresh = true }}); {done}"),
             Act::Look(call) => format!("{begin}; {}; {done}", self.styled(line, call.into())),
             Act::Tell(call) => format!("acts = true; {begin}; {}; {done}", self.styled(line, call.into())),
+            Act::HandBack => {
+                let trade = "local ok, why = pcall(world.trade, { with = book, give = { swords = 1 } })";
+                let got = "got = if ok then 1 elseif why.code == \"insufficient\" then 0 else -1";
+                format!("{begin}; {trade}; {got}; acts = acts or ok; {done}")
+            }
             Act::Sleep(ms) => format!("{begin}; {}; {done}", self.styled(line, format!("world.sleep({ms})"))),
             Act::Lock => format!("{begin}; {}; {done}", self.styled(line, "world.lock(\"till\")".into())),
             Act::Destroy => format!("{}; acts = true; {done}", self.styled(line, "world.destroy()".into())),

@@ -17,6 +17,14 @@ function shop.decline()
     error({ code = "refused", message = "declined" })
 end
 
+function shop.supply(_: Self, event: Event)
+    world.trade({ with = event.args, give = { swords = 1 } })
+end
+
+function shop.sell(_: Self, event: Event)
+    world.trade({ with = event.from :: string, give = { swords = 1 }, take = { tokens = 1 } })
+end
+
 function shop.relay(_: Self, event: Event): string
     return world.call(event.args.here.id, event.args.name, event.args)
 end

@@ -1,7 +1,7 @@
 //! A shop and its buyers' items as plain values, on which stretches run one at a time.
 
 use super::Verdict;
-use crate::lines::{GOODS, PEARLS, QUEUE};
+use crate::lines::{GOODS, PEARLS, PLENTY, QUEUE, WARES};
 use crate::market::{Shop, WHO, opening_state};
 use lanternfall_model::{Name, format_name};
 use serde_json::Value as Json;
@@ -27,6 +27,10 @@ pub enum Use {
     Trade(usize, [i64; 3]),
     /// A trade whose end no one told of.
     MayTrade(usize, [i64; 3]),
+    /// What the shop gained of the wares.
+    Gains([i64; 2]),
+    /// It had at least the first number of one of them, and at most the second.
+    HoldsWares(&'static str, i64, i64),
     Destroy,
     /// `world.destroy` was refused for the shop's items.
     HoldsSome,
@@ -44,6 +48,10 @@ pub struct State {
     pub queue: VecDeque<i64>,
     pub stock: [i64; 3],
     pub purses: [[i64; 3]; 3],
+    /// By the deals that are known to have succeeded.
+    pub wares: [i64; 2],
+    /// How many deals in wares are in doubt. Each may land at any time, even within a stretch.
+    pub doubts: i64,
     pub is_gone: bool,
 }
 
@@ -66,7 +74,9 @@ fn any_of(ways: impl Iterator<Item = Result<Vec<State>, String>>) -> Result<Vec<
 impl Use {
     pub fn is_change(&self) -> bool {
         use Use::*;
-        self.unfolded().iter().any(|it| matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | MayTrade(..) | Destroy))
+        self.unfolded()
+            .iter()
+            .any(|it| matches!(it, Write(..) | Push(_) | Pop(_) | Trade(..) | MayTrade(..) | Gains(_) | Destroy))
     }
 
     /// The uses that it stands for, in no sure order.
@@ -79,6 +89,7 @@ impl State {
     pub fn opening(shop: &Shop) -> State {
         let signed = |goods: [u64; 3]| goods.map(|count| count as i64);
         let mut state = State { stock: signed(shop.stock), purses: shop.purses.map(signed), ..State::default() };
+        state.wares = [0, PLENTY];
         state.add("", &opening_state());
         state
     }
@@ -97,9 +108,13 @@ impl State {
         }
     }
 
-    /// What can be seen of it from outside.
+    /// What can be seen of it from outside, but for the wares.
     pub fn remains(&self) -> State {
-        if self.is_gone { State { purses: self.purses, is_gone: true, ..State::default() } } else { self.clone() }
+        if self.is_gone {
+            State { purses: self.purses, is_gone: true, ..State::default() }
+        } else {
+            State { wares: [0; 2], doubts: 0, ..self.clone() }
+        }
     }
 
     fn under(&self, table: &str) -> impl Iterator<Item = i64> {
@@ -156,6 +171,14 @@ impl State {
                     self.stock[at] += gain;
                     self.purses[buyer][at] -= gain;
                 }
+            }
+            Use::Gains(gains) => {
+                self.wares = [0, 1].map(|at| self.wares[at] + gains[at]);
+                found(self.wares[0] + self.doubts >= 0, &self.wares)?
+            }
+            Use::HoldsWares(ware, least, most) => {
+                let sure = self.wares[usize::from(ware != WARES[0])];
+                found(least <= sure + self.doubts && sure - self.doubts <= most, &self.wares)?
             }
             Use::Destroy => {
                 found(self.stock == [0; 3], &self.stock)?;

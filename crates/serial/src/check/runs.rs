@@ -182,6 +182,7 @@ impl<'a> Run<'a> {
     fn is_deed(&self, event: usize) -> bool {
         match (self.act(event), &self.events[event].what) {
             (Act::Tell(_) | Act::Invoke { .. }, what) => matches!(what, What::Began(_)),
+            (Act::HandBack, what) => matches!(what, What::Got(1)),
             (act, what) => {
                 matches!(what, What::Got(_)) && (act.is_change() || matches!(act, Act::Trade(..) | Act::Destroy))
             }
@@ -192,6 +193,14 @@ impl<'a> Run<'a> {
     pub fn outcome_of(&self, began: usize) -> Option<usize> {
         let next = (began + 1..self.events.len()).find(|at| self.events[*at].line == self.events[began].line)?;
         (!matches!(self.events[next].what, What::Began(_))).then_some(next)
+    }
+
+    /// How many of its deals in wares began, and were not seen to end.
+    pub fn doubts(&self) -> usize {
+        let has_ended =
+            |at: usize| self.outcome_of(at).is_some_and(|end| matches!(self.events[end].what, What::Got(_)));
+        let began = |at: &usize| matches!(self.events[*at].what, What::Began(_)) && self.act(*at).wares().is_some();
+        (0..self.standing).filter(began).filter(|at| !has_ended(*at)).count()
     }
 
     pub fn path(&self, place: &str) -> String {

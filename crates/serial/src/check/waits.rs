@@ -6,7 +6,7 @@
 use super::Verdict;
 use super::model::place_of;
 use super::runs::Run;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, Style, is_in_store, root_of};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, is_in_store, root_of};
 use crate::market::Market;
 use lanternfall_model::{MS, Micros};
 
@@ -96,6 +96,8 @@ pub fn spoils((changer, act): (&Run, &Act), (user, used): (&Run, &Act)) -> bool 
         // A handler's own waits stand for anything.
         (Act::Destroy | Act::Invoke { .. }, _) if act.is_touch() => true,
         (Act::Trade(..), Act::CountItems(..)) => true,
+        (Act::Tell(PURCHASE), Act::Trade(..)) => true,
+        _ if act.wares().is_some() => used.wares().is_some() || matches!(used, Act::CountItems(..)),
         (_, Act::LoadOwnView(..)) => act.is_change(),
         // A `set` ahead may change any key that its handler has read.
         _ if act.is_change() && [act, used].iter().all(|it| it.place().is_some_and(is_in_store)) => true,
