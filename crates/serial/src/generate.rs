@@ -36,21 +36,40 @@ const TELLS: [&str; 4] = [
 ];
 const GIFTS: [Deal; 3] = [Deal::PayOut, Deal::GiveApple, Deal::GivePearl];
 
+/// What most handlers of a market are about. Chance alone would seldom bring these sides together.
+#[derive(Clone, Copy, PartialEq)]
+enum Race {
+    /// Two writes, which a rival's `world.destroy` must not cut in half
+    Cheque,
+    /// "If I have no sword, buy one", and a count that an offer must not outdate
+    Offer,
+    /// A check whose record is made by a call to an id that the code does not show to be its own
+    OwnId,
+    /// A sword that is kept to be handed back, also in a call back whose caller gives up, and a rival for it
+    Deposit,
+    /// An order that is counted or only checked, and a rival that sees both that and the swords
+    Gift,
+}
+
+const RACES: [Race; 5] = [Race::Cheque, Race::Offer, Race::OwnId, Race::Deposit, Race::Gift];
+
 impl Market {
     /// `name` gives the id of an object from its part and a number.
     pub fn draw(rng: &mut Rng, name: impl Fn(&str, usize) -> Name) -> Market {
         let (entries, is_doomed) = (rng.usize(1..6), rng.u8(..6) == 0);
-        // It is drawn apart, so that all other markets are the same with or without those that deal in swords.
-        let has_wares = !is_doomed && Rng::with_seed(!rng.get_seed()).u8(..5) == 0;
+        // It is drawn apart, so that adding a race changes only the markets that get it.
+        let race = RACES.get(Rng::with_seed(!rng.get_seed()).usize(..25)).copied().filter(|_| !is_doomed);
+        let has_wares = matches!(race, Some(Race::Offer | Race::Deposit | Race::Gift));
+        let (entries, is_doomed) = race.map_or((entries, is_doomed), |race| (entries.max(2), race == Race::Cheque));
         let count = entries + rng.usize(1..4);
         // A market that keeps to a few places has more clashes, and one in a plain style has more exact claims.
         let all = FIELDS.into_iter().chain(KEYS);
         let places = [2, 3, FIELDS.len() + KEYS.len()][rng.usize(..3)];
         let (places, disguise) = (rng.choose_multiple(all, places), [0.0, 0.1, 0.4][rng.usize(..3)]);
-        let mut author = Author { rng, places, disguise, is_doomed, has_wares, callees: 0..0, is_called: false };
+        let mut author = Author { rng, places, disguise, is_doomed, race, callees: 0..0, is_called: false };
         let mut handler = |index: usize| {
             (author.callees, author.is_called) = (entries.max(index + 1)..count, index >= entries);
-            author.handler()
+            author.handler(index)
         };
         let handlers = (0..count).map(&mut handler).collect();
         let shop = |index| {
@@ -115,7 +134,7 @@ struct Author<'a> {
     /// The share of lines that are not written directly.
     disguise: f32,
     is_doomed: bool,
-    has_wares: bool,
+    race: Option<Race>,
     /// The handlers that this one may call.
     callees: std::ops::Range<usize>,
     /// Such a handler has no offer, and neither sleeps nor locks.
@@ -157,9 +176,12 @@ impl Author<'_> {
         self.places[self.rng.usize(..self.places.len())]
     }
 
-    fn handler(&mut self) -> Vec<Line> {
-        let mut lines =
-            lines(if self.has_wares && self.rng.u8(..4) > 0 { self.shape_with_wares() } else { self.shape() });
+    fn handler(&mut self, index: usize) -> Vec<Line> {
+        let shape = match self.race {
+            Some(race) if self.rng.u8(..6) > 0 => self.side_of(race, index.is_multiple_of(2)),
+            _ => self.shape(),
+        };
+        let mut lines = lines(shape);
         let extra = if lines.is_empty() { self.rng.usize(2..9) } else { self.rng.usize(..6).saturating_sub(2) };
         for _ in 0..extra {
             let (at, act) = (self.rng.usize(..=lines.len()), self.any_act());
@@ -201,6 +223,9 @@ impl Author<'_> {
         for line in lines {
             if self.rng.f32() < self.disguise {
                 line.style = self.pick(&[Style::Alias, Style::Computed, Style::Helper, Style::StateHelper]);
+            }
+            if self.race == Some(Race::OwnId) && matches!(line.act, Invoke { .. }) {
+                line.style = Style::Computed;
             }
             match &mut line.act {
                 Trade(deal, _) if deal.needs_offer() && past.has_used_offer => *deal = self.pick(&GIFTS),
@@ -282,21 +307,24 @@ impl Author<'_> {
         }
     }
 
-    fn shape_with_wares(&mut self) -> Vec<Act> {
-        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS)), self.places[0]);
-        match self.rng.u8(..9) {
-            // A deposit that is kept for its refund, in a call back whose caller may give up, and a rival for it.
-            0..4 if self.is_called => vec![order, tell, HandBack],
-            0 => vec![self.invoke_by(Way::Own)],
-            1 => vec![self.invoke_by(Way::Back)],
-            2 | 3 => vec![HandBack],
-            // "If I have no sword, buy one", and a count that an offer must not outdate.
-            4 => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(PURCHASE)],
-            5 => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
-            // An order that is counted or only checked, and a rival that sees both that and the swords.
-            6 => vec![Add { place, across: None }, order],
-            7 => vec![Load(0, place), order],
-            _ => vec![Add { place, across: None }, CountItems(0, SWORDS)],
+    /// The two sides of the race alternate among the handlers that clients ask for.
+    fn side_of(&mut self, race: Race, is_first: bool) -> Vec<Act> {
+        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS[..3])), self.places[0]);
+        let (way, is_plain) = (self.pick(&[Way::Own, Way::Back]), self.rng.bool());
+        match race {
+            Race::Cheque if is_first => vec![Tell(TELLS[0]), Tell(TELLS[1])],
+            Race::Cheque => vec![Destroy],
+            Race::Offer if is_first => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(PURCHASE)],
+            Race::Offer if is_plain => vec![Tell(PURCHASE)],
+            Race::Offer => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
+            Race::OwnId if self.is_called => vec![Add { place: "stock", across: None }],
+            Race::OwnId => vec![Load(0, "stock"), tell, self.invoke_by(Way::Own)],
+            Race::Deposit if self.is_called || is_first && is_plain => vec![order, tell, HandBack],
+            Race::Deposit if is_first => vec![self.invoke_by(way)],
+            Race::Deposit => vec![HandBack],
+            Race::Gift if is_first && is_plain => vec![Load(0, place), order],
+            Race::Gift if is_first => vec![Add { place, across: None }, order],
+            Race::Gift => vec![Add { place, across: None }, CountItems(0, SWORDS)],
         }
     }
 
