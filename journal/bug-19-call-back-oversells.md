@@ -40,8 +40,8 @@ Claims that an earlier release logged count as sharing the gate, so they keep ne
 
 `crates/cli/tests/bugs/19-*.test.luau`: the two cases, 83 races in varied styles and with crashes, 60 rings, and callees that are cut off. The `serial` check now allows
 no `conflict` from a circle within an object and no answered call back outside its cause, and its search is complete. Four stories that expected such a `conflict` now
-expect the serial result. A stretch with changes may take effect before its last calls back, as that of a holder which has let go does; its values must still fit one order. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. Nothing seeded now checks that a
-handler takes the gate only when it must, apart from the bounds on time in `isolation` and `service`.
+expect the serial result. A stretch with changes may take effect before its last calls back, as that of a holder which has let go does; its values must still fit one order. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. `19-side-by-side.test.luau` draws 50 handlers
+from the shapes that the manual runs side by side, and bounds the simulated time of 16 rivals.
 
 The generator draws the shapes of 19, 20, 22, 23, 24 and 26. Put back one at a time, 19 fails seed 44, 20 seed 605, 22 seed 87 and 24 seed 10. Bugs 23 and 26 were not put back,
 and the generator makes no offers from scripts and no deposits in calls back, so 21 and 25 rest on their Luau tests.
