@@ -2,7 +2,8 @@
 
 use crate::restore::restored;
 use crate::world::{World, world};
-use lanternfall_model::{MS, SECOND};
+use lanternfall_model::protocol::{Op, Write};
+use lanternfall_model::{MS, Packed, SECOND};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -47,6 +48,28 @@ fn a_call_of_an_init_whose_handler_had_an_effect_and_failed_is_not_made_again_af
         new.run_for(10 * SECOND);
         assert_eq!(new.field(&club, "n"), 1);
     }
+}
+
+#[test]
+fn a_callee_that_sits_out_an_outage_for_an_init_goes_on_after_a_restore() {
+    let source = "return {
+        _init = function(self) if self.state.joins then self.state.n = world.call(self.state.joins, 'join') end end,
+        join = function(self) self.state.n += 1; return world.call('gate', 'pass') end,
+        pass = function(self) if self.state.is_shut then error({ code = 'refused', message = 'shut' }) end return 7 end,
+    }";
+    let mut old = world();
+    old.deploy("club", source).unwrap();
+    let [club, member] = [1, 3].map(|node| old.id_on(node, "club"));
+    old.create("gate", Some("club"), json!({ "is_shut": true }), &[]).unwrap();
+    old.create(&club, Some("club"), json!({ "n": 0 }), &[]).unwrap();
+    old.create(&member, Some("club"), json!({ "joins": club }), &[]).unwrap();
+    old.run_for(5 * SECOND);
+    let mut new = restored(&mut old);
+    new.run_for(5 * SECOND);
+    let open = Write { set: Packed::from_json(&json!({ "is_shut": false })), ..Write::default() };
+    new.call("gate", Op::Write(open)).unwrap();
+    new.run_for(20 * SECOND);
+    assert_eq!([&club, &member].map(|id| new.field(id, "n")), [1, 7]);
 }
 
 #[test]
