@@ -9,6 +9,11 @@ spawn's first call waited for its failover: about 300 ms, against 40. Later uses
 have heard of it. A lookup whose home has not answered in 25 ms asks the followers, and takes the newer of two answers. Any two include one that knows of each answered deploy,
 so a first use gets the code that it got before. No single paused follower delays a deploy or a lookup.
 
+Spawns in a row would add up those 25 ms, so for 2 s after a late home a shard's lookups ask at once.
+
+On a debug build with five nodes on three cores, the bug's first case is at its limit of 150 ms. Its 40 spawns at once took 100 to 210 ms longer with the pause, against 450 ms
+before the fix. The 25 ms were the first guess, and were not the cause. One at a time, no spawn took over 54 ms, so none waits for the failover. The failover's own work is the likely rest.
+
 A follower gives nothing from an earlier reign than it or the asker knows of, after a gap in its stream, or 7 s after the owner's last message. That time bounds two cases in which the two
 sets need not meet: an asker that has missed a change of the shard's members, and a deploy that is resent and answered from its logged outcome. The shard's subscription then brings the new code, as after any deploy.
 

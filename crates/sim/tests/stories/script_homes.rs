@@ -36,6 +36,25 @@ fn a_scripts_first_use_does_not_wait_for_the_node_that_keeps_it() {
     assert!(paused < usual + 150 * MS, "the spawn waited for the script's home: {paused} µs against {usual}");
 }
 
+#[test]
+fn first_uses_in_a_row_do_not_add_up_their_waits() {
+    let mut cluster = world();
+    let (flowers, garden) = (kept_on(&cluster, 3, OPERATOR, 24), cluster.id_on(1, "garden"));
+    for name in flowers.iter().map(String::as_str).chain(["garden"]) {
+        cluster.deploy(name, THING).unwrap();
+    }
+    cluster.create(&garden, Some("garden"), json!({}), &[]).unwrap();
+    cluster.run_for(2 * SECOND);
+    let mut time_to_plant = |flowers: &[String], pause| {
+        cluster.pause(3, pause);
+        let began = cluster.now();
+        flowers.iter().for_each(|flower| _ = cluster.event(&garden, "plant", json!(flower)).unwrap());
+        cluster.now() - began
+    };
+    let (usual, paused) = (time_to_plant(&flowers[..12], 1), time_to_plant(&flowers[12..], 3 * SECOND));
+    assert!(paused < usual + 100 * MS, "{paused} µs against {usual}");
+}
+
 /// Well short of a failover.
 const PROMPT: Micros = 150 * MS;
 
