@@ -25,6 +25,19 @@ saw 34,526 prepares for 24,000. The simulator charges nothing for adding up hold
 
 An independent review tried a script's large trade behind small ones, as buyer and as seller and through crashes. All 16 cases held on three seeds, and 62b93f0 fails them all.
 
+## On real processes
+
+The first load was rerun twice, with a development build, and with five nodes and the driver on four cores of a busy machine. Items were conserved.
+
+| Purchases a second | Timeouts before | After | Other buyers' errors before, of 3,000 | After |
+|---|---|---|---|---|
+| 10,000 | 1,408 | 0 | 166 | 0 |
+| 40,000 | 7,591 | 0 | 991 | 0 and 6 |
+| 100,000 | 644 | 0 | 2,102 | 390 and 1,732 |
+| 5,000 to 30,000, with 40 ms between nodes | Up to 12,639 | 0 | Up to 1,409 | 0 |
+
+At 100,000 those cores are too few whoever buys. The same load spread over 99 buyers got 1,564 of the others refused, since a busy shard holds back a client, and one driver sends both streams.
+
 ## Cost
 
 - A burst that leaves over a few hundred trades with one object waiting is refused sooner, and so are a shard's other trades with that object for 50 ms.

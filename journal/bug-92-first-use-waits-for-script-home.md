@@ -1,5 +1,7 @@
 # Bug 92: a script's first use waited for the node that keeps it
 
+**Partly fixed.** A script that its home's followers have no room for still waits, which a marked test shows.
+
 **How it showed.** An object on a healthy node spawned one with a script that its shard had never used. The node that keeps that script was paused, and the
 spawn's first call waited for its failover: about 300 ms, against 40. Later uses in that shard did not wait, since the shard logs the code.
 

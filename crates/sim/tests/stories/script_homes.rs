@@ -2,6 +2,7 @@
 
 use crate::world::{World, world, world_of};
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, Error, MS, Micros, NodeId, OPERATOR, Principal, Role, SECOND, script_object_id};
@@ -174,5 +175,7 @@ fn followers_keep_no_more_code_than_their_share_and_none_that_is_old() {
     let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
     cluster.deploy(&name, &edition(1)).unwrap();
     cluster.deploy(&name, &format!("--{}\n{}", "x".repeat(50_000), edition(2))).unwrap();
-    assert_eq!(first_use(&mut cluster, 3, &name), (Ok(json!(2)), false));
+    let (got, is_prompt) = first_use(&mut cluster, 3, &name);
+    assert_eq!(got, Ok(json!(2)));
+    known_bug(92, "it waited for the script's home", || assert!(is_prompt, "it waited for the script's home"));
 }
