@@ -50,7 +50,7 @@ Its second try found three more:
 
 On five nodes of 1 GiB, twenty creators then grew objects, stores, timers, sleepers, locks, scripts, keys, watches and letters at random
 for two minutes. No node passed 522 MB, also through one node's death and a restart of all. A flood of watches alone, or of letters alone,
-did kill nodes: see [bug 150](bug-150-data-in-transit-has-no-budget.md).
+did kill nodes then: see [bug 150](bug-150-data-in-transit-has-no-budget.md).
 
 ## Tests
 
@@ -60,6 +60,6 @@ and `sleepers_are_charged_for_their_arguments_and_their_old_code`. The file's la
 
 ## Cost
 
-The budget assumes that all of a node's shards may be full at once. So on a node of 1 GiB one creator gets 38 MiB of a shard,
+The budget assumes that all of a node's shards may be full at once. So on a node of 1 GiB one creator gets 19 MiB of a shard,
 which is less than its quota, also while the node's other shards are empty. Each wait costs a few more table look-ups. The server
 depends on `sysinfo`. No format changed.

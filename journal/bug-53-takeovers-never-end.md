@@ -23,8 +23,8 @@ Letters and a turn's actions are weighed with their offers and items. A channel'
 
 Dropping a deposed owner on another thread was not possible: it holds Luau's frames, which cannot leave the core.
 
-Two walks are still whole. A split cuts the ledger in one turn, but it is in the log by then, and an heir replays it beside the
-core. And a new owner copies its sessions' unheard outcomes in one turn.
+A split's halves begin as clones, and their takeovers trim them in 128 slices (`ledger/split.rs`). Sessions are taken over one at a
+time, and one housekeeping forgets about 100,000 outcomes of expired ones.
 
 ## Tests
 
@@ -32,6 +32,7 @@ The simulator now charges time for each row (`Setup::row_time`). In `crates/sim/
 
 - `slices.rs`: `a_large_shard_fails_over_once_and_then_serves`, for timers, repeating timers, sleepers and locks, and
   `a_takeover_that_is_cut_short_leaves_nothing_behind`.
+- `slices.rs`: `a_large_shard_is_split_in_slices`.
 - `entries.rs`: `offers_count_towards_a_turn_the_outbox_and_its_window`.
 
 An independent review killed the owner of 800,000 timers three times, and paused an heir each time. Every timer and write was kept.

@@ -17,7 +17,7 @@ A listing scans 5,000 ids in a step, or one of the table's 64 parts if that is m
 may have 1,024 waiting. A scan hears of the objects that are made and deleted meanwhile, so its page is exact when it ends.
 Starts are tried again 5,000 in a step (`owner/hurrying.rs`).
 
-The first listing of *scripts* in a reign still scans the shard in one turn.
+The first listing of *scripts* in a reign scans in the same slices: `a_first_listing_of_scripts_holds_up_no_one`.
 
 ## Tests
 

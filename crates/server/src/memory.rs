@@ -31,12 +31,13 @@ fn memory() -> anyhow::Result<(u64, Option<u64>)> {
 
 /// A machine's nodes share its memory. A node may come to own twice its usual shards, whose reserves are as large
 /// as their budgets. The rest is for snapshots, of which one takes twice its shard, and for logs, replicas and queues.
+/// The process takes up to half as much again as is counted.
 fn divide(of_machine: u64, of_process: Option<u64>, node: NodeId, map: &ShardMap) -> u64 {
     let address = map.node(node).map(|info| &info.address);
     let neighbours = map.nodes.iter().filter(|info| Some(&info.address) == address).count().max(1) as u64;
     let usual_shards = map.shards.len().div_ceil(map.nodes.len()) as u64;
     let memory = (of_machine / neighbours).min(of_process.unwrap_or(u64::MAX));
-    (memory.saturating_sub(FIXED_BYTES) / (4 * usual_shards + 4)).max(SHARD_BYTES_MIN)
+    (memory.saturating_sub(FIXED_BYTES) / (6 * usual_shards + 6)).max(SHARD_BYTES_MIN)
 }
 
 #[cfg(test)]
@@ -45,14 +46,14 @@ mod tests {
     use lanternfall_model::NodeInfo;
 
     #[test]
-    fn a_shard_gets_a_twentieth_of_its_nodes_part_of_the_machine() {
+    fn a_shard_gets_a_thirtieth_of_its_nodes_part_of_the_machine() {
         let node = |id: NodeId| {
             let (address, machine) = (format!("m{}:1", id % 4), format!("m{}", id % 4));
             NodeInfo { id, address, http: String::new(), machine, zone: String::new(), cell: 0 }
         };
         let map = ShardMap::founding((1..=8).map(node).collect(), 4);
-        assert_eq!(divide((40 << 30) + 2 * FIXED_BYTES, None, 1, &map), 1 << 30);
-        assert_eq!(divide(40 << 30, Some((10 << 30) + FIXED_BYTES), 1, &map), 512 << 20);
+        assert_eq!(divide((60 << 30) + 2 * FIXED_BYTES, None, 1, &map), 1 << 30);
+        assert_eq!(divide(60 << 30, Some((15 << 30) + FIXED_BYTES), 1, &map), 512 << 20);
         assert_eq!(divide(1 << 20, None, 1, &map), SHARD_BYTES_MIN);
         assert!(shard_bytes(1, &map).unwrap() as u64 > SHARD_BYTES_MIN, "this machine's memory was not found");
     }

@@ -45,6 +45,11 @@ function flooder.shout()
     end
 end
 
+function flooder.scribble(self: any)
+    self.state.n = (self.state.n or 0) + 1
+    self.state.load = string.rep(tostring(self.state.n % 10), #LOAD)
+end
+
 function flooder.bounce(self: any, event: any)
     world.write(event.args, { set = { load = LOAD } })
     self.state.bounced = true

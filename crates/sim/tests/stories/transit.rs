@@ -199,3 +199,17 @@ fn a_node_that_is_up_first_leaves_large_shards_to_those_that_come_a_little_later
     assert!((4..=8).contains(&owned(&cluster)), "one node has loaded {} shards", owned(&cluster));
     assert!(cluster.poll_until(30 * SECOND, |cluster| owned(cluster) > 8), "it never took a shard that had no owner");
 }
+
+#[test]
+fn one_creators_large_changes_get_no_other_refused() {
+    let capacities = Capacities { unsaved_bytes: 200_000, ..Capacities::default() };
+    let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 64 << 20, ..Setup::new(5, 1) });
+    cluster.deploy("flooder", include_str!("transit.luau")).unwrap();
+    let [ann, bob] = ["ann", "bob"].map(|creator| flooder(&mut cluster, 1, creator, json!({})));
+    (1..=5).for_each(|node| cluster.host_mut(node).disk_slowness = 10 * MS);
+    for _ in 0..20 {
+        (0..20).for_each(|_| _ = cluster.begin_event(&ann, "scribble", json!(null)));
+        cluster.run_for(5 * MS);
+        assert_eq!(code(cluster.call(&bob, move_on())), None);
+    }
+}
