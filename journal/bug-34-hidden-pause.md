@@ -48,7 +48,7 @@ An independent review paused real nodes and switches 40 times under reads and wr
 ## Cost
 
 - A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.
-- So does an entry after a read of a replica by a watch, a timer, a call, a send, a handler's later turn or an HTTP request to the owner's own machine. The shard's later entries wait behind it.
+- So does the entry of a turn that has read a replica, for a watch, a timer, a call, a send, a handler's later turn or an HTTP request to the owner's own machine. The shard's later entries wait behind it.
   A client's request pays it too if it is the client's first to that node in a second or so.
 - A peek over HTTP pays that round trip, and makes a fetch.
 - A fetch with no tie takes two round trips: see [bug 175](bug-175-hot-objects-time-out-when-far-apart.md).

@@ -53,6 +53,8 @@ pub struct Mark {
 
 #[derive(Default)]
 pub struct Session {
+    /// When a request last came whose client did not vouch for this node's clock.
+    pub unvouched_at: lanternfall_model::Micros,
     pub address: Address,
     pub heard: u64,
     /// The ledger has it only for letters. A client's late copy names its reign, so no later owner takes that.
