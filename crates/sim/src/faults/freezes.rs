@@ -14,6 +14,8 @@ pub struct Freeze {
     pub until: Micros,
     /// The actors that the machine owned.
     pub actors: Vec<Name>,
+    /// Whether the machine has two members of a shard, whose clocks then cannot check each other.
+    pub has_follower: bool,
 }
 
 impl Faults {
@@ -31,7 +33,8 @@ impl Faults {
         let (machine, from) = (cluster.host(node).machine, cluster.now());
         let is_there = |id: &&Name| cluster.owner_of(id).is_some_and(|node| cluster.host(node).machine == machine);
         let actors = self.actors.iter().filter(is_there).cloned().collect();
-        cluster.freezes.push(Freeze { from, until: from + span, actors });
+        let has_follower = !super::grid::can_be_spared(cluster, machine);
+        cluster.freezes.push(Freeze { from, until: from + span, actors, has_follower });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);
