@@ -26,6 +26,13 @@ These were weighed, and not built:
 
 `a_hot_objects_fresh_reads_take_one_round_trip_each` in `crates/sim/tests/stories/reads.rs`. `steady.rs` again requires 20 events served at 40 ms.
 
+## The first case, again
+
+On real nodes at 40 ms, most of `compare`'s fresh reads now come 40 to 50 ms apart, where they came 82. The rest are mostly counts that wait for a transfer, going by the workload.
+
+`cuts` passed in its one run. `far` failed all five, which had six cores of a busy host: of about 12,000 bystanders, 1 to 7 were slow and at most one timed out. Before, 12 to 19 were slow and 11 or 12 failed.
+Most were fresh `compare`s, which fits bug 381. Two purchases and a booking were not traced, and may show the wait that bug 34 adds to some entries. 62b93f0 was not run beside them.
+
 ## Cost
 
 A node's first fetch from a shard still takes two round trips. So does one after a failover, or after a few seconds with no fetch or watermark from that shard.

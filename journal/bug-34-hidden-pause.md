@@ -48,9 +48,11 @@ An independent review paused real nodes and switches 40 times under reads and wr
 ## Cost
 
 - A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.
-- So does the entry of a turn that has read a replica, for a watch, a timer, a call, a send, a handler's later turn or an HTTP request to the owner's own machine. The shard's later entries wait behind it.
+- So does the entry of a turn that has read a replica, if it is for a watch, a timer, a call, a send, a handler's later turn or an HTTP request to the owner's own machine. The shard's later entries wait behind it.
   A client's request pays it too if it is the client's first to that node in a second or so.
 - A peek over HTTP pays that round trip, and makes a fetch.
 - A fetch with no tie takes two round trips: see [bug 175](bug-175-hot-objects-time-out-when-far-apart.md).
 - A node asks each shard that it subscribes to for a reading about once a second, and ages are up to about 25 ms higher. That was not measured on a large cluster.
+- `scripts/measure world --rtt-ms 40 --rate 20000 --seconds 5 --nodes 8 --machines 4` gave a median of 93 ms and a worst p99 of 203 ms, with no error, in one run on six cores of a busy host.
+- In about one seed in some thousands, a guarded write that follows a read takes longer than `isolation` allows for three commits and two round trips. The one that was traced had waited to propose its entries.
 - The wire has two more messages, and a clock in each batch, peek, view and watermark.
