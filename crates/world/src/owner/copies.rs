@@ -21,8 +21,6 @@ pub const COPIES_LIFE: Micros = 7 * SECOND;
 const RENEWAL: Micros = 2 * SECOND;
 /// After this long with no word of a message, another asks whether it came.
 const SILENCE: Micros = 500 * MS;
-/// The objects that are searched for scripts before each message.
-const ROWS: usize = 4_096;
 /// A node usually follows this many shards, so the code that it keeps for them takes one shard's budget at most.
 const FOLLOWED_SHARDS: usize = 12;
 
@@ -158,7 +156,7 @@ impl Owner {
         // A silent follower is sent no code, which would only pile up.
         let is_heard = stream.sent.replace(cx.link.now).is_none();
         let mut rows = 0;
-        while is_heard && stream.part < PARTS && rows < ROWS {
+        while is_heard && stream.part < PARTS && rows < self.capacities.due_per_step {
             let ids = self.store.objects.iter_part(stream.part).map(|(id, _)| id).inspect(|_| rows += 1);
             stream.backlog.extend(ids.filter(|id| id.starts_with(SCRIPT_PREFIX)).cloned());
             stream.part += 1;
