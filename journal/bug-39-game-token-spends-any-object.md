@@ -5,28 +5,40 @@
 A game server named a creator's vault as `avatar`, and offered its 500 coins to another creator's jar. The trade committed, and the
 vault's script never ran.
 
+After a first fix, an event with no offer could still name a creator's bare object. A handler that returns `world.read(event.avatar).state`
+is safe for every avatar, but it gave the game server the private fields of its own creator's object. The token could also pass a check
+with that object's items, and have it written or called in its creator's name.
+
 ## Cause
 
 `owner/access.rs` checked only that the avatar was an id. So did the offer that a client sends beside its event.
 
 ## Fix
 
-A game server may name only a bare id. Offers beside events have since gone, with bug 91. That alone is not enough, since an operator can make a bare name for a creator, and
-only that object's owner knows. So a client's offer from a bare id now carries the operator as `offered_by`, which that owner already
-checks for scripts' offers.
+A game server may name only a bare id. Offers beside events have since gone, with bug 91. That alone is not enough, since an operator can make
+a bare name for a creator, and only that object's owner knows. So the creator is checked wherever the handler uses that id, which adds no wait:
 
-A saved handler does not record its caller's role, and that record cannot change. So the second check also holds for operators. They
-may still offer from an id with a region.
+| Use | Check |
+|---|---|
+| A read or a count | The view names its creator |
+| A trade, with or without an offer | `Prepare` carries the operator as `offered_by` |
+| A call or a send | The letter names its receiver as `avatar` |
+| A write | Only the operator's scripts can write an avatar, so any other's is refused at once |
 
-An independent review found no way to spend another object's items. It noted that an event with no offer can still name a creator's bare object as
-`avatar`. That stands: a game server may give any bare name, also of no object, and checking it would make every event wait for another shard.
+A saved handler does not record its caller's role, and that record cannot change. So these checks also hold for operators. They
+may still name an id with a region.
+
+Two rules were rejected. Checking before the handler starts makes every event wait for its avatar's shard, against promise 5. Refusing to make
+a creator's bare object breaks loads that 62b93f0 took, and does nothing for those that exist.
+
+An id that the script keeps for a later handler, passes on or watches is a plain id, as one in `event.args` is. So is the receiver of a letter
+that a restore sends again. docs/security.md says so. It matters only where an operator has made a bare name for a creator.
 
 ## Tests
 
-`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`.
+`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and `crates/sim/tests/stories/avatars.rs`.
 
 ## Cost
 
-Nine bytes in each `Prepare` of a purchase. A game that kept its avatars in regions must give them bare names.
-
-An independent review went through the table of roles by HTTP and the binary protocol. No offer got through. It found that a game server could still name a creator's bare object as `event.avatar` with no offer.
+Nine bytes in each `Prepare` of a trade with an avatar. A game that kept its avatars in regions, or under a creator, must make them again as the
+operator's, with bare names.

@@ -1,10 +1,9 @@
 # Bug 72: a `peek` lacked the client's own purchase
 
-**Partly fixed.** A peek can still lack what the handler wrote to a third object.
-
 ## How it showed
 
-After a purchase, 10 of 10 peeks at the buyer showed the old coins. `get` was right each time.
+After a purchase, 10 of 10 peeks at the buyer showed the old coins. `get` was right each time. After a first fix, a peek still lacked what
+the handler had written to a third object.
 
 ## Cause
 
@@ -12,16 +11,23 @@ The client noted only the version of the event's own object, and none if the eve
 
 ## Fix
 
-An event that was sent marks its avatar as changed at an unknown version, and one that fails marks its own object so. A peek whose bound
-reaches back to such a mark asks the owner.
+An event that was sent marks its avatar as changed at an unknown version. A peek whose bound reaches back to such a mark asks the owner.
 
-The client is not told what else a handler wrote. Two fixes are left to try: the answer names the objects that the handler changed, or
-says only that there were some, and the client's peeks then ask the owners for as long as their bound.
+A handler that has written, called, spawned, or traded with another than its avatar answers with `Reply::Spread`, and so does one that came
+through a failover. A key keeps that. The client then marks every object so. It does the same for a shortcut, and for any error
+but the three that mean no effect.
+
+Naming the changed objects in the answer was rejected: every callee would have to pass its own list back, and the list has no bound.
+Marking all objects after every event needs no new reply, but would end the use of replicas for any client that sends events.
+
+A gateway's callers share one session, so their events do not mark all objects. Over HTTP a caller gives its own `min_version`.
 
 ## Tests
 
-The first two stories in `crates/sim/tests/stories/peeks.rs`. The marked one is `a_peek_holds_what_the_clients_event_wrote_elsewhere`.
+`crates/sim/tests/stories/peeks.rs` has a write, a call and a trade, each with four endings, with and without a key, and through a failover. One
+story holds that a purchase leaves other peeks with their replicas.
 
 ## Cost
 
-For as long as its bound after an event, a peek at that avatar costs as much as a `get`.
+For as long as its bound after an event, a peek at that avatar costs as much as a `get`, and needs the owner. After an event that spread or failed,
+that holds for all of that client's peeks. The log and backups have one more kind of reply.

@@ -34,15 +34,20 @@ struct Mark {
 /// A replica holds all that was seen longer ago than its age. So a mark may be overwritten, as long as the slot
 /// remembers when: a peek whose bound reaches back to that moment asks the owner instead.
 #[derive(Default)]
-pub struct Marks(Vec<Mark>, Seeded);
+pub struct Marks {
+    slots: Vec<Mark>,
+    hasher: Seeded,
+    /// When a change to unknown objects was last seen. 0 if never.
+    any_changed_at: Micros,
+}
 
 impl Marks {
     fn slot(&mut self, id: &str) -> (&mut Mark, u64) {
-        if self.0.is_empty() {
-            self.0.resize(MARKS, Mark::default());
+        if self.slots.is_empty() {
+            self.slots.resize(MARKS, Mark::default());
         }
-        let hash = self.1.hash_one(id);
-        (&mut self.0[hash as usize % MARKS], hash)
+        let hash = self.hasher.hash_one(id);
+        (&mut self.slots[hash as usize % MARKS], hash)
     }
 
     pub fn note(&mut self, now: Micros, id: &str, version: u64) {
@@ -58,12 +63,19 @@ impl Marks {
         self.slot(id).0.forgotten_at = now.max(1);
     }
 
+    /// Notes a change whose objects are not known.
+    pub fn note_any(&mut self, now: Micros) {
+        self.any_changed_at = now.max(1);
+    }
+
     /// The least version that a replica of this age must have, or `None` if no replica can be trusted.
     pub fn floor(&mut self, now: Micros, id: &str, max_age_ms: u32) -> Option<u64> {
+        let any_changed_at = self.any_changed_at;
         let (mark, hash) = self.slot(id);
+        let unknown_at = mark.forgotten_at.max(any_changed_at);
         // The margin covers the drift between this clock and the nodes'.
         let reach = u64::from(max_age_ms) * (MS + MS / 10) + MS;
-        let is_known = mark.forgotten_at == 0 || now > mark.forgotten_at + reach;
+        let is_known = unknown_at == 0 || now > unknown_at + reach;
         is_known.then_some(if mark.hash == hash { mark.version } else { 0 })
     }
 }

@@ -52,7 +52,7 @@ impl Session {
                 let sent = self.lanes.get(shard as usize).and_then(|lane| lane.queue.get(seq)?.first_sent);
                 if sent.is_some_and(|sent| now < sent + u64::from(within_ms) * MS) {
                     self.touch(shard);
-                    self.handle_answer(now, shard, seq, Ok(Reply::Result { result, version }));
+                    self.handle_answer(now, shard, seq, Ok(Reply::Spread { result, version }));
                 }
             }
             ToClient::Owner { shard, reign, clock_ms, .. } => {

@@ -363,8 +363,15 @@ mod tests {
         let header = Header { unix_ms: 1, revoked_tokens: vec![2], ..Header::default() };
         let mut writer = Writer::begin(Vec::new(), header).unwrap();
         let (state, items) = (Packed::map([("n", Packed::number(1.5))]), Items::of([("coins", 7)]));
-        let contents =
-            backup::Object { creator: "alice".into(), script: None, state, items, version: 3, state_version: None };
+        let contents = backup::Object {
+            creator: "alice".into(),
+            script: None,
+            state,
+            items,
+            version: 3,
+            state_version: None,
+            life: None,
+        };
         writer.write(&Line::Object { id: "a:b".into(), contents, plans: None }).unwrap();
         let (sound, _) = writer.finish().unwrap();
         let is_taken = |bytes: &[u8]| read(bytes).all(|line| line.is_ok());

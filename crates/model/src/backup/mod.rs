@@ -162,6 +162,9 @@ pub struct Object {
     /// None for 1.
     #[serde(default)]
     pub state_version: Option<u32>,
+    /// The low bits of the version that it was made at. Without them, none of the transfers counts as its own.
+    #[serde(default)]
+    pub life: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

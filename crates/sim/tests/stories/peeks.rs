@@ -1,11 +1,10 @@
 //! What a client's peek holds, and whom it waits for.
 
 use crate::world::{World, buy, world};
-use lanternfall_client::Peek;
-use lanternfall_known_bug::known_bug;
-use lanternfall_model::protocol::{ObjectView, Reply};
-use lanternfall_model::{MS, SECOND};
-use lanternfall_sim::Cluster;
+use lanternfall_client::{Call, Peek};
+use lanternfall_model::protocol::{Key, ObjectView, Op, Reply, Write};
+use lanternfall_model::{MS, Name, Packed, SECOND};
+use lanternfall_sim::cluster::{Cluster, event_op};
 use serde_json::json;
 
 fn peek(cluster: &mut Cluster, id: &str) -> ObjectView {
@@ -52,16 +51,70 @@ fn no_peek_waits_for_a_paused_node_that_does_not_own_its_object() {
     }
 }
 
+/// Each changes the board, whose id is `event.args`.
+const CHANGES: [&str; 3] = [
+    "world.write(event.args, { set = { n = 1 } })",
+    "world.call(event.args, 'mark')",
+    "world.trade({ with = event.args, give = { chalk = 1 } })",
+];
+
+/// A scribe whose `go` has this body, and a board that has just been peeked at.
+fn scribe_and_board(body: &str) -> (Cluster, Name, Name) {
+    let mut cluster = world();
+    let source =
+        format!("return {{ go = function(self, event) {body} end, mark = function(self) self.state.n = 1 end }}");
+    cluster.deploy("scribe", &source).unwrap();
+    let (scribe, board) = (cluster.id_on(1, "scribe"), cluster.id_on(3, "board"));
+    cluster.create(&scribe, Some("scribe"), json!({}), &[("chalk", 1)]).unwrap();
+    cluster.create(&board, Some("scribe"), json!({ "n": 0 }), &[]).unwrap();
+    cluster.event(&board, "mark", json!(null)).unwrap();
+    cluster.call(&board, Op::Write(Write { set: Packed::from_json(&json!({ "n": 0 })), ..Write::default() })).unwrap();
+    peek(&mut cluster, &board);
+    (cluster, scribe, board)
+}
+
+fn is_changed(board: &ObjectView) -> bool {
+    board.state.to_json() == json!({ "n": 1 }) || !board.items.is_empty()
+}
+
 #[test]
 fn a_peek_holds_what_the_clients_event_wrote_elsewhere() {
-    let mut cluster = world();
-    let source = "return { go = function(_, event) world.write(event.args, { set = { n = 1 } }) return true end }";
-    cluster.deploy("scribe", source).unwrap();
-    let (scribe, board) = (cluster.id_on(1, "scribe"), cluster.id_on(3, "board"));
-    cluster.create(&scribe, Some("scribe"), json!({}), &[]).unwrap();
-    cluster.create(&board, None, json!({ "n": 0 }), &[]).unwrap();
+    for change in CHANGES {
+        for ending in ["", "return { 1 }", "self.state.done = true", "error('no')"] {
+            for key in [None, Some(Key::Caller("k".into()))] {
+                let (mut cluster, scribe, board) = scribe_and_board(&format!("{change} {ending}"));
+                let call = Call::new(scribe, event_op("go", json!(board), None, None));
+                let request = cluster.submit(0, key.into_iter().fold(call, Call::key));
+                assert_eq!(matches!(cluster.wait(request), Ok(Reply::Result { .. })), ending != "error('no')");
+                assert!(is_changed(&peek(&mut cluster, &board)), "the peek lacks `{change} {ending}`");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_peek_holds_what_the_clients_event_wrote_before_a_failover() {
+    for change in CHANGES {
+        let (mut cluster, scribe, board) = scribe_and_board(&format!("{change} world.sleep(200)"));
+        let request = cluster.submit(0, Call::new(scribe, event_op("go", json!(board), None, None)).timeout_ms(9_000));
+        cluster.run_for(50 * MS);
+        cluster.pause(1, 5 * SECOND);
+        cluster.wait(request).unwrap();
+        let request = cluster.peek(0, Peek::new(board, 60_000));
+        let Ok(Reply::Object(view)) = cluster.wait(request) else { panic!("the peek failed") };
+        assert!(is_changed(&view), "the peek lacks `{change}`");
+    }
+}
+
+#[test]
+fn peeks_stay_with_replicas_after_a_purchase_and_an_event_that_kept_to_its_object() {
+    let (mut cluster, scribe, board) = scribe_and_board("self.state.n = 2 world.sleep(1)");
+    let stall = cluster.object_on(1, "stall", &[("apple", 1)]);
+    let buyer = cluster.object_on(2, "ada", &[("coins", 10)]);
+    cluster.event(&scribe, "go", json!(null)).unwrap();
+    cluster.call(&stall, buy(&buyer, json!(null))).unwrap();
+    cluster.pause(3, SECOND);
+    let began = cluster.now();
     peek(&mut cluster, &board);
-    cluster.event(&scribe, "go", json!(board)).unwrap();
-    let state = peek(&mut cluster, &board).state.to_json();
-    known_bug(72, "the peek lacks it", || assert_eq!(state, json!({ "n": 1 }), "the peek lacks it"));
+    assert!(cluster.now() - began < 10 * MS, "the peek went to the paused owner");
 }

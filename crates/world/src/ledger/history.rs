@@ -1,13 +1,12 @@
 //! A shard's latest transfers, for support questions.
 //!
 //! They are appended to one ring for the whole shard, and found by scanning it. A list for each object would cost
-//! every purchase a cache miss on each of eight copies. A row that names one id on both sides marks a deletion, so that
-//! the next object with that id does not inherit the rows before it.
+//! every purchase a cache miss on each of eight copies.
 
 use bytes::Bytes;
 use lanternfall_model::backup::Transfer;
 use lanternfall_model::protocol::TransferRecord;
-use lanternfall_model::{Items, Packed, Set, wire};
+use lanternfall_model::{Items, Packed, wire};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -34,26 +33,7 @@ fn record_of((_, with, gave, got, version, unix_ms): Row) -> TransferRecord {
     TransferRecord { with: with.into(), gave, got, version, unix_ms }
 }
 
-fn is_deletion(row: &Row) -> bool {
-    row.0 == row.1.as_bytes()
-}
-
 impl History {
-    pub fn note_deletion(&mut self, id: &str, version: u64, unix_ms: u64) {
-        if self.bytes() > 0 {
-            self.push(id, id, &Items::NONE, &Items::NONE, version, unix_ms);
-        }
-    }
-
-    /// The ids that have rows since their last deletion.
-    pub fn unmarked_ids(&self) -> impl Iterator<Item = &str> {
-        let mut seen = Set::default();
-        let newest_first = self.chunks().rev().flat_map(|chunk| Vec::from_iter(rows_in(chunk)).into_iter().rev());
-        newest_first
-            .filter(move |row| seen.insert(row.0) && !is_deletion(row))
-            .filter_map(|row| str::from_utf8(row.0).ok())
-    }
-
     pub fn push(&mut self, id: &str, with: &str, gave: &Items, got: &Items, version: u64, unix_ms: u64) {
         wire::put(&mut self.newest, &(id, with, gave, got, version, unix_ms));
         if self.seal_if_full() {
@@ -97,11 +77,10 @@ impl History {
         self.chunks().map(move |chunk| rows_in(chunk).map(transfer))
     }
 
-    /// Newest first. `has_earlier` adds those of earlier objects with the id.
-    pub fn of(&self, id: &str, limit: usize, has_earlier: bool) -> Vec<TransferRecord> {
+    /// The rows past version `after`, newest first.
+    pub fn of(&self, id: &str, limit: usize, after: u64) -> Vec<TransferRecord> {
         let own_in = |chunk| rows_in(chunk).filter(|row| row.0 == id.as_bytes()).collect::<Vec<_>>();
         let rows = self.chunks().rev().flat_map(|chunk| own_in(chunk).into_iter().rev());
-        let rows = rows.take_while(|row| has_earlier || !is_deletion(row)).filter(|row| !is_deletion(row));
-        rows.take(limit).map(record_of).collect()
+        rows.map(record_of).filter(|record| record.version > after).take(limit).collect()
     }
 }

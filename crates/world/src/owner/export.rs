@@ -127,6 +127,7 @@ impl Export<'_> {
                 items: object.items.clone(),
                 version: object.version,
                 state_version: Some(ledger.state_version_of(id)).filter(|version| *version > 1),
+                life: Some(object.life),
             },
             plans,
             holds: ledger.holds_on(id).iter().cloned().map(hold).collect(),

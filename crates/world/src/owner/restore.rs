@@ -178,7 +178,6 @@ impl Owner {
         let revision = transfers.iter().map(|transfer| transfer.record.version).max().unwrap_or(0);
         self.record(Effect::SkipTo { revision }, cx);
         self.record(Effect::History(transfers.to_vec()), cx);
-        self.has_marked_deletions = false;
         Ok(Reply::Version(0))
     }
 
@@ -196,6 +195,7 @@ impl Owner {
         let kind = self.kind(&object.creator, &object.script, cx);
         let (state, items) = (Packed::EMPTY_MAP.patched(&object.state), Items::NONE.plus(&object.items));
         self.record(Effect::Create { id: id.clone(), kind, state, items }, cx);
+        object.life.into_iter().for_each(|life| self.record(Effect::Life { id: id.clone(), life }, cx));
         self.set_state_version(id, object.state_version.unwrap_or(1), cx);
         if is_dormant {
             let (due_ms, args) = (DORMANT_UNTIL_MS, Packed::NIL);

@@ -60,7 +60,7 @@ mod tests {
 
     fn save(path: &Path, creator: &str) -> anyhow::Result<()> {
         let (creator, state, items) = (creator.into(), Packed::NIL, Items::NONE);
-        let object = Object { creator, script: None, state, items, version: 1, state_version: None };
+        let object = Object { creator, script: None, state, items, version: 1, state_version: None, life: None };
         let rows = vec![Row { id: "ada".into(), object, plans: None, holds: Vec::new() }];
         let partial = Partial::beside(path)?;
         let mut writer = Writer::begin(partial.file(), Header::default())?;
