@@ -15,14 +15,25 @@ Once a try may have arrived, both tell only the key's outcome or `timeout`. A 40
 proxy's error are not the key's outcome. In Python, neither are `expired` and a bad certificate. The command line also tries the next node after
 a 429, 503 or 504.
 
+Losing every command's answer then showed more:
+
+| Command | Fault | Now |
+|---|---|---|
+| `deploy`, `failed`, `drain`, `token`, `scripts --delete` | They named no key, so running one again could undo a rollback or retry a send twice | They take `--key`, and a `timeout` names it |
+| `failed --retry` or `--clear` of all | A lost later request was `partial` | It is `timeout`. The key holds the last number that the run covers |
+| `load` | It said "0 of 1 objects were created" of one that was | It counts those in doubt, and exits with 3 if there are any |
+| Python's `make_token` | Its error had a key that it could not be given | It takes `key=` |
+
 ## Tests
 
 `a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome` in `crates/cli/tests/http/commands.rs` loses the answer of each command that
-changes something over HTTP. `LostAnswers` in `clients/python/tests/test_outcomes.py` does so for each Python call that takes a key.
+changes something over HTTP, and `doubts.rs` beside it of each that uses the binary protocol, but for `restore`, which cannot be resumed.
+`LostAnswers` in `clients/python/tests/test_outcomes.py` does so for each Python call that changes something. Each checks that the change applied,
+and that the key in the `timeout` gives its outcome and changes nothing more.
 
 ## Cost
 
-A command can take four timeouts before it gives up. A failed TLS handshake counts as a try that may have arrived.
+A deploy from the command line leaves a key for 24 hours. A command can take four timeouts before it gives up. A failed TLS handshake counts as a try that may have arrived.
 
 An independent review tried answers that were dropped, cut short or replaced by the page of a proxy, for making, rotating and revoking tokens and for a Python
 write, also with the token ended before the resend. Each call gave its real outcome or `timeout`, and no write or new token was doubled.

@@ -1,12 +1,13 @@
 //! `lanternfall deploy`.
 
 use super::Common;
+use super::doubt::{self, Once};
 use crate::creator::program::Program;
 use crate::creator::source::{Source, is_test_file, script_name};
 use anyhow::ensure;
 use lanternfall_client::Client;
-use lanternfall_model::protocol::{Revision, Wanted};
-use lanternfall_model::{Error, Name};
+use lanternfall_model::protocol::{Key, Reply, Revision, Wanted};
+use lanternfall_model::{Code, Error, Name, script_object_id};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub struct Args {
     #[arg(long)]
     name: Option<String>,
     /// Keep running, and deploy each file again when it is saved
-    #[arg(long)]
+    #[arg(long, conflicts_with = "key")]
     watch: bool,
     /// Go back to the code before the last deploy. FILE may be just the script's name
     #[arg(long, conflicts_with = "watch")]
@@ -38,6 +39,8 @@ pub struct Args {
     /// Fail with `conflict` unless this version is the current one. `none` means that the script must be new
     #[arg(long, value_name = "HASH", conflicts_with = "watch")]
     replaces: Option<Name>,
+    #[command(flatten)]
+    once: Once,
 }
 
 impl Args {
@@ -60,11 +63,12 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
     if args.watch {
         return watch(&args, &client, common).await;
     }
+    let key = args.once.lasting();
     if args.rollback {
         for name in args.files.iter().map(|file| args.name_of(file)) {
             let to = args.to.clone().map_or(Wanted::Previous, Wanted::Version);
             let revision = Revision { to, replaces: args.replaces.clone() };
-            announce("rolled back", &name, &client.revise(&name, revision).await?, common);
+            announce("rolled back", &name, &revise(&name, revision, &key, &client, common).await?, common);
         }
         return Ok(());
     }
@@ -74,7 +78,7 @@ pub async fn run(mut args: Args, common: &Common) -> anyhow::Result<()> {
         program.checked().inspect_err(|error| show_place(program, error, common))?;
     }
     for program in &programs {
-        deploy(program, args.replaces.clone(), &client, common).await?;
+        deploy(program, args.replaces.clone(), &key, &client, common).await?;
     }
     Ok(())
 }
@@ -89,10 +93,25 @@ fn show_place(program: &Program, error: &Error, common: &Common) {
     }
 }
 
-async fn deploy(program: &Program, replaces: Option<Name>, client: &Client, common: &Common) -> anyhow::Result<()> {
+/// Returns the hash of the version that is then current.
+async fn revise(name: &str, revision: Revision, key: &Key, client: &Client, common: &Common) -> Result<Name, Error> {
+    let id = script_object_id(client.holder().creator().unwrap_or(&client.holder().name), name);
+    match doubt::request(client, common.call(id, revision.into_op()), key).await? {
+        Reply::Deployed { hash } => Ok(hash),
+        _ => Err(Code::Invalid.because("the key was used for another kind of change")),
+    }
+}
+
+async fn deploy(
+    program: &Program,
+    replaces: Option<Name>,
+    key: &Key,
+    client: &Client,
+    common: &Common,
+) -> anyhow::Result<()> {
     let deployed = async {
         let to = Wanted::Source(program.checked()?.into());
-        client.revise(&program.name, Revision { to, replaces }).await
+        revise(&program.name, Revision { to, replaces }, key, client, common).await
     };
     let hash = deployed.await.inspect_err(|error| show_place(program, error, common))?;
     announce("deployed", &program.name, &hash, common);
@@ -109,7 +128,7 @@ async fn watch(args: &Args, client: &Client, common: &Common) -> anyhow::Result<
         for (seen, tried) in seen.iter_mut().zip(&mut tried) {
             let Ok(now) = Source::read(seen.path()).map(|source| Program::new(&seen.name, source)) else { continue };
             if now == *seen && tried.as_ref() != Some(&now) {
-                if let Err(failure) = deploy(&now, None, client, common).await {
+                if let Err(failure) = deploy(&now, None, &doubt::new_key(), client, common).await {
                     common.report(&failure);
                 }
                 *tried = Some(now.clone());

@@ -1,7 +1,7 @@
 //! `lanternfall drain`: takes a node out of the cluster.
 
 use super::Common;
-use lanternfall_client::Call;
+use super::doubt::Once;
 use lanternfall_model::protocol::{Admin, Op};
 use lanternfall_model::{Code, MAP_OBJECT, NodeId};
 use serde_json::json;
@@ -16,12 +16,14 @@ pub struct Args {
     /// Return as soon as the drain has begun
     #[arg(long)]
     no_wait: bool,
+    #[command(flatten)]
+    once: Once,
 }
 
-pub async fn run(Args { node, no_wait }: Args, common: &Common) -> anyhow::Result<()> {
+pub async fn run(Args { node, no_wait, once }: Args, common: &Common) -> anyhow::Result<()> {
     let client = common.client().await?;
-    let drain = || client.request(Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node)))));
-    drain().await?;
+    let drain = || common.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(node))));
+    once.request(&client, drain()).await?;
     if no_wait {
         common.answer(json!({ "node": node, "left": false }), format_args!("node {node} is being drained"));
         return Ok(());
@@ -29,7 +31,7 @@ pub async fn run(Args { node, no_wait }: Args, common: &Common) -> anyhow::Resul
     let spinner = indicatif::ProgressBar::new_spinner().with_message(format!("moving node {node}'s copies"));
     // Asking again changes nothing, and only the directory knows for certain that the node has left.
     loop {
-        match drain().await {
+        match client.request(drain()).await {
             Err(error) if error.code == Code::NotFound => break,
             Err(error) if !matches!(error.code, Code::Timeout | Code::Refused | Code::Overloaded) => {
                 return Err(error.into());

@@ -48,6 +48,8 @@ pub struct Line {
 pub struct Loaded {
     pub created: usize,
     pub skipped: usize,
+    /// Lines that got no answer.
+    pub in_doubt: usize,
     /// The first line that failed. Lines sent with it may have been created, and are counted.
     pub failure: Option<Error>,
 }
@@ -56,11 +58,16 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
     let file = open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let total = check(&file).map_err(|error| error.code.because(format!("{}; nothing was created", error.message)))?;
     let client = common.client().await?;
-    let Loaded { created, skipped, failure } =
+    let Loaded { created, skipped, in_doubt, failure } =
         create_all(&client, from_start(&file)?, total, args.skip_existing, common.timeout_ms).await;
     if let Some(Error { code, message }) = failure {
         let advice = "--skip-existing makes the rest";
-        return Err(code.because(format!("{message}; {created} of {total} objects were created, and {advice}")).into());
+        let (code, unsure) = match in_doubt {
+            0 => (code, String::new()),
+            _ => (Code::Timeout, format!(", {in_doubt} more may have been")),
+        };
+        let message = format!("{message}; {created} of {total} objects were created{unsure}, and {advice}");
+        return Err(code.because(message).into());
     }
     let also = if skipped > 0 { format!(", and skipped {skipped} that exist") } else { String::new() };
     common.answer(json!({ "created": created, "skipped": skipped }), format!("created {created} objects{also}"));
@@ -200,7 +207,10 @@ pub async fn create_all(
                 }
                 Ok(_) => loaded.created += 1,
                 Err(error) if error.code == Code::Exists && skip_existing => loaded.skipped += 1,
-                Err(error) => failures.push((number as usize, on_line(number as usize, error))),
+                Err(error) => {
+                    loaded.in_doubt += usize::from(error.code == Code::Timeout);
+                    failures.push((number as usize, on_line(number as usize, error)));
+                }
             }
             last_progress = Instant::now();
             window.leave(sent.remove(&number).expect("each line has one outcome").1, last_progress);

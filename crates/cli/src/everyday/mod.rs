@@ -5,6 +5,7 @@
 
 mod backup;
 mod deploy;
+mod doubt;
 mod drain;
 mod failed;
 pub mod http;
@@ -18,8 +19,9 @@ mod window;
 
 use crate::terminal::{self, escaped, say, say_json, warn};
 use anyhow::Context;
-use lanternfall_client::{Client, ClusterFile};
-use lanternfall_model::{Code, Error};
+use lanternfall_client::{Call, Client, ClusterFile};
+use lanternfall_model::protocol::Op;
+use lanternfall_model::{Code, Error, Name};
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -115,6 +117,10 @@ impl Common {
 
     fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
+    }
+
+    fn call(&self, id: impl Into<Name>, op: Op) -> Call {
+        Call::new(id, op).timeout_ms(self.timeout_ms as u32)
     }
 
     fn cluster_file(&self) -> anyhow::Result<ClusterFile> {

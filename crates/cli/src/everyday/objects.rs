@@ -1,11 +1,12 @@
 //! The commands on single objects. Their JSON answers have the shapes of the HTTP API's.
 
 use super::Common;
+use super::doubt::Once;
 use crate::terminal::{self, say, say_json, say_table};
 use console::style;
-use lanternfall_client::{Call, Client, Peek, Update, keys};
-use lanternfall_model::protocol::{self, Create, Key, ObjectView, Op, Reply, Supply};
-use lanternfall_model::{Code, Items, Name, Offer, Packed, limits, whole};
+use lanternfall_client::{Peek, Update};
+use lanternfall_model::protocol::{self, Create, ObjectView, Op, Reply, Supply};
+use lanternfall_model::{Items, Name, Offer, Packed, limits, whole};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -41,16 +42,15 @@ pub fn show_items(items: &Items) -> String {
 struct Target {
     /// The object: `region:name`, or a bare `name`
     id: String,
-    /// Apply only once, however often the command is run with this key in 24 hours. A timeout's brief key works too
-    #[arg(long, value_parser = |text: &str| keys::parse(text.as_bytes()))]
-    key: Option<Key>,
+    #[command(flatten)]
+    once: Once,
 }
 
 impl Target {
     async fn change(self, op: Op, common: &Common) -> anyhow::Result<()> {
-        let call = Call::new(&self.id, op).timeout_ms(common.timeout_ms as u32);
+        let call = common.call(&self.id, op);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
-        match request_under_key(&common.client().await?, call, self.key).await? {
+        match self.once.request(&common.client().await?, call).await? {
             Reply::Result { result, version } => {
                 common.answer(json!({ "result": result, "version": version }), terminal::json(&result));
             }
@@ -64,21 +64,6 @@ impl Target {
         }
         Ok(())
     }
-}
-
-/// With no key given, one is made, so that a timeout can name the way to settle it.
-async fn request_under_key(client: &Client, call: Call, key: Option<Key>) -> anyhow::Result<Reply> {
-    if let Some(key) = key {
-        return Ok(client.request(call.key(key)).await?);
-    }
-    let (answer, mut made) = client.request_with_made_key(call);
-    answer.await.map_err(|error| match made.try_recv() {
-        Ok(key) if error.code == Code::Timeout => {
-            let advice = "to learn its one outcome, run the command again within two minutes with --key";
-            error.code.because(format!("{}; {advice} {}", error.message, keys::format(&key))).into()
-        }
-        _ => error.into(),
-    })
 }
 
 #[derive(clap::Args)]

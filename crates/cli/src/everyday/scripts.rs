@@ -1,6 +1,7 @@
 //! `lanternfall scripts`.
 
 use super::Common;
+use super::doubt::{self, Once};
 use crate::terminal::{note_only_reads, say_json, say_table};
 use lanternfall_model::{Code, check_name};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct Args {
     /// Work on this creator's scripts (operators only)
     #[arg(long)]
     creator: Option<String>,
+    #[command(flatten)]
+    once: Once,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +36,7 @@ struct Page {
     complete: bool,
 }
 
-pub async fn run(Args { delete, versions, creator }: Args, common: &Common) -> anyhow::Result<()> {
+pub async fn run(Args { delete, versions, creator, once }: Args, common: &Common) -> anyhow::Result<()> {
     creator.iter().try_for_each(|creator| check_name("creator", creator))?;
     let http = common.http()?;
     if delete.is_none() {
@@ -53,7 +56,8 @@ pub async fn run(Args { delete, versions, creator }: Args, common: &Common) -> a
     if let Some(name) = delete {
         check_name("script", &name)?;
         let whose = creator.map(|creator| format!("?creator={creator}")).unwrap_or_default();
-        let answer: Json = http.delete(&format!("/v1/scripts/{name}{whose}"))?;
+        let (path, key) = (format!("/v1/scripts/{name}{whose}"), once.lasting());
+        let answer: Json = http.delete(&path, &key).map_err(|failure| doubt::naming_in(&key, failure))?;
         common.answer(answer, format_args!("deleted {name}"));
         return Ok(());
     }

@@ -1,11 +1,13 @@
 //! `lanternfall token`: makes, lists, rotates and revokes tokens, and writes the files that clients use.
 
 use super::Common;
+use super::doubt::{self, Once};
 use super::http::Http;
 use crate::terminal::{is_output_lost, note_only_reads, say_json, say_table, time, warn};
 use anyhow::Context;
 use lanternfall_client::{ClusterFile, ClusterNode};
 use lanternfall_gateway::claims_of;
+use lanternfall_model::protocol::Key;
 use lanternfall_model::tokens::TokenRole;
 use lanternfall_model::{Code, Error};
 use lanternfall_server::credentials::Credentials;
@@ -22,6 +24,8 @@ use std::path::{Path, PathBuf};
 pub struct Args {
     #[command(subcommand)]
     action: Action,
+    #[command(flatten)]
+    once: Once,
 }
 
 #[derive(clap::Subcommand)]
@@ -76,26 +80,33 @@ pub struct Made {
     pub id: String,
 }
 
-pub async fn run(Args { action }: Args, common: &Common) -> anyhow::Result<()> {
+pub async fn run(Args { action, once }: Args, common: &Common) -> anyhow::Result<()> {
+    let key = &once.lasting();
     let (role, New { name, delivery }) = match action {
         Action::Creator(new) => (TokenRole::Creator, new),
         Action::Game(new) => (TokenRole::Game, new),
         Action::Operator(new) => (TokenRole::Operator, new),
         Action::Metrics(new) => (TokenRole::Metrics, new),
         Action::List => return list(common),
-        Action::Rotate { target, delivery } => return rotate(&target, &delivery, common),
-        Action::Revoke { target } => return revoke(&target, common),
-        Action::Recover { credentials } => return recover(&credentials, common),
+        Action::Rotate { target, delivery } => return rotate(&target, &delivery, key, common),
+        Action::Revoke { target } => return revoke(&target, key, common),
+        Action::Recover { credentials } => return recover(&credentials, key, common),
     };
-    let made: Made = common.http()?.post("/v1/tokens", &json!({ "role": role, "name": name })).map_err(with_advice)?;
+    let made: Made = common
+        .http()?
+        .post("/v1/tokens", &json!({ "role": role, "name": name }), key)
+        .map_err(|failure| doubt::naming_in(key, failure))?;
     common.answer(&made, &made.token);
     delivery.write(&made, common)
 }
 
-fn with_advice(failure: anyhow::Error) -> anyhow::Error {
-    let advice = "`token list` shows whether it has; if your own token no longer works, use `token recover`";
+/// A token that has ended itself cannot ask again.
+fn with_advice(key: &Key, failure: anyhow::Error) -> anyhow::Error {
+    let advice = "if your own token no longer works, use `token recover`";
     match failure.downcast_ref::<Error>() {
-        Some(Error { code: Code::Timeout, message }) => Code::Timeout.because(format!("{message}; {advice}")).into(),
+        Some(Error { code: Code::Timeout, message }) => {
+            doubt::naming(key, Code::Timeout.because(format!("{message}; {advice}"))).into()
+        }
         _ => failure,
     }
 }
@@ -148,19 +159,20 @@ fn list(common: &Common) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn revoke(token: &str, common: &Common) -> anyhow::Result<()> {
-    let answer: Json = common.http()?.delete(&route_of(token)?).map_err(with_advice)?;
+fn revoke(token: &str, key: &Key, common: &Common) -> anyhow::Result<()> {
+    let answer: Json = common.http()?.delete(&route_of(token)?, key).map_err(|failure| with_advice(key, failure))?;
     let ids = Vec::<String>::deserialize(&answer["revoked"])?;
     common.answer(&answer, format_args!("revoked {}", ids.join(", ")));
     Ok(())
 }
 
-fn rotate(token: &str, delivery: &Delivery, common: &Common) -> anyhow::Result<()> {
+fn rotate(token: &str, delivery: &Delivery, key: &Key, common: &Common) -> anyhow::Result<()> {
     let (route, path) = (route_of(token)?, common.cluster_path()?);
     let in_file = ClusterFile::read(&path)?.token;
     let is_in_file = route_of(&in_file).is_ok_and(|own| own.eq_ignore_ascii_case(&route));
     let holder = claims_of(if is_in_file { &in_file } else { token }).map_or(json!({}), |(holder, _)| json!(holder));
-    let made: Made = common.http()?.post(&format!("{route}/rotate"), &holder).map_err(with_advice)?;
+    let made: Made =
+        common.http()?.post(&format!("{route}/rotate"), &holder, key).map_err(|failure| with_advice(key, failure))?;
     // First, so that a file that cannot be written does not lose the token.
     common.answer(&made, &made.token);
     let saved = if is_in_file { replace_token(&path, &made.token).map(drop) } else { Ok(()) };
@@ -170,10 +182,12 @@ fn rotate(token: &str, delivery: &Delivery, common: &Common) -> anyhow::Result<(
     saved.and_then(|()| delivery.write(&made, common))
 }
 
-fn recover(folder: &Path, common: &Common) -> anyhow::Result<()> {
+fn recover(folder: &Path, key: &Key, common: &Common) -> anyhow::Result<()> {
     let (credentials, path) = (Credentials::read(folder)?, common.cluster_path()?);
     let http = Http::new(ClusterFile::read(&path)?.with_token(credentials.tokens().nodes()), common.timeout())?;
-    let made: Made = http.post("/v1/tokens", &json!({ "role": "operator", "name": "operator" }))?;
+    let made: Made = http
+        .post("/v1/tokens", &json!({ "role": "operator", "name": "operator" }), key)
+        .map_err(|failure| doubt::naming_in(key, failure))?;
     common.answer(&made, &made.token);
     credentials.write_operator_token(&made.token)?;
     if is_operators(&path)? { rewrite(&path, &made.token) } else { Ok(()) }

@@ -80,6 +80,12 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
         let file = json!({ "token": cluster.file.token, "nodes": nodes });
         fs::write(cluster.dir().join("lossy.json"), file.to_string()).unwrap();
         let (exit, answer) = outcome(&mut command(&cluster, &format!("{line} --cluster lossy.json")));
+        // A token that has ended itself cannot ask again.
+        if exit == 3 && !line.ends_with(" 0000000000000000") {
+            let (_, key) = answer["error"]["message"].as_str().unwrap().split_once("--key ").expect("a key is named");
+            let again = format!("{line} --key {key} --token {}", cluster.file.token);
+            assert_eq!(outcome(&mut command(&cluster, &again)).0, 0, "{line}");
+        }
         (exit, answer["error"]["code"].as_str().unwrap_or("done").to_owned())
     };
     let is_live = |token: &str| Visitor::holding(&cluster, 1, token).send("GET /v1/whoami", "").status == 200;
@@ -88,6 +94,7 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
         let count = || cluster.ok(1, "GET", "/v1/tokens", "")["tokens"].as_array().unwrap().len();
         let before = count();
         assert_eq!((&through(urls, "token game north"), count()), (told, before + 1));
+        assert_eq!((&through(urls, "token recover credentials"), count()), (told, before + 2));
         for action in ["rotate", "revoke"] {
             let old = world::token(&cluster, "game", "south");
             assert_eq!((&through(urls, &format!("token {action} {old}")), is_live(&old)), (told, false));

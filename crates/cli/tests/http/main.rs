@@ -11,6 +11,7 @@ mod crashes;
 mod cut_off;
 mod deploys;
 mod descriptors;
+mod doubts;
 mod failed;
 mod input;
 mod inventories;

@@ -78,6 +78,10 @@ impl Follows {
         self.objects.iter_mut().for_each(|(id, followed)| followed.interrupt(id, events));
     }
 
+    pub fn warn(&self, events: &mut VecDeque<Event>) {
+        events.extend(self.objects.keys().map(|id| Event::Interrupted { id: id.clone() }));
+    }
+
     /// The owner may have missed or refused the question for the objects that are not live.
     pub fn ask_again(&mut self) {
         self.added = self.objects.iter().filter(|(_, followed)| !followed.is_live).map(|(id, _)| id.clone()).collect();

@@ -37,3 +37,20 @@ fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
         assert!((shown[0] + 1..=10).all(|n| heard.contains(&n)), "it was shown {shown:?}, and heard {heard:?}");
     }
 }
+
+#[test]
+fn a_follower_is_told_for_as_long_as_no_owner_answers_it() {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let bell = cluster.object_on(1, "bell", &[]);
+    cluster.follow(0, &bell);
+    cluster.run_for(SECOND);
+    (1..=3).for_each(|node| cluster.pause(node, 20 * SECOND));
+    let mut warnings_in = |span| {
+        let before = cluster.followed(0).len();
+        cluster.run_for(span);
+        cluster.followed(0)[before..].iter().filter(|(_, event)| matches!(event, Event::Interrupted { .. })).count()
+    };
+    assert!([(); 4].map(|()| warnings_in(4 * SECOND)).iter().all(|count| (1..=3).contains(count)), "it looks alive");
+    warnings_in(14 * SECOND);
+    assert_eq!(warnings_in(10 * SECOND), 0);
+}

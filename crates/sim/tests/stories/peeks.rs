@@ -80,12 +80,12 @@ fn is_changed(board: &ObjectView) -> bool {
 #[test]
 fn a_peek_holds_what_the_clients_event_wrote_elsewhere() {
     for change in CHANGES {
-        for ending in ["", "return { 1 }", "self.state.done = true", "error('no')"] {
+        for ending in ["", "return { 1 }", "self.state.done = true", "world.sleep(1) error('no')"] {
             for key in [None, Some(Key::Caller("k".into()))] {
                 let (mut cluster, scribe, board) = scribe_and_board(&format!("{change} {ending}"));
                 let call = Call::new(scribe, event_op("go", json!(board), None, None));
                 let request = cluster.submit(0, key.into_iter().fold(call, Call::key));
-                assert_eq!(matches!(cluster.wait(request), Ok(Reply::Result { .. })), ending != "error('no')");
+                assert_eq!(matches!(cluster.wait(request), Ok(Reply::Result { .. })), !ending.contains("error"));
                 assert!(is_changed(&peek(&mut cluster, &board)), "the peek lacks `{change} {ending}`");
             }
         }

@@ -5,6 +5,7 @@
 
 use super::register;
 use crate::everyday::Common;
+use crate::everyday::doubt::new_key;
 use crate::everyday::http::Http;
 use crate::everyday::tokens::{Made, route_of, save_operator_token};
 use crate::terminal::escaped;
@@ -61,12 +62,13 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
     }
     let mut successor = None;
     if retires_all || (has_old_credentials && own.is_dead(signer, |number| revoked.contains(number))) {
-        let made: Made = http.post("/v1/tokens", &json!({ "role": "operator", "name": client.holder().name }))?;
+        let made: Made =
+            http.post("/v1/tokens", &json!({ "role": "operator", "name": client.holder().name }), &new_key())?;
         hand_over(&made, common);
         let old = std::mem::replace(&mut cluster.token, made.token);
         http = Http::new(cluster.clone(), common.timeout())?;
         client = Client::connect(&cluster).await?.with_timeout(common.timeout());
-        http.delete::<Json>(&route_of(&old)?)?;
+        http.delete::<Json>(&route_of(&old)?, &new_key())?;
         successor = Some(made.id);
     }
 
@@ -75,7 +77,7 @@ pub async fn settle(saved: &Header, keeps: bool, mut client: Client, common: &Co
         // Any old token could have made these, since the cluster started.
         let others = listed.iter().map(|it| format!("{:016x}", it.number)).filter(|id| Some(id) != successor.as_ref());
         for id in others.chain([ROOT.into()]) {
-            http.delete::<Json>(&route_of(&id)?)?;
+            http.delete::<Json>(&route_of(&id)?, &new_key())?;
         }
     } else {
         for record in listed {

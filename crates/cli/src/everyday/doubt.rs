@@ -1,0 +1,55 @@
+//! Every change goes under a key, and a command whose change is in doubt names it.
+
+use lanternfall_client::{Call, Client, keys};
+use lanternfall_model::protocol::{Key, Reply};
+use lanternfall_model::{Code, Error};
+
+#[derive(clap::Args)]
+pub struct Once {
+    /// Apply only once, however often the command is run with this key in 24 hours. The key that a timeout names works too
+    #[arg(long, global = true, value_parser = |text: &str| keys::parse(text.as_bytes()))]
+    pub key: Option<Key>,
+}
+
+impl Once {
+    /// For a command of several requests. A key belongs to one object, so they can share it.
+    pub fn lasting(&self) -> Key {
+        self.key.clone().unwrap_or_else(new_key)
+    }
+
+    /// With no key given, a brief one is made.
+    pub async fn request(&self, client: &Client, call: Call) -> Result<Reply, Error> {
+        if let Some(key) = &self.key {
+            return request(client, call, key).await;
+        }
+        let (answer, mut made) = client.request_with_made_key(call);
+        answer.await.map_err(|error| match made.try_recv() {
+            Ok(key) => naming(&key, error),
+            Err(_) => error,
+        })
+    }
+}
+
+pub fn new_key() -> Key {
+    let [high, low] = [(); 2].map(|()| getrandom::u64().expect("the system has randomness"));
+    Key::Caller(format!("{high:016x}{low:016x}"))
+}
+
+pub async fn request(client: &Client, call: Call, key: &Key) -> Result<Reply, Error> {
+    client.request(call.key(key.clone())).await.map_err(|error| naming(key, error))
+}
+
+/// `naming`, for a change that went over HTTP.
+pub fn naming_in(key: &Key, failure: anyhow::Error) -> anyhow::Error {
+    failure.downcast().map_or_else(|other| other, |error| naming(key, error).into())
+}
+
+/// Ends a timeout's message with the way to settle it.
+pub fn naming(key: &Key, error: Error) -> Error {
+    if error.code != Code::Timeout {
+        return error;
+    }
+    let soon = if matches!(key, Key::Made { .. }) { " within two minutes" } else { "" };
+    let advice = format!("to learn its one outcome, run the command again{soon} with --key {}", keys::format(key));
+    error.code.because(format!("{}; {advice}", error.message))
+}
