@@ -56,7 +56,8 @@ fn pump(mut from: TcpStream, mut to: TcpStream, passes: impl Fn(&[u8]) -> bool +
 fn proxy(listener: TcpListener, machine: &str, shared: &SharedTrap) {
     for caller in listener.incoming().map(Result::unwrap) {
         let Ok(machine) = TcpStream::connect(machine) else { continue };
-        let (trap, same) = (shared.lock().unwrap().clone(), shared.lock().unwrap().clone());
+        let trap = shared.lock().unwrap().clone();
+        let same = trap.clone();
         pump(caller.try_clone().unwrap(), machine.try_clone().unwrap(), move |bytes| {
             // No fresh read shows the cluster's map, so the request itself must tell.
             let is_for_map = bytes.windows(MAP_OBJECT.len()).any(|window| window == MAP_OBJECT.as_bytes());
@@ -78,7 +79,7 @@ impl Stage {
         let detours = Vec::from_iter(addresses.map(|address| format!("--via={address}={}", moved(address))));
         for node in &mut cluster.file.nodes {
             let (listener, machine, trap) =
-                (TcpListener::bind(&node.address).unwrap(), moved(&node.address), trap.clone());
+                (wait_for("the port", || TcpListener::bind(&node.address).ok()), moved(&node.address), trap.clone());
             node.command.extend(detours.iter().cloned().chain([format!("--listen={machine}")]));
             thread::spawn(move || proxy(listener, &machine, &trap));
         }

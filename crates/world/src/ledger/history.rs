@@ -63,10 +63,6 @@ impl History {
         is_full
     }
 
-    pub fn bytes(&self) -> usize {
-        self.full.iter().map(|chunk| chunk.len()).sum::<usize>() + self.newest.len()
-    }
-
     fn chunks(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.full.iter().map(|chunk| &**chunk).chain([self.newest.as_slice()])
     }
