@@ -22,7 +22,7 @@ a bare name for a creator, and only that object's owner knows. So the creator is
 |---|---|
 | A read or a count | The view names its creator |
 | A trade, with or without an offer | `Prepare` carries the operator as `offered_by` |
-| A call or a send | The letter names its receiver as `avatar` |
+| A call | The letter names its receiver as `avatar` |
 | A write | Only the operator's scripts can write an avatar, so any other's is refused at once |
 
 A saved handler does not record its caller's role, and that record cannot change. So these checks also hold for operators. They
@@ -31,12 +31,13 @@ may still name an id with a region.
 Two rules were rejected. Checking before the handler starts makes every event wait for its avatar's shard, against promise 5. Refusing to make
 a creator's bare object breaks loads that 62b93f0 took, and does nothing for those that exist.
 
-An id that the script keeps for a later handler, passes on or watches is a plain id, as one in `event.args` is. So is the receiver of a letter
+An id that the script keeps for a later handler, passes on, sends to or watches is a plain id, as one in `event.args` is. So is the receiver of a call
 that a restore sends again. docs/security.md says so. It matters only where an operator has made a bare name for a creator.
 
 ## Tests
 
-`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and `crates/sim/tests/stories/avatars.rs`.
+`a_game_server_offers_only_avatars_items` in `crates/cli/tests/http/avatars.rs`, and `crates/sim/tests/stories/avatars.rs`. The simulator's `access`
+check requires that no such use succeeds.
 
 ## Cost
 

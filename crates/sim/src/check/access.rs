@@ -29,17 +29,22 @@ pub fn is_forbidden(plan: &Plan, tag: Tag) -> bool {
     !is_allowed
 }
 
-/// The bare name that a client has called its avatar, if the step is a trade with it under that client's offer.
-fn bare_offerer(plan: &Plan, tag: Tag) -> Option<&Name> {
-    let Action::Trade { with, .. } = plan.action(tag) else { return None };
+/// The bare name that a client has called its avatar, if the step reads, writes, calls or trades with it.
+fn used_avatar(plan: &Plan, tag: Tag) -> Option<&Name> {
     let handler = plan.handler_of(tag).filter(|handler| plan.steps[*handler].parent.is_none())?;
     let (buyer, _) = plan.handler(handler)?.offer.as_ref()?;
-    (buyer == with && !buyer.contains(':')).then_some(buyer)
+    let is_used = match plan.action(tag) {
+        Action::Trade { with: id, .. } | Action::Write { id, .. } => id == buyer,
+        Action::Read { ids, .. } => ids.contains(buyer),
+        &Action::Call { handler } => plan.steps[handler].host == *buyer,
+        _ => false,
+    };
+    (is_used && !buyer.contains(':')).then_some(buyer)
 }
 
-/// Whether the step trades under a client's offer with a bare name that may be a creator's, and so no avatar.
+/// Whether the step uses a client's `avatar` that is a bare name which may be a creator's, and so no avatar.
 pub fn may_lack_an_avatar(plan: &Plan, tag: Tag) -> bool {
-    bare_offerer(plan, tag).is_some_and(|buyer| match plan.ghosts.contains(buyer) {
+    used_avatar(plan, tag).is_some_and(|buyer| match plan.ghosts.contains(buyer) {
         true => plan.creators.len() > 1,
         false => plan.creator_of(buyer) != OPERATOR,
     })
@@ -47,9 +52,9 @@ pub fn may_lack_an_avatar(plan: &Plan, tag: Tag) -> bool {
 
 pub fn check(history: &History) -> Verdict {
     let plan = history.plan;
-    for tag in plan.tags().filter(|tag| bare_offerer(plan, *tag).is_some_and(|it| !plan.ghosts.contains(it))) {
-        let is_wrong = may_lack_an_avatar(plan, tag) && history.happened[tag];
-        require!(!is_wrong, "{} traded under an offer that was no avatar's", history.name(tag));
+    for tag in plan.tags().filter(|tag| used_avatar(plan, *tag).is_some_and(|it| !plan.ghosts.contains(it))) {
+        let is_wrong = may_lack_an_avatar(plan, tag) && (history.happened[tag] || history.success(tag).is_some());
+        require!(!is_wrong, "{} used an `avatar` that was no avatar", history.name(tag));
     }
     for tag in plan.tags().filter(|tag| is_forbidden(plan, *tag)) {
         require!(history.success(tag).is_none(), "{} is forbidden, and succeeded", history.name(tag));

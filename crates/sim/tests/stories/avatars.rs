@@ -14,7 +14,6 @@ const BOOTH: &str = "return {
     give = function(_, event) world.trade({ with = event.avatar, give = { key = 1 } }) end,
     call = function(_, event) world.call(event.avatar, 'poke') end,
     write = function(_, event) world.write(event.avatar, { add = { n = 1 } }) end,
-    send = function(_, event) world.send(event.avatar, 'poke') end,
     by_name = function() world.call('mascot', 'poke') return world.read('mascot').state._pin end,
     poke = function(self, event) assert(event.avatar == nil) self.state.n += 1 end,
 }";
@@ -42,7 +41,6 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
             assert_eq!(ask(booth, handler, "mascot"), Err(Code::Denied), "{handler} at {booth}");
             assert_eq!(ask(booth, handler, "ada").is_ok(), handler != "write", "{handler} at {booth}");
         }
-        ["ada", "mascot"].into_iter().for_each(|avatar| drop(ask(booth, "send", avatar).unwrap()));
         // A script still uses its creator's object by its own choice.
         assert_eq!(ask(booth, "by_name", "ada"), Ok(json!(4711)));
     }
@@ -50,6 +48,6 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
     let counts = ["ada", "mascot"].map(|id| cluster.get(id).unwrap());
     assert_eq!(
         counts.map(|it| (it.state.to_json()["n"].as_u64(), it.items.count(b"key"))),
-        [(Some(4), 7), (Some(2), 5)]
+        [(Some(2), 7), (Some(2), 5)]
     );
 }
