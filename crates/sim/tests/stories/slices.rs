@@ -158,7 +158,11 @@ fn a_large_shard_is_split_in_slices() {
     let (region, ids) = crowd(&mut cluster, None);
     let shards = cluster.map().shards.len();
     cluster.join_five();
-    cluster.run_for(10 * SECOND);
+    let unserved = (0..1_000).filter(|_| {
+        cluster.run_for(10 * MS);
+        cluster.owner_of(&region).is_none()
+    });
+    assert!(unserved.count() > 60, "the shard was cut in one turn, whose rows cost no time");
     assert_eq!(cluster.map().shards.len(), 2 * shards);
     let rows = cluster.host(1).largest_step.1;
     assert!((30..200).contains(&rows), "one step walked {rows} rows");
