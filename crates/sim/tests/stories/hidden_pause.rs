@@ -73,8 +73,8 @@ enum Reading {
     Event,
     /// The answer is saved under a key, as if the handler had changed something.
     SavedEvent,
-    /// By a handler that another object of the machine calls, whose outcome is always saved.
-    Call,
+    /// The same, by a handler that sleeps through the pause. No request follows the pause to show it.
+    Sleeper,
     Peek,
 }
 
@@ -83,35 +83,37 @@ fn reads_past_their_bound(reading: Reading, is_gateway: bool) -> [usize; 2] {
     let is_old = |seed: u64, is_hidden: bool| {
         let cluster = &mut world(seed);
         let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(3, "key", &[]));
-        let caller = cluster.object_on(1, "bell", &[]);
         let client = client_on_machine_1(cluster, &reader, is_gateway);
         let args = json!({ "id": target, "opts": { "max_age_ms": 150 } });
-        let read = |cluster: &mut Cluster, key: u64| {
-            let event = Call::new(&*reader, event_op("read", args.clone(), None, None));
-            let request = match reading {
+        let name = if reading == Reading::Sleeper { "read_later" } else { "read" };
+        let ask = |cluster: &mut Cluster, key: u64| {
+            let event = Call::new(&*reader, event_op(name, args.clone(), None, None));
+            match reading {
                 Reading::Event => cluster.submit(client, event),
-                Reading::SavedEvent => cluster.submit(client, event.key(Key::Caller(key.to_string()))),
-                Reading::Call => {
-                    let call = event_op("call", json!({ "id": reader, "name": "read", "args": args }), None, None);
-                    cluster.submit(client, Call::new(&*caller, call))
+                Reading::SavedEvent | Reading::Sleeper => {
+                    cluster.submit(client, event.key(Key::Caller(key.to_string())))
                 }
                 Reading::Peek => cluster.peek(client, Peek::new(&*target, 150)),
-            };
-            match cluster.wait(request) {
-                Ok(Reply::Object(view)) => view.state.to_json()["n"] == json!(0),
-                outcome => matches!(outcome, Ok(Reply::Result { result, .. }) if result.to_json() == json!(0)),
             }
         };
+        let is_zero = |outcome: Outcome| match outcome {
+            Ok(Reply::Object(view)) => view.state.to_json()["n"] == json!(0),
+            outcome => matches!(outcome, Ok(Reply::Result { result, .. }) if result.to_json() == json!(0)),
+        };
         for key in 1..=8 {
-            assert!(read(cluster, key));
+            let request = ask(cluster, key);
+            assert!(is_zero(cluster.wait(request)));
             cluster.run_for(100 * MS);
         }
+        let sleeper = (reading == Reading::Sleeper).then(|| ask(cluster, 0));
+        cluster.run_for(5 * MS);
         freeze(cluster, client, 180 * MS, is_hidden, |cluster| {
             let began = cluster.now();
             cluster.set_n(&target, 1);
             assert!(cluster.now() < began + 20 * MS);
         });
-        read(cluster, 0)
+        let request = sleeper.unwrap_or_else(|| ask(cluster, 0));
+        is_zero(cluster.wait(request))
     };
     [false, true].map(|is_hidden| (0..10).filter(|seed| is_old(*seed, is_hidden)).count())
 }
@@ -177,7 +179,7 @@ fn a_replica_keeps_its_bound_after_a_hidden_pause() {
 
 #[test]
 fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
-    let ways = [(Reading::SavedEvent, false), (Reading::SavedEvent, true), (Reading::Call, false)];
+    let ways = [(Reading::SavedEvent, false), (Reading::SavedEvent, true), (Reading::Sleeper, false)];
     assert_eq!(ways.map(|(reading, is_gateway)| reads_past_their_bound(reading, is_gateway)), [[0, 0]; 3], "{ways:?}");
 }
 

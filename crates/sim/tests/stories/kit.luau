@@ -19,6 +19,11 @@ function kit.read(_: any, event: any)
     return world.read(event.args.id, event.args.opts).state.n
 end
 
+function kit.read_later(self: any, event: any)
+    world.sleep(10)
+    return kit.read(self, event)
+end
+
 function kit.look_twice(_: any, event: any)
     local first = world.read(event.args.id, { fresh = true }).state.n
     if event.args.way == "sleep" then
@@ -60,7 +65,7 @@ function kit.toil_and_read(self: any, event: any)
 end
 
 function kit.call(_: any, event: any)
-    return world.call(event.args.id, event.args.name, event.args.args)
+    return world.call(event.args.id, event.args.name)
 end
 
 function kit.call_add(_: any, event: any)
