@@ -150,9 +150,10 @@ impl Capacities {
     }
 
     /// What it sends in one step of large updates, and what a shard does of its followers' views, and of their emits.
+    /// It is never nothing, since all of an owner's outputs wait behind it.
     #[inline]
     pub fn burst_bytes(&self) -> usize {
-        self.transit_bytes() / 4
+        (self.transit_bytes() / 4).max(LARGE_BYTES)
     }
 }
 
