@@ -10,3 +10,6 @@ The test is `a_restore_goes_on_through_splits` in `crates/sim/tests/stories/whol
 links, and refuses what is no regular file. The test is `a_backup_goes_where_its_link_leads_and_never_over_what_is_no_file` in `cli`'s `backup/partial.rs`.
 
 **Cost.** None.
+
+**The test's own fault.** It once failed with "a shard's freeze ended before its capture". Its last backup began while the halves were still moving to the joiners, and the
+stories' `back_up` does not start again after a handover, as the command does. Delaying that backup by 1.2 to 2.1 s showed it in 4 runs of 40. The test now waits until the shards are even.

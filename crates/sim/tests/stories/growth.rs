@@ -41,7 +41,7 @@ fn write_until(cluster: &mut Cluster, seconds: u64, done: impl Fn(&Cluster) -> b
 }
 
 /// Whether exactly these nodes own `each` shards apiece, with the voters that the map names.
-fn is_even(cluster: &Cluster, nodes: &[NodeId], each: usize) -> bool {
+pub fn is_even(cluster: &Cluster, nodes: &[NodeId], each: usize) -> bool {
     let voters: Map<_, _> = cluster.map().shards.iter().map(|shard| (shard.id, &shard.members)).collect();
     voters.len() == nodes.len() * each
         && voters.values().all(|members| members.iter().all(|member| nodes.contains(member)))

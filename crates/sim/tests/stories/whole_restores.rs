@@ -1,6 +1,7 @@
 //! Whatever a ledger can hold comes back from the backup's file, and a restore that has not finished says so.
 
 use crate::backup::ask;
+use crate::growth::is_even;
 use crate::restore::{back_up, restored};
 use crate::world::World;
 use fastrand::Rng;
@@ -414,6 +415,14 @@ fn backups_that_were_given_up_do_not_keep_the_next_from_being_taken() {
     }
 }
 
+fn start_all(cluster: &mut Cluster) {
+    for node in cluster.nodes() {
+        if !cluster.host(node).is_up() {
+            cluster.start(node);
+        }
+    }
+}
+
 #[test]
 fn a_restore_goes_on_through_splits() {
     for join_at in [5, 30] {
@@ -429,17 +438,16 @@ fn a_restore_goes_on_through_splits() {
         let split_once = |new: &mut Cluster| {
             sent += 1;
             if sent == join_at {
-                new.nodes().into_iter().for_each(|node| {
-                    if !new.host(node).is_up() {
-                        new.start(node)
-                    }
-                });
+                start_all(new);
                 new.join_five();
                 assert!(new.poll_until(20 * SECOND, |new| new.map().shards.len() == 10 && new.is_ready()));
             }
         };
         assert!(new.restore_file(&file_of(&pages), random, split_once).unwrap().is_empty());
         assert_eq!(new.map().shards.len(), 10);
+        // The halves are still moving, and `back_up` does not start again after a handover, as the command does.
+        start_all(&mut new);
+        assert!(new.poll_until(120 * SECOND, |new| is_even(new, &new.nodes(), 1)));
         assert!(contents(&pages) == contents(&back_up(&mut new, random)), "joined at {join_at}");
     }
 }
