@@ -278,3 +278,21 @@ fn a_frame_from_before_a_restart_that_comes_after_the_news_of_it_is_followed_by_
     assert_eq!(net.ends.delays.len(), 2);
     assert!(net.ends.resets > 0, "the second request was lost in silence");
 }
+
+/// A drained machine may be switched off before the map that says so has come through it.
+#[test]
+fn a_client_leaves_machines_that_are_being_drained() {
+    for seed in 0..8 {
+        let mut net = Net::new(seed, 6, 6, 1, Settings::default());
+        let drained = net.uplink(6).1.ways().map(|way| net.host_with_id(way));
+        let (mut map, staying) = ((*net.map).clone(), net.nodes().find(|it| !drained.contains(&machine_of(*it))));
+        map.plan.draining = net.nodes().filter(|node| drained.contains(&machine_of(*node))).collect();
+        let (now, uplink) = net.uplink(6);
+        uplink.set_map(now, &map);
+        net.run(100 * MS, |_| {});
+        drained.into_iter().for_each(|machine| net.hosts[machine].is_paused = true);
+        net.send(Client(6), &[Node(staying.unwrap())], Class::Requests, 20);
+        net.run(100 * MS, |_| {});
+        assert_eq!(net.ends.delays.len(), 1, "the client is cut off");
+    }
+}
