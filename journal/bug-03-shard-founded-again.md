@@ -55,4 +55,7 @@ Only the operator knows which is meant. A founding step of its own would ask, an
 An independent review upgraded a world of 62b93f0 with joiners while two disks were replaced, which held. It found that blank founders enter the world of one folder that
 was not emptied, and then wait until all are emptied again. Their log now says so.
 
+A second review looked for a fix of what remains, and found none. A mark beside the credentials that only joiners cause would be narrower than the table's first row. But
+`switches_that_outlive_a_world_serve_the_next_ones_map` takes these very steps, with a joiner that is off and the same credentials, and requires a new world. So did the report of bug 4.
+
 With the fix taken out, both stories fail, and so does the simulator's `upkeep` checker on seed 9300183 with eight nodes.

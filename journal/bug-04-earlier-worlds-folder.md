@@ -49,3 +49,9 @@ nodes that all restart with different maps wait for the director. A joiner whose
 An independent review started an earlier world's joiner beside a restored world. It exited by name, harmed nothing, and joined again with an empty folder.
 
 With frames from other worlds let in again, the simulator's `upkeep` checker fails on seed 40.
+
+## Independent review
+
+Two folders of an earlier world, beside one node of the later one, do not bear each other out, with an id or without (`two_folders_from_an_earlier_world_do_not_bear_each_other_out_beside_the_later_one`).
+Two faults were found, and mended with [bug 363](bug-363-emptied-joiners-wait-for-the-directory.md). A joiner on its seed's host passed for that machine's gateway, and so was given a doubted map.
+And two machines of four that had restarted doubted their map for ever.

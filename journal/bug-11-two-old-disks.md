@@ -62,3 +62,11 @@ The log's files are version 3, whose snapshots list the skips. Votes are three f
 
 An independent review lost every write when the two old disks had been up alone for 32 s, since the wait counted from each node's start. That case now holds, as
 do 66 rounds of two bad disks under load. After a blackout that one machine did not survive, all was served in 32 s.
+
+## Independent review
+
+A second review agrees that what remains has no fix that keeps the promise that three of four serve. Waiting for the fourth without limit would lose nothing, but a power cut that kills one
+machine would then stop its shards until an operator came. A folder could note its files' inode numbers and so see that it is a copy. That was not built: a snapshot of a disk or a guest keeps them, so the case would remain.
+
+It found that the advice to start the fourth with an empty folder failed for a joiner in the directory's shard ([bug 363](bug-363-emptied-joiners-wait-for-the-directory.md)), and that the directory's wait
+holds up every token ([bug 362](bug-362-blackout-waits-for-the-directory.md)).

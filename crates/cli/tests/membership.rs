@@ -70,3 +70,19 @@ fn up_comes_back_without_a_drained_node_and_with_other_addresses() {
     let nodes = cluster.ok(2, "GET", "/v1/cluster", "")["nodes"].take();
     assert!(nodes.as_array().unwrap().iter().all(|node| node["http"].as_str().unwrap().starts_with("https://")));
 }
+
+/// The directory is among the shards that wait for the two.
+#[test]
+fn two_joiners_come_back_on_empty_folders_while_the_directory_waits_for_them() {
+    let mut cluster = filled(&["--nodes", "4", "--shards-per-node", "1"]);
+    let joiners = [(); 4].map(|()| cluster.join());
+    // Node 1 stays, as the joiners' seed.
+    (2..=4).chain([8]).for_each(|node| assert!(drain(&cluster, node).status().unwrap().success()));
+    add_to_all(&cluster, 1);
+    for &joiner in &joiners[..2] {
+        cluster.kill(joiner);
+        fs::remove_dir_all(&cluster.node(joiner).dir).unwrap();
+    }
+    cluster.restart_all(&joiners[..2]);
+    assert_all_hold(&cluster, 5, 1);
+}

@@ -80,6 +80,13 @@ fn a_client_is_not_given_the_map_of_an_earlier_worlds_folder() {
     file.machines.clear();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let nodes = runtime.block_on(async { Client::connect(&file).await.map(|client| client.map().nodes.len()) });
-    stranger.kill().and_then(|()| stranger.wait()).unwrap();
+    let mut command = cluster.command(5);
+    let mut joiner = command.arg("--tethered").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(joiner.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let verdict = lines.find(|line| line.contains("cannot join yet") || line.contains("started node=")).unwrap();
+    for mut process in [stranger, joiner] {
+        process.kill().and_then(|()| process.wait()).unwrap();
+    }
     assert!(nodes.unwrap_err().message.contains("still starting"));
+    assert!(verdict.contains("still starting"), "a joiner on the same host: {verdict}");
 }

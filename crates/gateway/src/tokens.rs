@@ -98,6 +98,11 @@ impl Tokens {
         self.token_of(&Tokens::root_holder(), NODES)
     }
 
+    /// The same for a node that asks a seed, which must not take it for one of its own machine's gateways.
+    pub fn joiners(&self) -> String {
+        self.token_of(&TokenHolder { name: "joiner".into(), ..Tokens::root_holder() }, NODES)
+    }
+
     pub fn root_holder() -> TokenHolder {
         TokenHolder { role: TokenRole::Operator, name: OPERATOR.into() }
     }

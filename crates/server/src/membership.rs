@@ -2,17 +2,18 @@
 //!
 //! A founder works both out from the hosts file. A joiner asks the directory once, and after that needs no seed: its id
 //! is in its folder's name tag and the map in a file, so a whole cluster can restart with the directory down. If the
-//! folder is lost, the directory knows the node by its addresses.
+//! folder is lost, a seed's map knows the node by its addresses. The directory is not asked then, since it may be waiting
+//! for this very node.
 
 use crate::disk::Folder;
 use crate::spawn_essential;
 use anyhow::{Context, Result, ensure};
 use lanternfall_client::{Call, Client, ClusterFile, Options};
 use lanternfall_log::Disk;
-use lanternfall_model::directory::{Bulletin, Directory, Revocations};
+use lanternfall_model::directory::{Bulletin, Directory};
 use lanternfall_model::protocol::{Admin, Op, Reply};
-use lanternfall_model::tokens::TokenRequest;
 use lanternfall_model::{Code, Error, MAP_OBJECT, Map, NodeId, NodeInfo, ShardMap, wire};
+use lanternfall_world::known_at;
 use std::sync::{Arc, mpsc};
 use std::{io, thread, time::Duration};
 use xxhash_rust::xxh3::xxh3_64;
@@ -122,29 +123,23 @@ impl Seeds {
 
     fn join(&self, place: &NodeInfo) -> Result<NodeId> {
         let join = Call::new(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(place.clone()))));
-        self.ask(async |client| match client.request(join.clone()).await? {
-            Reply::Administered { node, .. } => Ok(Some(node)),
-            other => Err(Code::Invalid.because(format!("the directory answered {other:?}"))),
+        self.ask(async |client| {
+            if let Some(node) = known_at(&client.map(), place)? {
+                return Ok(Some(node));
+            }
+            match client.request(join.clone()).await? {
+                Reply::Administered { node, .. } => Ok(Some(node)),
+                other => Err(Code::Invalid.because(format!("the directory answered {other:?}"))),
+            }
         })
     }
 
+    /// It has no revocations. The node gets those from its peers before it checks a token.
     fn directory_since_joining(&self, node: NodeId) -> Result<Directory> {
         self.ask(async |client| match client.map() {
-            map if map.plan.last_node >= node => Ok(Some(Directory { map, revoked: revocations(&client).await? })),
+            map if map.plan.last_node >= node => Ok(Some(Directory { map, ..Directory::default() })),
             _ => Ok(None),
         })
-    }
-}
-
-async fn revocations(client: &Client) -> Result<Revocations, Error> {
-    let mut revoked = Revocations::default();
-    loop {
-        let page = Admin::Tokens(TokenRequest::ListRevoked { from: revoked.numbers().len() });
-        match client.request(Call::new(MAP_OBJECT, Op::Admin(Box::new(page)))).await? {
-            Reply::Tokens(page) if page.revoked.is_empty() => return Ok(revoked),
-            Reply::Tokens(page) => drop(revoked.add(&page.revoked)),
-            other => return Err(Code::Invalid.because(format!("the directory answered {other:?}"))),
-        }
     }
 }
 

@@ -377,3 +377,41 @@ fn the_director_keeps_two_old_disks_from_going_on_without_the_fourth() {
     await_ready(&mut cluster);
     assert_all_served(&mut cluster, &[id]);
 }
+
+/// The other two may be joiners that have lost their folders, which cannot start without a map from these.
+#[test]
+fn two_machines_that_restart_alone_give_out_their_map_in_the_end() {
+    let named = || {
+        let mut cluster = Cluster::ready(Setup::new(4, 1));
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(50))))).unwrap();
+        cluster.run_for(3 * SECOND);
+        cluster
+    };
+    for mut cluster in [named(), unnamed(Setup::new(4, 1), &[50])] {
+        (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        (1..=2).for_each(|node| cluster.start(node));
+        let mut is_doubted_after = |span| {
+            cluster.run_for(span);
+            let node = cluster.host_mut(1).node_mut().unwrap();
+            node.world_for_switch() != node.world().id
+        };
+        assert_eq!([is_doubted_after(5 * SECOND), is_doubted_after(40 * SECOND)], [true, false]);
+    }
+}
+
+#[test]
+fn two_folders_from_an_earlier_world_do_not_bear_each_other_out_beside_the_later_one() {
+    let named = |seed| earlier_world(Setup { seed, ..Setup::new(4, 1) });
+    let of_a_release = |seed, joiner| unnamed(Setup { seed, ..Setup::new(4, 1) }, &[joiner]);
+    let pairs = [(named(1), Cluster::ready(Setup::new(4, 1))), (of_a_release(1, 50), of_a_release(2, 60))];
+    for (earlier, mut cluster) in pairs {
+        (1..=3).for_each(|node| cluster.crash(node, Crash::Kill));
+        for node in 1..=2 {
+            cluster.host_mut(node).take_folder_of(earlier.host(node));
+            cluster.start(node);
+        }
+        cluster.run_for(60 * SECOND);
+        let node = cluster.host_mut(1).node_mut().unwrap();
+        assert_ne!(node.world_for_switch(), node.world().id, "clients are given its map");
+    }
+}

@@ -11,23 +11,27 @@ use std::sync::Arc;
 /// How far round the ring a shard looks for a backup on another machine or in another zone.
 const REACH: usize = 64;
 
-/// Adds a node, and returns its id. It is known by its HTTP address, and gets the same id again.
-pub fn join(map: &mut ShardMap, mut node: NodeInfo) -> Result<NodeId, Error> {
+/// The node that has joined at this place, if any has.
+pub fn known_at(map: &ShardMap, place: &NodeInfo) -> Result<Option<NodeId>, Error> {
     // The scheme changes when TLS is turned on.
     fn http_address(node: &NodeInfo) -> &str {
         node.http.split_once("://").map_or(&node.http, |(_, address)| address)
     }
-    if let Some(known) = map.nodes.iter().find(|known| http_address(known) == http_address(&node)) {
-        if known.address != node.address {
-            let NodeInfo { id, http, address, .. } = known;
-            return Err(
-                Code::Conflict.because(format!("{http} is node {id}, whose binary address must stay {address}"))
-            );
+    match map.nodes.iter().find(|known| http_address(known) == http_address(place)) {
+        Some(NodeInfo { id, http, address, .. }) if *address != place.address => {
+            Err(Code::Conflict.because(format!("{http} is node {id}, whose binary address must stay {address}")))
         }
-        if map.plan.draining.contains(&known.id) {
-            return Err(Code::Conflict.because(format!("node {} at {} is being drained", known.id, node.address)));
+        known => Ok(known.map(|known| known.id)),
+    }
+}
+
+/// Adds a node, and returns its id. It is known by its HTTP address, and gets the same id again.
+pub fn join(map: &mut ShardMap, mut node: NodeInfo) -> Result<NodeId, Error> {
+    if let Some(known) = known_at(map, &node)? {
+        if map.plan.draining.contains(&known) {
+            return Err(Code::Conflict.because(format!("node {known} at {} is being drained", node.address)));
         }
-        return Ok(known.id);
+        return Ok(known);
     }
     let sibling = map.nodes.iter().find(|known| known.address == node.address);
     if let Some(NodeInfo { address, machine, zone, .. }) = sibling

@@ -13,7 +13,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-pub use layout::{drain, is_doubled_without, join, relocate};
+pub use layout::{drain, is_doubled_without, join, known_at, relocate};
 pub use register::{Register, TOKENS_ID};
 pub use rows::deal as deal_rows;
 pub use stored::{Change, decode, encode};

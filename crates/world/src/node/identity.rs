@@ -61,6 +61,10 @@ impl Node {
         true
     }
 
+    pub(super) fn has_met_strangers(&self) -> bool {
+        !self.identity.strangers.is_empty()
+    }
+
     /// This node is itself the stranger if all the others that keep one of its shards are of another world.
     fn refuse_stranger(&mut self, node: NodeId, theirs: World) {
         let (me, ours, theirs) = (self.cx.link.me, self.log.world().id, theirs.id);

@@ -3,6 +3,8 @@
 //! Those who vouch for a node's revocations name their maps too, and count only once it has one as new. Until then its map
 //! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, and must be the
 //! very one that the others have. The director has every map before anyone else, so a later one than its own is a stranger's.
+//!
+//! One other machine is enough for the map, though not for the revocations, once it has agreed for long and no one has differed.
 
 use super::Node;
 use crate::{ListSource, MapMark, Output};

@@ -1,0 +1,31 @@
+# Bug 362: after a blackout, every token waits for an absent member of the directory
+
+**Open.** It is a delay, and the joint cost of the fixes of bugs [11](bug-11-two-old-disks.md) and [40](bug-40-revoked-token-at-new-node.md).
+
+## How it showed
+
+Nine nodes on loopback were killed, and eight started again. 24 objects were read over HTTP until each answered.
+
+| The node that stayed down | 62b93f0 | Now |
+|---|---|---|
+| Keeps no copy of the directory | All within 1 s | 15 within 1 s, and the 9 of its shards after 31 s |
+| Keeps one | All within 1 s | All after 30 to 31 s |
+
+## Cause
+
+Three restarted members wait 30 s for their fourth, and the directory's shard is no exception. Nodes that have all just started take no token before the director has
+spoken, or 40 s have passed, since the power cut may have taken the last revocation from every list but the directory's log.
+
+## What was considered
+
+| Change | Why not |
+|---|---|
+| The directory does not wait for its fourth | Its shard holds objects too, and two old disks would lose them |
+| Nodes trust each other's lists at once | A token that was revoked just before the power cut would work for those 30 s |
+| A revocation is answered only once several nodes have synced their lists | It would mend this. It needs acknowledgements from the thread that saves the map, and a rule for whose lists make a quorum while the directory moves. It has not been tried. |
+
+An operator ends the wait by starting the absent node, with an empty folder if need be.
+
+## Test
+
+`after_a_blackout_shards_that_have_their_members_do_not_wait_for_the_directory` in `crates/sim/tests/stories/tokens.rs` is marked as expected to fail.
