@@ -1,9 +1,9 @@
 -- Bug 60: an `_init` or `_upgrade` succeeds once its fault has healed.
 local known_bug = require("./known_bug")
 
-local function pet(init: string)
+local function pet(init: string, creator: string?)
     sim.deploy("pet", `return \{ ping = function() return "ready" end, _init = function(self) {init} end }`)
-    sim.spawn("hill:pet", { script = "pet" })
+    sim.spawn("hill:pet", { script = "pet", items = if creator then { coins = 50 } else nil, creator = creator })
 end
 
 for _, timeout_ms in { 1000, 2000, 5000 } do
@@ -196,4 +196,32 @@ test("a start's callee that keeps another waiting gives up after ten minutes", f
     expect_error("timeout", sim.send, "town:registry", "count")
     sim.advance(110000)
     expect({ sim.send("town:registry", "count"), sim.get("hill:pet").items.coins }, { 1, 10 })
+end)
+
+local function shop(buy: string)
+    local rest = "count = function(self) return self.state.n end, bump = function(self) self.state.n += 100 end"
+    sim.deploy("shop", `return \{ buy = function(self, event) {buy} end, {rest} }`)
+    sim.spawn("town:shop", { script = "shop", state = { n = 0 } })
+    cut_off_vault()
+end
+
+local LOOK = 'local worked, why = pcall(world.read, "bank:vault", { fresh = true })\n'
+
+test("bug 330: a callee that tells a start of what it has put off has saved that", function()
+    shop(LOOK .. [[
+        self.state.n += 1
+        world.send(self.id, "bump")
+        world.sleep(5)
+        error({ code = "denied", message = "queued" })
+    ]])
+    pet('local _, why = pcall(world.call, "town:shop", "buy", nil, { timeout_ms = 5000 }); self.state.heard = why.message')
+    sim.advance(6000)
+    expect({ sim.get("hill:pet").state.heard, sim.get("town:shop").state.n }, { "queued", 101 })
+end)
+
+test("bug 330: an _init that falls back on its store starts in the outage", function()
+    cut_off_vault()
+    pet(`world.store("cache"):set("pets", 3); {WRITE} world.sleep(5); self.state.n = world.store("cache"):get("pets") or error(why)`)
+    sim.advance(3000)
+    expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.n }, { "ready", 3 })
 end)

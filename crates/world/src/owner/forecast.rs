@@ -3,13 +3,14 @@
 //! A saved turn is never run again, so after `pcall`, a sleep and `error`, every try would fail alike. Before such a turn
 //! counts, the start is therefore run on through its sleeps, on a host that does nothing. If that ends in a failure, the
 //! turn fails now, and its call is tried again as any other. If not, the turn is undone, and runs once more in earnest.
-//! The same goes for a handler that a start waits for.
+//! The same goes for a handler that a start waits for, once it has had an effect. Any other would not be tried again, and
+//! its caller would get an error from a future that never came.
 
 use super::Owner;
 use super::handlers::Handler;
 use super::turn::{Actions, NOTHING};
-use crate::ledger::{Awaited, Wait};
-use lanternfall_model::stores::{Found, Store, StoreQuery};
+use crate::ledger::{Awaited, Ledger, Wait};
+use lanternfall_model::stores::{Found, StoreQuery};
 use lanternfall_model::{Code, Name, Packed};
 use lanternfall_script::{self as script, Answer, Call, Engine, Host, Ticket, TurnEnd};
 use std::cell::Cell;
@@ -18,7 +19,9 @@ use std::cell::Cell;
 const CALLS: usize = 100;
 const SLICES: usize = 4;
 
-struct Dry {
+struct Dry<'a> {
+    ledger: &'a Ledger,
+    id: &'a Name,
     state: Packed,
     version: u64,
     creator: Name,
@@ -28,15 +31,15 @@ struct Dry {
     has_guessed: Cell<bool>,
 }
 
-impl Host for Dry {
+impl Host for Dry<'_> {
     fn object(&self) -> (&Packed, u64) {
         self.has_guessed.set(true);
         (&self.state, self.version)
     }
 
-    fn read_store(&self, _: &Name, query: &StoreQuery) -> Found {
+    fn read_store(&self, name: &Name, query: &StoreQuery) -> Found {
         self.has_guessed.set(true);
-        Store::default().answer(query)
+        self.ledger.read_store(self.id, name, query)
     }
 
     fn call(&mut self, _: Ticket, call: Call) -> Option<Answer> {
@@ -86,7 +89,8 @@ impl Owner {
             |(_, call): &(Ticket, Call)| matches!(call, Call::Write { .. } | Call::Call { .. } | Call::Trade { .. });
         let is_new_sleep = |wait: &Wait| matches!(wait.on, Awaited::Sleep) && handler.forecast_at != Some(wait.ticket);
         handler.recall.outage.is_some()
-            && handler.may_stall()
+            && self.object_of(handler).is_some()
+            && (handler.start.is_init || self.must_go_on(handler))
             && matches!(&handler.progress.waits[..], [wait] if is_new_sleep(wait))
             && !actions.calls.iter().any(waits)
             && self.has_patience(handler)
@@ -103,6 +107,8 @@ impl Owner {
     ) -> (Option<TurnEnd>, u64) {
         let Wait { ticket, timeout_ms: sleep_ms, .. } = handler.progress.waits[0];
         let mut dry = Dry {
+            ledger: &self.store,
+            id: &handler.start.event.object,
             state: actions.state.patched(patch),
             version: actions.version,
             creator: self.store.kinds[handler.start.kind as usize].creator.clone(),
