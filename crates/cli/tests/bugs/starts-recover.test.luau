@@ -225,3 +225,16 @@ test("bug 330: an _init that falls back on its store starts in the outage", func
     sim.advance(3000)
     expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.n }, { "ready", 3 })
 end)
+
+for _, last_wait in { "", "world.sleep(5)" } do
+    test(`bug 331: a start's callee gets its offer back with the turn that is undone. {last_wait}`, function()
+        local take = "world.trade({ with = event.from, take = { coins = 10 } })"
+        shop(`self.state.n += 1; {WRITE} {take}; {last_wait} if not worked then error(why) end`)
+        pet('world.call("town:shop", "buy", nil, { offer = { give = { coins = 10 } } })', "creator")
+        sim.advance(6000)
+        sim.heal()
+        sim.advance(30000)
+        expect(sim.send("hill:pet", "ping"), "ready")
+        expect({ sim.get("hill:pet").items.coins, sim.get("town:shop").items.coins }, { 40, 10 })
+    end)
+end
