@@ -238,3 +238,30 @@ for _, last_wait in { "", "world.sleep(5)" } do
         expect({ sim.get("hill:pet").items.coins, sim.get("town:shop").items.coins }, { 40, 10 })
     end)
 end
+
+test("bug 332: a stranger's _init cannot keep a shop from its other customers", function()
+    shop('self.state.n += 1; world.call(event.from, "hello", nil, { timeout_ms = 100 }); self.state.n += 1')
+    sim.deploy("pest", [[return {
+        _init = function() pcall(world.call, "town:shop", "buy") end,
+        hello = function() error({ code = "timeout", message = "feigned" }) end,
+    }]])
+    sim.spawn("hill:pest", { script = "pest", creator = "mallory" })
+    sim.advance(1000)
+    expect(sim.send("town:shop", "count"), 1)
+end)
+
+test(
+    "a start whose callee is another creator's, and meets an outage after an effect, starts once that has healed",
+    known_bug(60, "that call has had effects", function()
+        shop(`self.state.n += 1; {WRITE} if not worked then error(why) end`)
+        pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })', "cleo")
+        sim.advance(6000)
+        sim.heal()
+        sim.advance(30000)
+        expect(sim.get("town:shop").state.n, 1)
+        for _, line in sim.logs() do
+            assert(not string.find(line.text, "that call has had effects"), line.text)
+        end
+        expect(sim.send("hill:pet", "ping"), "ready")
+    end)
+)
