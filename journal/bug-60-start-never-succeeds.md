@@ -1,7 +1,7 @@
 # Bug 60: an `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up
 
 **Partly fixed.** A start that catches an outage's error, then waits for another object, and then raises the error still fails until its creator acts.
-So does one whose callee has given up.
+So does one whose callee has given up or is another creator's, and so do two shapes that only sleep.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -10,7 +10,7 @@ So does one whose callee has given up.
 | `set-script --init` said "try again when they end" for ever | It counted handlers that were themselves waiting for the upgrade | It counts only those that have had an effect (`owner/rescript.rs`) |
 | After a `set-script --init`, an earlier handler never finished | It waited for the claim of an `_init` that had stalled | A stalled start gives up its claim if other handlers are there |
 | It caught an outage's error, slept and raised it again, at every try | The error was saved with the turn that slept | Before that turn counts, the start is run on through its sleeps on a host that does nothing. If it would fail, the turn fails now (`owner/forecast.rs`) |
-| Its callee paid and then timed out. Since the fix of bug 27 it could not be called again | The callee had ended, and only a second run could give an answer | A call says that a start waits for it. Its handler then stalls in an outage as a start does, and tries its own failed call again (`owner/respites.rs`) |
+| Its callee paid and then timed out. Since the fix of bug 27 it could not be called again | The callee had ended, and only a second run could give an answer | A call says that a start of the same creator waits for it. Its handler then stalls in an outage as a start does, and tries its own failed call again (`owner/respites.rs`) |
 
 Holding plain writes back would not have covered a sleep or a stall, during which they must pass. Starting again would have repeated calls.
 A start that has acted on the old value, or has listed the whole state, keeps its `conflict`.
@@ -30,10 +30,13 @@ Once the till has taken 5, every run that succeeds writes to it again, which rep
 lines followed by `assert(worked or fee_was_taken)` are a fallback that must work in the outage. A forecast could go on through reads, or try both outcomes of a
 write, and that has not been built.
 
+A forecast that has used the state, a store, the clock or a random number counts only if it ends in the outage's own code, since a write during the sleep could change
+any other ending. A callee with no earlier effect has no forecast ([bug 330](bug-330-forecast-answers-for-a-callee.md)), and another creator's does not wait ([bug 332](bug-332-strangers-start-holds-a-shop.md)).
+
 A callee gives up after a day, or after ten minutes if it keeps another handler waiting, since two of them could be waiting for each other. One that fails in its
 own code after an effect has met no fault that could heal. Neither can be called again, as [bug 27](bug-27-start-repeats-a-call.md) explains. A deploy or `set-script --init` ends all of these.
 
-**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where the program above is marked, and two on starts in the stories' `channels.rs`.
+**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where each of these five cases is marked, and two on starts in the stories' `channels.rs`.
 
 **Cost.** A start's callee keeps its claim and locks through an outage, so its rivals can time out for ten minutes, where it used to end half-way after two seconds.
 A start that catches its call's error now gets `timeout` from such a callee. A turn that catches an outage's error and sleeps runs twice, and if it is found to

@@ -198,6 +198,21 @@ test("a start's callee that keeps another waiting gives up after ten minutes", f
     expect({ sim.send("town:registry", "count"), sim.get("hill:pet").items.coins }, { 1, 10 })
 end)
 
+test(
+    "a start whose callee has given up starts once the outage has healed",
+    known_bug(60, "that call has had effects", function()
+        registry(`local day = {READ}; self.state.members += 0 * day`)
+        sim.advance(590000)
+        -- Its rivals wait for it, on and off, until it has given up.
+        for _ = 1, 3 do
+            pcall(sim.send, "town:registry", "count")
+        end
+        sim.heal()
+        sim.advance(70000)
+        expect(sim.send("hill:pet", "ping"), "ready")
+    end)
+)
+
 local function shop(buy: string)
     local rest = "count = function(self) return self.state.n end, bump = function(self) self.state.n += 100 end"
     sim.deploy("shop", `return \{ buy = function(self, event) {buy} end, {rest} }`)
@@ -262,6 +277,30 @@ test(
         for _, line in sim.logs() do
             assert(not string.find(line.text, "that call has had effects"), line.text)
         end
+        expect(sim.send("hill:pet", "ping"), "ready")
+    end)
+)
+
+test(
+    "a start whose callee catches an outage's error before its first effect, and raises it after, starts once that has healed",
+    known_bug(60, "that call has had effects", function()
+        shop(LOOK .. "self.state.n += 1; world.sleep(5); if not worked then error(why) end")
+        pet('world.call("town:shop", "buy", nil, { timeout_ms = 5000 })')
+        sim.advance(6000)
+        sim.heal()
+        sim.advance(30000)
+        expect(sim.send("hill:pet", "ping"), "ready")
+    end)
+)
+
+test(
+    "an _init that sleeps on an outage's error, uses its state and raises an error of its own starts once that has healed",
+    known_bug(60, "no vault", function()
+        cut_off_vault()
+        pet(`self.state.n = 1; {WRITE} world.sleep(100); self.state.n += 1; assert(worked, "no vault")`)
+        sim.advance(3000)
+        sim.heal()
+        sim.advance(30000)
         expect(sim.send("hill:pet", "ping"), "ready")
     end)
 )
