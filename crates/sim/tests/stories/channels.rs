@@ -1,12 +1,15 @@
 //! One object, or one slow call, never stops a creator's other letters between two shards.
 
-use crate::restore::restored;
+use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world_of};
+use fastrand::Rng;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
 use lanternfall_model::{Code, MS, SECOND};
+use lanternfall_sim::cluster::Fate;
 use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
 use serde_json::{Value as Json, json};
 
 const THING: &str = "return {
@@ -247,4 +250,41 @@ fn slow_sends_from_before_a_split_hold_up_no_call() {
         assert!(seconds_split < 300, "the sends are stuck");
     }
     assert!(seconds_split > 3, "the sends must outlast the splits");
+}
+
+#[test]
+fn sends_and_the_calls_that_pass_them_apply_once_through_resets_failovers_splits_and_restores() {
+    for seed in 0..std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap()) {
+        let (random, (mut it, slow)) = (&mut Rng::with_seed(seed), flooded(300));
+        let mut losses = random.fork();
+        it.cluster.intercept(move |packet| match packet.peer_message() {
+            Some(PeerMessage::Letters(_) | PeerMessage::LetterGap { .. }) if losses.u8(..8) == 0 => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        let (mut copies, splits_at) = (Vec::new(), random.u64(..6));
+        for round in 0..6 {
+            if round == splits_at {
+                it.cluster.join_five();
+            }
+            let (first, last) = (10 * round + 1, 10 * round + 10);
+            let _ = it.cluster.begin_event(&it.teller, "tell", json!({ "to": it.trap, "first": first, "last": last }));
+            let jot = it.cluster.begin_event(&it.asker, "jot", json!(it.lamp));
+            it.cluster.run_for(random.u64(..300 * MS));
+            match random.u8(..4) {
+                0 if round < splits_at => copies.push((restore(&back_up(&mut it.cluster, random), random), round)),
+                1 => it.cluster.fail_over(&it.lamp),
+                2 => it.cluster.fail_over(&it.asker),
+                _ => it.cluster.run_for(2 * SECOND),
+            }
+            it.cluster.wait(jot).unwrap();
+        }
+        it.cluster.stop_intercepting();
+        copies.push((it.cluster, 5));
+        for (mut cluster, last_round) in copies {
+            cluster.run_for(60 * SECOND);
+            let trails = [&slow, &it.trap, &it.lamp].map(|id| cluster.field(id, "trail"));
+            let rounds = last_round + 1;
+            assert_eq!(trails, [trail(300), trail(10 * rounds), trail(20).repeat(rounds as usize)], "seed {seed}");
+        }
+    }
 }
