@@ -277,12 +277,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [failed, earlier, retrying, waiting]
+                required: [failed, earlier, retrying, waiting, destroyed]
                 properties:
                   failed: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
                   earlier: { type: integer, description: "How many failed before those, and are kept too." }
                   retrying: { type: array, items: { $ref: "#/components/schemas/Delivery" } }
                   waiting: { type: integer, description: How many are retried or queued behind those. }
+                  destroyed:
+                    type: array
+                    items: { type: string }
+                    description: The first 1,000 ids in the same shard whose objects are gone, and under which the caller still has refused sends.
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: clearFailed

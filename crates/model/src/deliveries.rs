@@ -91,4 +91,6 @@ pub struct Failures {
     pub retrying: Vec<Delivery>,
     /// How many are retried or queued in all.
     pub waiting: u64,
+    /// The first ids in the same shard whose objects are gone, and under which the asker still has refused sends.
+    pub destroyed: Vec<Name>,
 }

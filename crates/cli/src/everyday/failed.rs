@@ -88,6 +88,8 @@ async fn change_all(
         let part = Key::Caller(if answered == 0 { key.into() } else { format!("{key}#{answered}") });
         match client.request(common.call(id, Op::Failed(through(last))).key(part)).await.and_then(count_in) {
             Ok(0) => return Ok(done),
+            // A destroyed object's id is known only while it has a list.
+            Err(error) if error.code == Code::NotFound && done > 0 => return Ok(done),
             Ok(count) => (done, answered, last_progress) = (done + count, answered + 1, Instant::now()),
             // What has been retried so far is in the same queue.
             Err(error) if error.code == Code::Overloaded && done > 0 && last_progress.elapsed() < PATIENCE => {
@@ -109,7 +111,7 @@ fn before_any_change(error: Error) -> Error {
     }
 }
 
-fn show(id: &str, Failures { failed, earlier, retrying, waiting }: &Failures) {
+fn show(id: &str, Failures { failed, earlier, retrying, waiting, destroyed }: &Failures) {
     if failed.is_empty() && retrying.is_empty() {
         say(format_args!("{id} has no failed sends, timers or watches"));
     } else {
@@ -121,6 +123,9 @@ fn show(id: &str, Failures { failed, earlier, retrying, waiting }: &Failures) {
     }
     if let more @ 1.. = waiting - retrying.len() as u64 {
         say(format_args!("{more} more are waiting"));
+    }
+    for gone in destroyed.iter().filter(|gone| gone.as_str() != id) {
+        say(format_args!("{gone} is gone, and has refused sends too"));
     }
 }
 

@@ -86,3 +86,40 @@ fn the_command_retries_and_clears_a_list_that_is_longer_than_one_request_takes()
         assert_eq!(succeed(failed)["count"], 11_000, "{flag}");
     }
 }
+
+#[test]
+fn the_refused_sends_of_destroyed_objects_are_found_and_retried_after_a_restore() {
+    let cluster = world::start();
+    let note = "return { post = function(self) world.send('yard:depot', 'take', self.id) world.destroy() end }";
+    cluster.ok(1, "PUT", "/v1/scripts/note", note);
+    cluster.ok(1, "PUT", "/v1/scripts/depot", SOURCE);
+    for id in ["post:one", "post:two"] {
+        cluster.ok(1, "PUT", &format!("/v1/objects/{id}"), json!({ "script": "note", "creator": "cleo" }));
+        cluster.ok(1, "POST", &format!("/v1/objects/{id}/events/post"), json!({}));
+    }
+    let cleo = Visitor::holding(&cluster, 1, &world::token(&cluster, "creator", "cleo"));
+    let lists_both = || {
+        let found = cleo.send("GET /v1/objects/post:two/failed", "").status == 200;
+        (found && cleo.get("/v1/objects/post:two/failed")["destroyed"] == json!(["post:one", "post:two"])).then_some(())
+    };
+    wait_for("both refusals", lists_both);
+    let dan = Visitor::holding(&cluster, 1, &world::token(&cluster, "creator", "dan"));
+    assert_eq!(dan.send("DELETE /v1/objects/post:one/failed", "").failure(), (404, "not_found"));
+
+    let file = cluster.dir().join("world.jsonl");
+    succeed(command("backup", &cluster, &file));
+    let restored = Cluster::start(4);
+    succeed(command("restore", &restored, &file));
+    for cluster in [&cluster, &restored] {
+        cluster.ok(1, "PUT", DEPOT, json!({ "script": "depot", "state": { "trail": "" } }));
+        let mut failed = lanternfall();
+        failed.args(["failed", "post:one", "--cluster"]).arg(cluster.path());
+        let shown = String::from_utf8(failed.output().unwrap().stdout).unwrap();
+        assert!(shown.contains("send to yard:depot") && shown.contains("post:two is gone"), "{shown}");
+        failed.arg("--retry");
+        assert_eq!(succeed(failed)["count"], 1);
+        let operator = Visitor::operator(cluster, 1);
+        assert_eq!(operator.send("POST /v1/objects/post:two/failed/retry", "").status, 200);
+        wait_for("both sends", || (operator.get(DEPOT)["state"]["trail"] == "post:one post:two ").then_some(()));
+    }
+}

@@ -391,3 +391,29 @@ fn the_sends_of_destroyed_objects_are_bounded_and_the_refusal_names_one() {
     assert_eq!(change_list(&mut cluster, "r:10", FailedOp::Clear(None)), Ok(15));
     cluster.event(&id, "post", json!(null)).unwrap();
 }
+
+#[test]
+fn a_creator_or_an_operator_can_find_and_clear_all_that_destroyed_objects_have_left() {
+    for (role, name) in [(Role::Creator, "mallory"), (Role::Operator, "olga")] {
+        let (mut cluster, _, _) = stage(Setup::new(5, 1));
+        let ids = Vec::from_iter((10..30).map(|number| format!("r:{number}")));
+        post_notes(&mut cluster, &ids);
+        for (creator, id) in [("cleo", "r:10"), ("mallory", "r:desk")] {
+            cluster.call(id, Op::Create(Box::new(made_by(creator, "depot", json!({}))))).unwrap();
+        }
+        ship(&mut cluster, "r:desk", "no:one", "take", json!(["from one that is still there"]));
+        cluster.fail_over("r:desk");
+        let mut ask = |(role, name): (Role, &str), id: &str, op| {
+            let client = cluster.add_client(Principal { role, name: name.into() }, false);
+            let request = cluster.submit(client, Call::new(id, Op::Failed(op)));
+            cluster.wait(request).unwrap()
+        };
+        assert_eq!(ask((Role::Creator, "cleo"), "r:10", FailedOp::List), Reply::Failed(Box::default()));
+        let Reply::Failed(list) = ask((role, name), "r:desk", FailedOp::List) else { panic!("no list") };
+        assert_eq!(Vec::from_iter(list.destroyed.iter().map(Name::as_str)), ids);
+        for id in &list.destroyed {
+            assert_eq!(ask((role, name), id, FailedOp::Clear(None)), Reply::Count(1));
+        }
+        assert_eq!(failures(&mut cluster, "r:desk").destroyed, Vec::<Name>::new());
+    }
+}

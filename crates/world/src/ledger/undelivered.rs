@@ -99,10 +99,15 @@ impl Ledger {
         all.and_then(|all| all.get(sender)).copied().unwrap_or(0)
     }
 
-    /// The ids under which this creator has refused sends, from `first` on.
-    pub(crate) fn refused_senders_of(&self, creator: &Name, first: &Name) -> impl Iterator<Item = &Name> {
-        let later = self.refused_senders.range((creator.clone(), first.clone())..).map(|(key, _)| key);
-        later.take_while(move |(found, _)| found == creator).map(|(_, id)| id)
+    pub(crate) fn has_refused_sends(&self, creator: &Name, id: &Name) -> bool {
+        self.refused_senders.contains_key(&(creator.clone(), id.clone()))
+    }
+
+    /// Each id that has refused sends, after their creator. Only this creator's, if one is given.
+    pub(crate) fn refused_senders(&self, creator: Option<&Name>) -> impl Iterator<Item = &(Name, Name)> {
+        let first = (creator.cloned().unwrap_or_default(), Name::default());
+        let later = self.refused_senders.range(first..).map(|(key, _)| key);
+        later.take_while(move |(found, _)| creator.is_none_or(|creator| found == creator))
     }
 
     /// Adds a delivery to the sums, or takes it out of them.
