@@ -21,9 +21,9 @@ pub struct Room {
 }
 
 impl Group {
-    /// About how large its state is. A long log may only have changed the same things again and again.
+    /// About how large its state is. None counts as more than full, so a node always has room for a failed one's shards.
     fn weight(&self, room: &Room) -> u64 {
-        (self.snapshot_bytes() + self.places.bytes()).min(room.shard_bytes).max(self.snapshot_bytes())
+        (self.snapshot_bytes() + self.places.bytes()).min(room.shard_bytes)
     }
 
     fn has_claim(&self) -> bool {
@@ -40,7 +40,7 @@ impl Group {
             return 0;
         }
         let excess = (room.claimed_bytes + self.weight(room)).saturating_sub(room.bytes).min(room.claimed_bytes);
-        excess.div_ceil(room.shard_bytes.max(self.weight(room)))
+        excess.div_ceil(room.shard_bytes)
     }
 
     /// Says whether this member, whose time to stand has come, may do so now.

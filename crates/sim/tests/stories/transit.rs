@@ -174,17 +174,36 @@ fn a_shards_reserve_does_not_grow_with_each_takeover() {
     }
 }
 
-#[test]
-fn a_node_that_is_up_first_leaves_large_shards_to_those_that_come_a_little_later() {
+/// Four nodes, and 16 shards with so many large objects each. Six of them make a shard full. Gives an object in each.
+fn full_world(objects: usize) -> (Cluster, Vec<Name>) {
     let capacities = Capacities { shard_bytes: 200_000, ..Capacities::default() };
     let mut cluster = world_of(Setup { capacities, snapshot_after_bytes: 8 << 20, ..Setup::new(4, 4) });
-    for shard in cluster.map().clone().shards.iter() {
-        let region = cluster.id_in(shard.id, "full");
-        for number in 0..6 {
-            cluster.create(&format!("{region}:{number}"), None, json!({ "load": "x".repeat(LOAD) }), &[]).unwrap();
-        }
+    let shards = cluster.map().clone().shards.clone();
+    let regions = Vec::from_iter(shards.iter().map(|shard| cluster.id_in(shard.id, "full")));
+    for (region, number) in regions.iter().flat_map(|region| (0..objects).map(move |number| (region, number))) {
+        cluster.create(&format!("{region}:{number}"), None, json!({ "load": "x".repeat(LOAD) }), &[]).unwrap();
     }
     cluster.run_for(SECOND);
+    (cluster, regions.iter().map(|region| format_name!("{region}:0")).collect())
+}
+
+#[test]
+fn shards_that_are_far_over_their_budget_fail_over_as_soon_as_any() {
+    let (mut cluster, ids) = full_world(14);
+    cluster.audit_owners();
+    cluster.run_for(10 * SECOND);
+    (1..=4).for_each(|node| cluster.crash(node, Crash::Kill));
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.run_for(30 * SECOND);
+    cluster.crash(1, Crash::Kill);
+    let began = cluster.now();
+    ids.iter().for_each(|id| _ = cluster.call(id, move_on()).unwrap());
+    assert!(cluster.now() - began < SECOND, "the failover took {} ms", (cluster.now() - began) / MS);
+}
+
+#[test]
+fn a_node_that_is_up_first_leaves_large_shards_to_those_that_come_a_little_later() {
+    let (mut cluster, _) = full_world(6);
     (1..=4).for_each(|node| cluster.crash(node, Crash::Kill));
     // The others' requests for votes are lost for a while, as if they were slow to send any.
     (1..=4).for_each(|node| cluster.start(node));
