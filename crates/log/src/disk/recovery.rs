@@ -3,6 +3,9 @@
 //! A frame is begun only once the one before it is durable. So a bad frame with nothing after it is a torn write that
 //! no one was told about, and a bad frame with anything after it is damage. Damage to the log could hide any group's
 //! vote, so it costs the whole folder. Damage to a snapshot costs that shard's copy.
+//!
+//! A node's logs together can be larger than its memory. So committed entries that are further back than a running member
+//! would keep are left *hollow*, with no data, unless they change the members or fork the group. A load reads them again.
 
 use super::{
     format::{self, DAMAGED_PREFIX, GroupRecord, HEADER_BYTES, HardState, Record, SegmentId, SnapshotMeta},
@@ -11,10 +14,12 @@ use super::{
     wal::Wal,
 };
 use crate::{
-    Config, Disk, World,
+    Config, Disk, Machine, World,
+    group::tail_bytes,
     membership::{Replica, Seat, Tombstone},
-    message::{Entry, Position},
+    message::{Entry, EntryKind, Position},
 };
+use bytes::Bytes;
 use lanternfall_model::{Micros, NodeId, ShardId, wire};
 use std::{collections::BTreeMap, io, ops::Range};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,6 +45,9 @@ pub struct RecoveredLog {
     pub hard: HardState,
     pub entries: Vec<Entry>,
     pub places: Places,
+    /// So many of the first entries may be hollow, and the rest have so much data.
+    hollow: usize,
+    data_bytes: usize,
     base: Position,
     flaw: Option<Flaw>,
 }
@@ -59,8 +67,27 @@ impl RecoveredLog {
             hard: HardState::default(),
             entries: Vec::new(),
             places: Places::default(),
+            hollow: 0,
+            data_bytes: 0,
             base,
             flaw: None,
+        }
+    }
+
+    /// The entries up to this one must be forgotten as they are delivered.
+    pub fn hollow_through(&self) -> u64 {
+        self.base.index + self.hollow as u64
+    }
+
+    fn hollow_out<M: Machine>(&mut self, tail_bytes: usize) {
+        while self.data_bytes > tail_bytes
+            && self.hollow_through() < self.hard.commit
+            && let Some(entry) = self.entries.get_mut(self.hollow)
+        {
+            (self.hollow, self.data_bytes) = (self.hollow + 1, self.data_bytes - entry.data.len());
+            if entry.kind == EntryKind::Data && M::forked_by(&entry.data).is_none() {
+                entry.data = Bytes::new();
+            }
         }
     }
 
@@ -76,12 +103,17 @@ impl RecoveredLog {
         } else if record.first <= next + self.entries.len() as u64 && self.flaw == Some(Flaw::Gap) {
             self.flaw = None;
         }
-        self.entries.truncate(record.first.saturating_sub(next) as usize);
+        let kept = record.first.saturating_sub(next) as usize;
+        let replaced = self.entries.get(kept.max(self.hollow)..).unwrap_or_default();
+        self.data_bytes -= replaced.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.hollow = self.hollow.min(kept);
+        self.entries.truncate(kept);
         self.places.wrote(place, record.follows_snapshot);
         for (index, entry) in (record.first..).zip(record.entries) {
             if index == self.base.index && entry.term != self.base.term {
                 self.flaw = Some(Flaw::Superseded);
             } else if index >= next && self.flaw.is_none() {
+                self.data_bytes += entry.data.len();
                 self.entries.push(entry);
             }
         }
@@ -99,6 +131,7 @@ struct Replay {
     tombstones: BTreeMap<ShardId, Tombstone>,
     next_sequence: Option<u64>,
     world: Option<World>,
+    tail_bytes: usize,
 }
 
 /// The segments in use.
@@ -118,10 +151,10 @@ impl From<io::Error> for Failure {
     }
 }
 
-pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered> {
+pub fn recover<M: Machine>(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<Recovered> {
     let mut names = disk.list()?;
     names.sort();
-    let mut replay = Replay::default();
+    let mut replay = Replay { tail_bytes: tail_bytes(config.snapshot_after_bytes) as usize, ..Replay::default() };
     let mut snapshots = BTreeMap::new();
     let mut damaged = Vec::new();
     let mut notes = Vec::new();
@@ -137,7 +170,7 @@ pub fn recover(config: &Config, disk: &mut dyn Disk, now: Micros) -> io::Result<
     }
 
     let segments: Vec<u64> = names.iter().filter_map(|name| format::parse_segment_name(name)).collect();
-    let span = match replay.run(config.node, disk, &segments) {
+    let span = match replay.run::<M>(config.node, disk, &segments) {
         Ok(span) => span,
         Err(Failure::Io(error)) => return Err(error),
         Err(Failure::Damage(cause)) => {
@@ -215,19 +248,24 @@ fn tidy(disk: &mut dyn Disk, names: &[String], kept: &[String], damaged: &[Strin
 }
 
 impl Replay {
-    fn run(&mut self, node: NodeId, disk: &mut dyn Disk, segments: &[u64]) -> Result<Option<Span>, Failure> {
+    fn run<M: Machine>(
+        &mut self,
+        node: NodeId,
+        disk: &mut dyn Disk,
+        segments: &[u64],
+    ) -> Result<Option<Span>, Failure> {
         let Some(span) = find_span(node, disk, segments)? else { return Ok(None) };
         for number in span.oldest..=span.newest.number {
             let name = format::segment_name(number);
             if !segments.contains(&number) {
                 return Err(Failure::Damage(format!("{name} is missing")));
             }
-            self.segment(&name, SegmentId { number, ..span.newest }, &disk.read(&name)?)?;
+            self.segment::<M>(&name, SegmentId { number, ..span.newest }, &disk.read(&name)?)?;
         }
         Ok(Some(span))
     }
 
-    fn segment(&mut self, name: &str, id: SegmentId, bytes: &[u8]) -> Result<(), Failure> {
+    fn segment<M: Machine>(&mut self, name: &str, id: SegmentId, bytes: &[u8]) -> Result<(), Failure> {
         // Frames check themselves, so the header matters here only for its version.
         SegmentId::read(name, bytes)?;
         let mut offset = HEADER_BYTES;
@@ -239,7 +277,7 @@ impl Replay {
             for (record, at) in decode_records(name, frame.payload)? {
                 let place = |it| Place::of(it, &frame.payload[at.clone()], id.number, offset + HEADER_BYTES + at.start);
                 let place = if let Record::Group(record) = &record { place(record) } else { None };
-                self.record(record, place);
+                self.record::<M>(record, place);
             }
             offset = frame.end;
         }
@@ -249,7 +287,7 @@ impl Replay {
         Ok(())
     }
 
-    fn record(&mut self, record: Record, place: Option<Place>) {
+    fn record<M: Machine>(&mut self, record: Record, place: Option<Place>) {
         match record {
             Record::Group(record) => {
                 let key = (record.shard, record.seat);
@@ -259,6 +297,7 @@ impl Replay {
                     *log = empty();
                 }
                 log.replay(record, place);
+                log.hollow_out::<M>(self.tail_bytes);
             }
             Record::Dropped(shard, tombstone) => {
                 if self.logs.get(&shard).is_some_and(|log| log.seat <= tombstone.seat) {
@@ -312,5 +351,57 @@ fn find_span(node: NodeId, disk: &mut dyn Disk, segments: &[u64]) -> Result<Opti
     match unopened {
         Some((number, _)) => Err(Failure::Damage(format!("bad first frame in {}", format::segment_name(number)))),
         None => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lanternfall_model::Reader;
+
+    const FORK: u8 = 7;
+
+    #[derive(Clone)]
+    struct Forks;
+
+    impl Machine for Forks {
+        fn encode(&self) -> Vec<u8> {
+            Vec::new()
+        }
+
+        fn read(_: Reader) -> io::Result<Forks> {
+            Ok(Forks)
+        }
+
+        fn apply(&mut self, _: &[u8]) -> io::Result<Option<Forks>> {
+            Ok(None)
+        }
+
+        fn forked_by(entry: &[u8]) -> Option<ShardId> {
+            (entry.first() == Some(&FORK)).then_some(1)
+        }
+    }
+
+    /// Replays entries with these numbers, of 100 bytes each, and gives the numbers of all that still have data.
+    fn replay(replay: &mut Replay, numbers: Range<u8>, committed: u8) -> Vec<u8> {
+        let index = |number: u8| Position::ORIGIN.index + 1 + u64::from(number);
+        let kind = |number| if number == 3 { EntryKind::Membership } else { EntryKind::Data };
+        let entry = |number| Entry { term: 2, kind: kind(number), data: vec![number; 100].into() };
+        let (first, hard) = (index(numbers.start), HardState { term: 2, vote: 0, commit: index(committed) });
+        let entries = numbers.map(entry).collect();
+        let record = GroupRecord { shard: 0, seat: 1, hard, first, follows_snapshot: false, entries };
+        let place = Place::of(&record, &[], 1, 0);
+        replay.record::<Forks>(Record::Group(record), place);
+        replay.logs[&0].entries.iter().filter_map(|entry| entry.data.first().copied()).collect()
+    }
+
+    #[test]
+    fn a_start_keeps_only_the_data_that_a_running_member_would() {
+        let mut log = Replay { tail_bytes: 300, ..Replay::default() };
+        assert_eq!(replay(&mut log, 0..20, 19), [3, FORK, 17, 18, 19]);
+        assert_eq!(replay(&mut log, 20..26, 20), [3, FORK, 21, 22, 23, 24, 25]);
+        assert_eq!(replay(&mut log, 22..24, 23), [3, FORK, 21, 22, 23]);
+        assert_eq!(replay(&mut log, 0..25, 24), [3, FORK, 22, 23, 24]);
+        assert_eq!(log.logs[&0].hollow_through(), Position::ORIGIN.index + 22);
     }
 }

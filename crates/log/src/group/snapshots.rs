@@ -26,6 +26,10 @@ const FORK_GRACE: Micros = 500 * MS;
 /// A member that has just had a routine snapshot may still be saving it, and asking for one.
 const SAVING_GRACE: Micros = SECOND;
 
+pub fn tail_bytes(snapshot_after_bytes: u64) -> u64 {
+    TAIL_BYTES_MAX.min(snapshot_after_bytes / 4)
+}
+
 #[derive(Default)]
 pub struct Transfers {
     no_copies_before: Micros,
@@ -66,7 +70,7 @@ impl Group {
     }
 
     pub(super) fn trim_entries(&mut self, cx: &Context) {
-        let tail_bytes = TAIL_BYTES_MAX.min(cx.snapshot_after_bytes / 4);
+        let tail_bytes = tail_bytes(cx.snapshot_after_bytes);
         if self.raft.store().bytes() <= tail_bytes {
             return;
         }
@@ -130,18 +134,23 @@ impl Group {
         }
     }
 
-    /// Sends the file to those who wait for one. An owner also sends it to all who are keeping up.
+    /// Sends the file to those who wait for one. If none does, an owner sends it to all who are keeping up. That is
+    /// slow, and the node's next copy would have to wait for it.
     pub fn start_sending(&mut self, cx: &mut Context, meta: &SnapshotMeta, file: Bytes) {
         let index = meta.position.index;
         self.compaction.is_requested = false;
         self.transfers.sent.clear();
         self.transfers.sending.retain(|sending| !sending.is_routine);
         self.transfers.waiting.retain(|&to| self.membership.contains(to));
+        let waiting = self.transfers.waiting.len();
         for to in self.transfers.waiting.extract_if(.., |to| meta.membership.contains(*to)) {
             self.transfers.sending.push(Sending::new(to, index, file.clone(), false, cx.jitter(u64::MAX), cx.now));
             if let Some(peer) = self.owner.as_mut().and_then(|owner| owner.peer_mut(to)) {
                 (peer.is_rebuilding, peer.holds) = (true, index);
             }
+        }
+        if self.transfers.waiting.len() < waiting {
+            return;
         }
         for peer in self.owner.iter().flat_map(|owner| &owner.peers) {
             let to = peer.replica;

@@ -1,0 +1,26 @@
+# Bug 351: a returning node's copies waited for other members' snapshots
+
+## How it showed
+
+`harness local --extras throng --mix purchases --kinds calm,kill,blackout --hold-s 30 --seed 2 --rounds 3`, on three cores, broke `progress`:
+a killed node was not ready a minute after its restart. On five cores it took 24 s.
+
+## Cause
+
+A trial build logged each snapshot's sending. The node needed 16 copies of about 37 MB, seven of them from one owner. Each crossed in about 0.8 s, but an owner began
+one only every 2 to 5 s. It also sent each file to the two members that were up to date, through the small window for routine snapshots. And a node encodes
+nothing more for sending while 32 MiB are on their way.
+
+A first guess was that routine snapshots filled the receiver's room. The trace showed each copy admitted within 210 ms.
+
+## Fix
+
+A snapshot that a member waits for goes to that member alone (`group/snapshots.rs`). Copies already came before routine snapshots, so they now follow each other.
+
+## Test
+
+`a_copy_for_a_returning_member_is_sent_to_no_other` in `crates/log/tests/log/members.rs`. A test of the whole delay needs states of over 32 MiB, and took 80 s.
+
+## Cost
+
+The other members need a snapshot of their own later, so an owner encodes up to one more for each copy.
