@@ -20,8 +20,9 @@ Losing every command's answer then showed more:
 | Command | Fault | Now |
 |---|---|---|
 | `deploy`, `failed`, `drain`, `token`, `scripts --delete` | They named no key, so running one again could undo a rollback or retry a send twice | They take `--key`, and a `timeout` names it |
-| `failed --retry` or `--clear` of all | A lost later request was `partial` | It is `timeout`. The key holds the last number that the run covers |
+| `failed --retry` or `--clear` of all | A lost later request was `partial` | It is `timeout`, and [its key](bug-371-key-of-a-whole-list.md) settles the run |
 | `load` | It said "0 of 1 objects were created" of one that was | It counts those in doubt, and exits with 3 if there are any |
+| `delete` of a script's own id, also in the Rust client | It deleted the script, and said `invalid` | The id is refused first |
 | Python's `make_token` | Its error had a key that it could not be given | It takes `key=` |
 
 ## Tests
@@ -37,3 +38,6 @@ A deploy from the command line leaves a key for 24 hours. A command can take fou
 
 An independent review tried answers that were dropped, cut short or replaced by the page of a proxy, for making, rotating and revoking tokens and for a Python
 write, also with the token ended before the resend. Each call gave its real outcome or `timeout`, and no write or new token was doubled.
+
+A second review read each command against the replies that an owner can give it. It found the deletion above, which
+`deleting_a_script_as_an_object_is_refused_and_does_nothing` in `commands.rs` now holds for all three ways in, and [bug 371](bug-371-key-of-a-whole-list.md).

@@ -32,6 +32,6 @@ pub async fn clear(caller: Caller, Path(Picked { id, number }): Path<Picked>) ->
 }
 
 async fn change(caller: Caller, id: Id, op: FailedOp) -> Answer {
-    let show = |reply| if let Reply::Count(count) = reply { Some(json!({ "count": count })) } else { None };
+    let show = |reply: Reply| Some(json!({ "count": reply.count()? }));
     caller.change(id.checked()?, Op::Failed(op), show).await
 }

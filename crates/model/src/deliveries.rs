@@ -70,7 +70,7 @@ impl Delivery {
 /// A request about an object's list. A number picks one entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum FailedOp {
-    /// Answered with `Reply::Failed`. The others are answered with `Reply::Count`.
+    /// Answered with `Reply::Failed`. The others are answered with `Reply::Count`, or `Reply::CountOfAll`.
     List,
     /// With no number, all that had no effect.
     Retry(Option<u64>),

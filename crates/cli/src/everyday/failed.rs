@@ -5,12 +5,11 @@ use super::doubt::{self, Once};
 use crate::terminal::{self, say, say_json, say_table};
 use lanternfall_client::{Client, keys};
 use lanternfall_model::deliveries::{Delivery, FailedOp, Failures, Kind, Stage};
-use lanternfall_model::protocol::{Key, Op, Reply};
+use lanternfall_model::protocol::{Op, Reply};
 use lanternfall_model::{Code, Error};
 use serde_json::json;
 use std::time::{Duration, Instant};
 
-const THROUGH: &str = "/through-";
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -60,15 +59,11 @@ pub async fn run(Args { id, retry, clear, once }: Args, common: &Common) -> anyh
 }
 
 fn count_in(reply: Reply) -> Result<u64, Error> {
-    if let Reply::Count(count) = reply {
-        Ok(count)
-    } else {
-        Err(Code::Invalid.because("the key was used for another kind of change"))
-    }
+    reply.count().ok_or_else(|| Code::Invalid.because("the key was used for another kind of change"))
 }
 
-/// One request does only so many. Those that fail again meanwhile have later numbers, and are left alone. So the key that
-/// settles a run is `KEY/through-LAST`, with the last number that it covers. Its first request goes under `KEY`, and later ones under `KEY#N`.
+/// One request does only so many. Those that fail again meanwhile have later numbers, and are left alone. The first
+/// request counts as the same as over HTTP, and its key keeps the last number that the run covers. Later ones go under `KEY#N`.
 async fn change_all(
     client: &Client,
     id: &str,
@@ -76,38 +71,26 @@ async fn change_all(
     once: &Once,
     common: &Common,
 ) -> Result<u64, Error> {
-    let given = keys::format(&once.lasting());
-    let (key, last) = match given.rsplit_once(THROUGH).and_then(|(key, last)| Some((key, last.parse().ok()?))) {
-        Some(resumed) => resumed,
-        None => {
-            (&*given, client.failed(id).await.map_err(before_any_change)?.failed.last().map_or(0, |last| last.number))
-        }
+    let key = once.lasting();
+    let (mut done, last) = match doubt::request(client, common.call(id, Op::Failed(through(u64::MAX))), &key).await? {
+        Reply::CountOfAll { count: count @ 1.., last } => (count, last),
+        reply => return count_in(reply),
     };
-    let (mut done, mut answered, mut last_progress) = (0, 0, Instant::now());
+    let (mut answered, mut last_progress) = (1, Instant::now());
     loop {
-        let part = Key::Caller(if answered == 0 { key.into() } else { format!("{key}#{answered}") });
+        let part = keys::parse(format!("{}#{answered}", keys::format(&key)).as_bytes())?;
         match client.request(common.call(id, Op::Failed(through(last))).key(part)).await.and_then(count_in) {
             Ok(0) => return Ok(done),
             // A destroyed object's id is known only while it has a list.
-            Err(error) if error.code == Code::NotFound && done > 0 => return Ok(done),
+            Err(error) if error.code == Code::NotFound => return Ok(done),
             Ok(count) => (done, answered, last_progress) = (done + count, answered + 1, Instant::now()),
             // What has been retried so far is in the same queue.
-            Err(error) if error.code == Code::Overloaded && done > 0 && last_progress.elapsed() < PATIENCE => {
+            Err(error) if error.code == Code::Overloaded && last_progress.elapsed() < PATIENCE => {
                 tokio::time::sleep(OVERLOAD_PAUSE).await;
             }
-            Err(error) if done == 0 || error.code == Code::Timeout => {
-                return Err(doubt::naming(&Key::Caller(format!("{key}{THROUGH}{last}")), error));
-            }
+            Err(error) if error.code == Code::Timeout => return Err(doubt::naming(&key, error)),
             Err(error) => return Err(Code::Partial.because(format!("{done} were done, and then: {error}"))),
         }
-    }
-}
-
-fn before_any_change(error: Error) -> Error {
-    if error.code == Code::Timeout {
-        Code::Refused.because(format!("{}; nothing was changed", error.message))
-    } else {
-        error
     }
 }
 

@@ -6,7 +6,7 @@ use crate::terminal::{self, say, say_json, say_table};
 use console::style;
 use lanternfall_client::{Peek, Update};
 use lanternfall_model::protocol::{self, Create, ObjectView, Op, Reply, Supply};
-use lanternfall_model::{Items, Name, Offer, Packed, limits, whole};
+use lanternfall_model::{Items, Name, Offer, Packed, check_id, limits, whole};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
@@ -48,6 +48,8 @@ struct Target {
 
 impl Target {
     async fn change(self, op: Op, common: &Common) -> anyhow::Result<()> {
+        // An owner would take a script's own id, and answer as to a deploy.
+        check_id(&self.id)?;
         let call = common.call(&self.id, op);
         let (id, verb) = (self.id, if matches!(call.op, Op::Delete) { "was deleted" } else { "is" });
         match self.once.request(&common.client().await?, call).await? {

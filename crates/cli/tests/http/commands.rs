@@ -108,6 +108,18 @@ fn a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome() {
     assert!(!is_live(&cluster.file.token));
 }
 
+#[tokio::test]
+async fn deleting_a_script_as_an_object_is_refused_and_does_nothing() {
+    let cluster = world::start();
+    let (exit, told) = outcome(&mut command(&cluster, "delete $script/operator/door"));
+    assert_eq!((exit, &told["error"]["code"]), (1, &json!("invalid")));
+    let by_the_library = crate::library::connect(&cluster.file).await.delete("$script/operator/door").await;
+    assert_eq!(by_the_library.unwrap_err().code.as_str(), "invalid");
+    let over_http = Visitor::operator(&cluster, 1).send("DELETE /v1/objects/%24script%2Foperator%2Fdoor", "");
+    assert_eq!(over_http.failure(), (400, "invalid"));
+    cluster.ok(1, "GET", "/v1/scripts/door", "");
+}
+
 #[test]
 fn a_key_means_the_same_over_http_and_on_the_command_line() {
     let cluster = world::start();

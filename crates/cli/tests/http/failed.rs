@@ -123,3 +123,41 @@ fn the_refused_sends_of_destroyed_objects_are_found_and_retried_after_a_restore(
         wait_for("both sends", || (operator.get(DEPOT)["state"]["trail"] == "post:one post:two ").then_some(()));
     }
 }
+
+#[test]
+fn a_key_for_a_whole_list_gives_its_first_outcome_on_the_command_line_and_over_http() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/depot", SOURCE);
+    cluster.ok(1, "PUT", DEPOT, json!({ "script": "depot", "state": { "is_shut": true } }));
+    // What is retried fails again, under a new number.
+    let numbers = || {
+        wait_for("three failures", || {
+            let list = cluster.ok(1, "GET", &format!("{DEPOT}/failed"), "");
+            let numbers = Vec::from_iter(list["failed"].as_array()?.iter().map(|it| it["number"].clone()));
+            (numbers.len() == 3).then_some(numbers)
+        })
+    };
+    let order = || cluster.ok(1, "POST", &format!("{DEPOT}/events/order"), json!({ "args": vec!["denied"; 3] }));
+    let by_command = |flag: &str, key: &str| {
+        let mut failed = lanternfall();
+        failed.args(["failed", "yard:depot", flag, "--key", key, "--cluster"]).arg(cluster.path());
+        succeed(failed)["count"].clone()
+    };
+    let over_http = |line: &str, key: &str| Visitor::operator(&cluster, 2).keyed(key).send(line, "").ok();
+    let (retry, clear) = (format!("POST {DEPOT}/failed/retry"), format!("DELETE {DEPOT}/failed"));
+    order();
+    for (flag, line) in [("--retry", &retry), ("--clear", &clear)] {
+        let brief = cluster.ok(1, "GET", &format!("{DEPOT}/key"), "")["key"].as_str().unwrap().to_owned();
+        let longest = format!("{flag:k>width$}", width = lanternfall_model::limits::KEY_BYTES);
+        for (key, is_command_first) in [(longest, true), (brief, false)] {
+            numbers();
+            let first = if is_command_first { by_command(flag, &key) } else { over_http(line, &key)["count"].clone() };
+            if flag == "--clear" {
+                order();
+            }
+            let after = numbers();
+            assert_eq!([first, by_command(flag, &key), over_http(line, &key)["count"].clone()], [3, 3, 3], "{flag}");
+            assert_eq!(numbers(), after, "{flag} applied again");
+        }
+    }
+}

@@ -51,3 +51,26 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
         [(Some(2), 7), (Some(2), 5)]
     );
 }
+
+const PAYER: &str = "return {
+    pay = function(_, event) return world.call(event.avatar or event.args, 'paid', nil, { key = 'prize' }) end,
+    paid = function(self) self.state.n += 1 return self.state.n end,
+}";
+
+#[test]
+fn a_key_of_a_call_holds_whether_or_not_its_callee_was_named_as_the_avatar() {
+    for avatars in [[Some("ada"), None], [None, Some("ada")]] {
+        let mut cluster = Cluster::ready(Setup::new(5, 1));
+        cluster.deploy("payer", PAYER).unwrap();
+        for id in ["fair:payer", "ada"] {
+            cluster.create(id, Some("payer"), json!({ "n": 0 }), &[]).unwrap();
+        }
+        for _ in 0..2 {
+            for avatar in avatars {
+                let request = cluster.submit(0, Call::new("fair:payer", event_op("pay", json!("ada"), avatar, None)));
+                assert_eq!(cluster.wait_for_result(request), Ok(json!(1)), "{avatar:?} of {avatars:?}");
+            }
+            cluster = crate::restore::restored(&mut cluster);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# Bug 370: a script's keyed call was `invalid` when another handler repeated it
+
+## How it showed
+
+A handler made `world.call(event.avatar, "paid", nil, { key = "prize" })`. A handler with no avatar, such as a timer that tries again, made the same call and got
+"this idempotency key was already used with a different request". 62b93f0 gave it the first outcome.
+
+## Cause
+
+The fix of [bug 39](bug-39-game-token-spends-any-object.md) marks a call to the event's avatar in the letter, and that mark was part of the request's fingerprint. Keys that 62b93f0 kept, and letters that a restore
+sends again, lack the mark too.
+
+## Fix
+
+The mark is left out of the fingerprint (`owner/keys.rs`).
+
+## Tests
+
+`a_key_of_a_call_holds_whether_or_not_its_callee_was_named_as_the_avatar` in `crates/sim/tests/stories/avatars.rs`, in both orders and across a restore.
+
+## Cost
+
+One copy of the request for each keyed call to an avatar.
