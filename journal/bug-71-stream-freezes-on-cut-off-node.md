@@ -21,7 +21,8 @@ Ending a stream whenever one of its objects is out of reach was rejected. One de
 ## Tests
 
 `a_cut_off_node_ends_its_streams_and_takes_none_until_it_is_back` in `crates/cli/tests/http/cut_off.rs`, and
-`a_follower_is_told_for_as_long_as_no_owner_answers_it` in `crates/sim/tests/stories/followers.rs`.
+`a_follower_is_told_for_as_long_as_no_owner_answers_it` in `crates/sim/tests/stories/followers.rs`. `a_stream_keeps_saying_that_it_cannot_reach_an_owner`
+in `crates/cli/tests/http/watching.rs` shows the same for a stream, on real processes.
 
 ## Cost
 

@@ -43,6 +43,8 @@ pub struct Gathered {
     pub lines: Vec<Entry>,
     /// Where each node's log ends.
     pub ends: Cursor,
+    /// Whether some node has dropped lines past the cursor.
+    pub has_gap: bool,
     pub unreachable: Vec<NodeId>,
 }
 
@@ -54,6 +56,7 @@ impl Gathered {
             all.scripts.extend(part.scripts);
             all.lines.extend(part.lines);
             all.ends.extend(part.ends);
+            all.has_gap |= part.has_gap;
             all.unreachable.extend(part.unreachable);
         }
         all.scripts.sort_by(|one, other| (&one.creator, &one.script).cmp(&(&other.creator, &other.script)));
@@ -164,6 +167,7 @@ impl Gateway {
                 let after = after.as_ref().map(|after| after.get(&node).copied().unwrap_or(0));
                 let (lines, end) = self.config.logs.select(node, filter, after);
                 (own.lines, own.ends) = (lines, Cursor::from([(node, end)]));
+                own.has_gap = after.is_some_and(|after| self.config.logs.has_dropped(filter.creator.as_ref(), after));
             }
         }
         Ok(own)

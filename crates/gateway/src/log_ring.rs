@@ -43,6 +43,8 @@ pub type Cursor = BTreeMap<NodeId, u64>;
 struct Ring {
     lines: VecDeque<(u64, LogLine)>,
     bytes: usize,
+    /// The number of the last line that it has dropped.
+    dropped: u64,
 }
 
 fn weight(line: &LogLine) -> usize {
@@ -53,8 +55,8 @@ impl Ring {
     /// Drops the oldest lines until the rest fit, and says how many bytes that freed.
     fn shrink_to(&mut self, bytes: usize) -> usize {
         let before = self.bytes;
-        while let Some((_, line)) = self.lines.pop_front_if(|_| self.bytes > bytes) {
-            self.bytes -= weight(&line);
+        while let Some((seq, line)) = self.lines.pop_front_if(|_| self.bytes > bytes) {
+            (self.bytes, self.dropped) = (self.bytes - weight(&line), seq);
         }
         before - self.bytes
     }
@@ -65,6 +67,8 @@ struct Rings {
     by_creator: Map<Name, Ring>,
     bytes: usize,
     last_seq: u64,
+    /// The last line of any ring that has been emptied and removed.
+    dropped: u64,
 }
 
 #[derive(Default)]
@@ -84,9 +88,19 @@ impl LogRing {
             rings.by_creator.retain(|_, ring| {
                 rings.bytes -= ring.shrink_to(share);
                 ring.lines.shrink_to_fit();
+                if ring.bytes == 0 {
+                    rings.dropped = rings.dropped.max(ring.dropped);
+                }
                 ring.bytes > 0
             });
         }
+    }
+
+    /// Whether a line past `after` has been dropped, of this creator or of any.
+    pub(crate) fn has_dropped(&self, creator: Option<&Name>, after: u64) -> bool {
+        let rings = self.0.lock().expect("no holder of the lock panics");
+        let mut own = rings.by_creator.iter().filter(|(name, _)| creator.is_none_or(|creator| creator == *name));
+        rings.dropped > after || own.any(|(_, ring)| ring.dropped > after)
     }
 
     /// The lines that match, oldest first: the first `limit` past `after`, or without it the last `limit`.

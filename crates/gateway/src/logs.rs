@@ -4,10 +4,11 @@ use crate::Gateway;
 use crate::caller::Caller;
 use crate::failure::Answer;
 use crate::gather::{Gathered, Question};
-use crate::log_ring::{Cursor, Filter};
+use crate::log_ring::{Cursor, Entry, Filter};
 use crate::objects::page_size;
 use crate::streams::{event, respond};
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::Query;
 use futures_util::{StreamExt, stream};
 use lanternfall_model::{Code, Error, Name, Role, limits};
@@ -85,11 +86,19 @@ pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     let later = stream::unfold((caller.gateway.clone(), filter, cursor), async |(gateway, filter, cursor)| {
         tokio::time::sleep(POLL_INTERVAL).await;
         let next = page(&gateway, &filter, Some(cursor.clone())).await;
-        let (gathered, cursor) = next.unwrap_or((Gathered::default(), cursor));
-        Some((stream::iter(gathered.lines), (gateway, filter, cursor)))
+        let (Gathered { lines, ends, has_gap, .. }, mut cursor) = next.unwrap_or((Gathered::default(), cursor));
+        // Lines that the filter passed over are not missed when they are dropped.
+        if lines.len() < limits::LIST_PAGE {
+            cursor.extend(ends);
+        }
+        let missed = has_gap.then(|| event("missed", &json!({})));
+        Some((stream::iter(missed.into_iter().chain(lines.into_iter().map(show))), (gateway, filter, cursor)))
     });
-    let lines = stream::iter(backlog.lines).chain(later.flatten());
-    Ok(respond(&caller, place, lines.map(|entry| event("line", &entry))))
+    Ok(respond(&caller, place, stream::iter(backlog.lines).map(show).chain(later.flatten())))
+}
+
+fn show(entry: Entry) -> Bytes {
+    event("line", &entry)
 }
 
 pub async fn usage(caller: Caller, Query(filter): Query<Filter>) -> Answer<Json<Value>> {

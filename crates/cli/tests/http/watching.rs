@@ -58,3 +58,50 @@ fn one_stream_can_watch_a_thousand_of_the_longest_ids() {
     let in_url = format!("/v1/watch?ids={}", ids[..500].join(","));
     assert_eq!(Visitor::operator(&cluster, 1).watch(&in_url).next("view")["deleted"], true);
 }
+
+const CRIER: &str = "return { cry = function(_, event) for _ = 1, 100 do print(event.args) end end }";
+
+#[test]
+fn a_stream_of_logs_that_falls_behind_says_so() {
+    let cluster = world::start();
+    cluster.ok(1, "PUT", "/v1/scripts/crier", CRIER);
+    cluster.ok(1, "PUT", "/v1/objects/town:crier", json!({ "script": "crier" }));
+    let cry = |text: &str| cluster.ok(1, "POST", "/v1/objects/town:crier/events/cry", json!({ "args": text }));
+    let reader = cluster.ids().into_iter().find(|node| *node != cluster.owner(1, "town:crier")).unwrap();
+    let mut stream = Visitor::operator(&cluster, reader).watch("/v1/logs/watch");
+    cry("first");
+    assert_eq!(stream.names_until(|line| line["text"] == "first"), ["line"]);
+    // Three times what a node keeps, while the stream's own node can fetch none of it.
+    cluster.pause(reader);
+    let other = cluster.ids().into_iter().find(|node| *node != reader).unwrap();
+    for text in std::iter::repeat_n("x".repeat(1_900), 17).chain(["last".into()]) {
+        cluster.ok(other, "POST", "/v1/objects/town:crier/events/cry", json!({ "args": text }));
+    }
+    cluster.resume(reader);
+    let names = stream.names_until(|line| line["text"] == "last");
+    assert!(names.iter().any(|name| name == "missed"), "{} of 1,800 lines came, and no word of the rest", names.len());
+    // Once it has caught up, it has missed nothing more.
+    for text in ["later", "latest"] {
+        cry(text);
+        let names = stream.names_until(|line| line["text"] == text);
+        assert!(text == "later" || names.iter().all(|name| name == "line"), "{names:?}");
+    }
+}
+
+#[test]
+fn a_stream_keeps_saying_that_it_cannot_reach_an_owner() {
+    let cluster = Cluster::start(8);
+    cluster.ok(1, "PUT", "/v1/objects/stage:light", "");
+    let keepers = cluster.ok(1, "GET", "/v1/objects/stage:light/owner", "");
+    let keepers = keepers["followers"].as_array().unwrap().iter().chain([&keepers["node"]]);
+    let keepers = Vec::from_iter(keepers.map(|node| node.as_u64().unwrap() as u32));
+    let reader = cluster.ids().into_iter().find(|node| !keepers.contains(node)).unwrap();
+    let mut stream = Visitor::operator(&cluster, reader).watch("/v1/objects/stage:light/watch");
+    stream.next("view");
+    // With its owner and one follower gone, the shard waits.
+    keepers[2..].iter().for_each(|node| cluster.pause(*node));
+    (0..3).for_each(|_| assert_eq!(stream.next("missed")["id"], "stage:light"));
+    keepers[2..].iter().for_each(|node| cluster.resume(*node));
+    cluster.ok(reader, "PATCH", "/v1/objects/stage:light", json!({ "set": { "color": "blue" } }));
+    while stream.next("view")["state"]["color"] != "blue" {}
+}
