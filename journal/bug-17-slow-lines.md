@@ -1,5 +1,7 @@
 # Bug 17: on a slow line a rebuild drowned in its resends, and a large answer never arrived
 
+**Partly fixed.** Below a floor, a line still carries neither.
+
 ## A rebuild
 
 A node on an empty folder, behind 30 Mbit/s that lost nothing, had 10 of its 16 copies of a 20 MB world after 7 minutes and 1.6 GB.
@@ -41,4 +43,5 @@ and not 1.5 s. The log's wire has one more field.
 
 **What remains.** An independent review found the floors. A `get` of 450 KB works down to 1 Mbit/s, and not at 0.5. A rebuild works at 10 Mbit/s, and
 made no copy at 3: one chunk of each of sixteen transfers is then 3 s of the line, and a machine's frames are given up after 1 s. Such a machine could
-not keep its leases under any load either. The manual's limits name both.
+not keep its leases under any load either. The manual's limits name both, and each has a marked test in `slow_lines.rs`. Removing them would take
+deadlines that follow a line's progress, and those deadlines also bound the memory that a stalled peer can hold.

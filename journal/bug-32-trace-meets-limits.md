@@ -1,5 +1,7 @@
 # Bug 32: a rival's change made a handler fail with `limit` after its trade
 
+**Partly fixed.** A handler whose trace is given up can still end with `conflict` after an effect.
+
 **How it showed.** Once a rival had changed a table, `table.find` on 19,600 cells never began, and a sum over 7,000 rows ran out
 of memory. Both worked alone.
 
@@ -11,7 +13,9 @@ handler can read millions of absent keys with no memory of its own. So at its bu
 untraced, and ends with `conflict` only if it then changes a field or key that a rival has changed. A note marks the place, so a replay refuses
 the same writes.
 
-That last case is still an error after an effect. It takes a real rival for the same field, and nothing is lost in silence.
+That last case is still an error after an effect. It takes a real rival for the same field, and nothing is lost in silence. Without the trace, nothing tells
+a value that was read afresh from a stale one, so allowing the write would lose updates. The marked test is
+`a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_read`.
 
 **Tests.** `a_trace_makes_no_handler_meet_a_limit` and `a_handler_whose_trace_was_given_up_loses_no_update_and_replays` in
 `crates/script/tests/engine/unseen.rs`.

@@ -1,8 +1,9 @@
 //! Lines that lose nothing, and take seconds over a large frame.
 
-use crate::ends::End::{Client, Node};
+use crate::ends::End::{self, Client, Node};
 use crate::net::Net;
 use lanternfall_grid::{Class, Settings};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::{MS, SECOND};
 
 #[test]
@@ -26,4 +27,29 @@ fn large_frames_cross_a_clients_slow_line_in_the_time_that_their_two_copies_need
             }
         }
     }
+}
+
+/// Whether these frames all cross the slow line, given a minute, with no reset to make their ends begin again.
+fn all_cross(line: (usize, u64), (from, to): (End, End), class: Class, frames: usize, bytes: usize) -> bool {
+    let mut net = Net::new(1, 4, 4, 1, Settings::default());
+    net.slow_line = Some(line);
+    net.send(Client(4), &[Node(1)], Class::Requests, 10);
+    net.run(3 * SECOND, |_| {});
+    (0..frames).for_each(|_| net.send(from, &[to], class, bytes));
+    net.run(60 * SECOND, |_| {});
+    net.ends.delays.len() == 1 + frames && net.ends.resets == 0
+}
+
+#[test]
+fn an_answer_crosses_a_clients_line_however_long_that_takes() {
+    let crosses = |bytes| all_cross((4, 1), (Node(1), Client(4)), Class::Requests, 1, bytes);
+    assert!(crosses(100_000));
+    known_bug(17, "it is given up", || assert!(crosses(900_000), "it is given up"));
+}
+
+#[test]
+fn one_chunk_of_each_of_a_rebuilds_transfers_crosses_a_machines_line_however_long_that_takes() {
+    let cross = |chunks| all_cross((1, 3), (Node(1), Node(3)), Class::Bulk, chunks, 64 << 10);
+    assert!(cross(1));
+    known_bug(17, "they are given up", || assert!(cross(16), "they are given up"));
 }

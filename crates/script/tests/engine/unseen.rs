@@ -1,6 +1,7 @@
 //! A script cannot tell whether it has paused, been replayed or been traced, nor when the collector has run.
 
 use crate::rig::*;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::Code;
 use lanternfall_script::Engine;
 use serde_json::{Value as Json, json};
@@ -96,6 +97,24 @@ fn a_handler_whose_trace_was_given_up_loses_no_update_and_replays() {
         }
         assert_eq!(rig.state()["t"]["n"], 5);
     }
+}
+
+#[test]
+fn a_handler_that_reads_a_rivals_change_afresh_may_write_it_however_much_it_has_read() {
+    let outcome = |reads: u32| {
+        let body = format!(
+            "local fee = self.state.t.n; world.sleep(1)
+            for index = 1, {reads} do local _ = self.state.t[index] end
+            self.state.t.n += 1; return self.state.t.n"
+        );
+        let mut rig = Rig::new(&body, json!({"t": {"n": 1}}));
+        rig.host.had_effect = true;
+        let step = rig.start();
+        rig.set(json!({"t": {"n": 5}}));
+        rig.finish(step).map_err(|error| error.code)
+    };
+    assert_eq!(outcome(10), Ok(json!(6)));
+    known_bug(32, "Conflict", || assert_eq!(outcome(200_000), Ok(json!(6))));
 }
 
 /// Statements whose results depend on what the engine leaves in a script's tables.
