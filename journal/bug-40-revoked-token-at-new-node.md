@@ -32,7 +32,7 @@ The same review's blackout showed a second fault. That wait ran from the node's 
 
 ## Tests
 
-`a_node_that_was_down_at_a_revocation_never_takes_the_token` in `crates/cli/tests/http/revoked.rs`, its twin for a pause, and six stories in
+`a_node_that_was_down_at_a_revocation_never_takes_the_token` in `crates/cli/tests/http/revoked.rs`, its twins for a pause and for an empty or old disk, and six stories in
 `crates/sim/tests/stories/tokens.rs`: a cut, a start while cut off, a start with the directory down, a start of all nodes without it, a start long before the others, and the owner's check.
 
 ## Cost

@@ -23,6 +23,7 @@ mod openapi;
 mod privacy;
 mod restores;
 mod revoked;
+mod role_sweep;
 mod roles;
 mod scripts;
 mod stores;

@@ -5,9 +5,10 @@ use crate::world::{Visitor, token};
 use lanternfall_client::{Client, Options};
 use rustix::process::Signal;
 use serde_json::json;
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 fn revoke(cluster: &Cluster, token: &str) {
@@ -20,6 +21,32 @@ async fn a_node_that_was_down_at_a_revocation_never_takes_the_token() {
     let leaver = token(&cluster, "operator", "leaver");
     cluster.end(4, Signal::KILL);
     revoke(&cluster, &leaver);
+    check_that_the_fourth_node_starts_without_taking(&leaver, &cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_is_emptied_or_goes_back_never_takes_a_token_that_it_had_refused() {
+    for is_emptied in [true, false] {
+        let mut cluster = Cluster::start(4);
+        let leaver = token(&cluster, "operator", "leaver");
+        let (disk, earlier) = (cluster.node(4).dir.clone(), cluster.dir().join("earlier"));
+        cluster.end(4, Signal::KILL);
+        assert!(Command::new("cp").arg("-a").args([&disk, &earlier]).status().unwrap().success());
+        cluster.restart(4);
+        revoke(&cluster, &leaver);
+        let old = Visitor::holding(&cluster, 4, &leaver);
+        wait_for("the token to be refused", || (old.send("GET /v1/whoami", "").status == 401).then_some(()));
+        cluster.end(4, Signal::KILL);
+        fs::remove_dir_all(&disk).unwrap();
+        if !is_emptied {
+            fs::rename(&earlier, &disk).unwrap();
+        }
+        check_that_the_fourth_node_starts_without_taking(&leaver, &cluster).await;
+    }
+}
+
+/// With the others paused, it cannot win by hearing of the revocation first.
+async fn check_that_the_fourth_node_starts_without_taking(leaver: &str, cluster: &Cluster) {
     (1..=3).for_each(|node| cluster.pause(node));
     // It ends when its input closes.
     let mut node = cluster.command(4);
@@ -27,10 +54,10 @@ async fn a_node_that_was_down_at_a_revocation_never_takes_the_token() {
         node.arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     wait_for("the node to serve", || agent.get(format!("{}/healthz", cluster.node(4).http)).call().ok());
-    let [old, operator] = [&leaver, &cluster.file.token].map(|token| Visitor::holding(&cluster, 4, token));
+    let [old, operator] = [leaver, &cluster.file.token].map(|token| Visitor::holding(cluster, 4, token));
     let over_http = old.send("GET /v1/whoami?timeout_ms=100", "").status;
     let options = Options { machine: Some(cluster.node(4).address.clone()), ..Options::default() };
-    let client = Client::connect_with(&cluster.file.with_token(&leaver), options).await;
+    let client = Client::connect_with(&cluster.file.with_token(leaver), options).await;
     let by_the_library = match client {
         Ok(client) => client.with_timeout(Duration::from_millis(300)).inquire(4, String::new()).await.map(drop),
         Err(error) => Err(error),
