@@ -43,3 +43,6 @@ check requires that no such use succeeds.
 
 Nine bytes in each `Prepare` of a trade with an avatar. A game that kept its avatars in regions, or under a creator, must make them again as the
 operator's, with bare names.
+
+An independent review repeated a keyed call to the avatar from another handler, which found [bug 370](bug-370-avatar-changes-a-calls-key.md). It also upgraded worlds of 62b93f0 and 76422ca with a
+sleeping handler that had written and read a creator's bare object as its avatar, and that finished. The [pass through the roles](roles-pass.md) found no other way to name one.

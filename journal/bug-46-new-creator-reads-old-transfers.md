@@ -26,3 +26,6 @@ backups. It could never cover an id that 62b93f0 had already made again, so the 
 
 A creator does not see transfers from before a restore of a release's backup, which has no `life`. Once in every 2^32 changes of its
 shard, an object's earlier rows are hidden from its creator. Operators see both. A restore logs one more effect for each object.
+
+An independent review made ids again under 62b93f0 and 76422ca, and others after the upgrade. It then restored both the old backup and a new one into a larger cluster.
+Each new creator saw only its own rows, and operators all. A restore can give two objects of a shard one `life`, and each use of it compares the id too.

@@ -31,3 +31,5 @@ story holds that a purchase leaves other peeks with their replicas.
 
 For as long as its bound after an event, a peek at that avatar costs as much as a `get`, and needs the owner. After an event that spread or failed,
 that holds for all of that client's peeks. The log and backups have one more kind of reply.
+
+An independent review followed `Reply::Spread` through keys, shortcuts, backups and the gateway, and ran the first inputs again, which also cover an event that destroys its object. It found nothing.
