@@ -309,7 +309,7 @@ impl Author<'_> {
 
     /// The two sides of the race alternate among the handlers that clients ask for.
     fn side_of(&mut self, race: Race, is_first: bool) -> Vec<Act> {
-        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS[..3])), self.places[0]);
+        let (order, tell, place) = (Tell(self.pick(&[GIFT, PURCHASE])), Tell(self.pick(&TELLS[..3])), "stock");
         let (way, is_plain) = (self.pick(&[Way::Own, Way::Back]), self.rng.bool());
         match race {
             Race::Cheque if is_first => vec![Tell(TELLS[0]), Tell(TELLS[1])],
@@ -317,7 +317,7 @@ impl Author<'_> {
             Race::Offer if is_first => vec![CountItems(0, SWORDS), self.require(Test(0, 0, 0)), Tell(PURCHASE)],
             Race::Offer if is_plain => vec![Tell(PURCHASE)],
             Race::Offer => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
-            Race::OwnId if self.is_called => vec![Add { place: "stock", across: None }],
+            Race::OwnId if self.is_called => vec![Add { place, across: None }],
             Race::OwnId => vec![Load(0, "stock"), tell, self.invoke_by(Way::Own)],
             Race::Deposit if self.is_called || is_first && is_plain => vec![order, tell, HandBack],
             Race::Deposit if is_first => vec![self.invoke_by(way)],

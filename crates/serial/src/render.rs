@@ -38,8 +38,8 @@ impl Market {
         let (mut writer, lines) = (Writer { handler, ..Writer::default() }, &self.handlers[handler]);
         ["local visit = event.args", CAST, TRAIL].into_iter().for_each(|code| writer.put(code));
         lines.iter().for_each(|line| writer.line(line));
-        // With no last note, the answer follows from the receipt alone and may be given early.
-        if !matches!(lines.last(), Some(Line { act: Act::Tell(_), .. })) {
+        // With no last note, the answer follows from the receipt alone and may be given early. But the model must hear of an order.
+        if !matches!(lines.last(), Some(Line { act: act @ Act::Tell(_), .. }) if act.wares().is_none()) {
             writer.put(NOTE);
         }
         writer.put(&format!("return {REPORT}"));
