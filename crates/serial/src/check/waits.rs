@@ -6,9 +6,10 @@
 use super::Verdict;
 use super::model::place_of;
 use super::runs::Run;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, is_in_store, root_of};
+use super::trail::What;
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, Way, is_in_store, root_of};
 use crate::market::Market;
-use lanternfall_model::{MS, Micros};
+use lanternfall_model::{Code, MS, Micros, limits};
 
 pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, step: Micros) -> Verdict {
     let needs_failed = |run: &Run| {
@@ -23,7 +24,8 @@ pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, s
             let more = (0..runs.len()).filter(|other| !group.contains(other) && may_wait(market, runs, member, *other));
             group.extend(more.collect::<Vec<_>>());
         }
-        let (took, allowed) = (run.ended - run.began, group.iter().map(|it| time_alone(&runs[*it], step)).sum());
+        let time = |member: &usize| time_alone(&runs[*member], step) + time_in_circles(runs, &group, &runs[*member]);
+        let (took, allowed) = (run.ended - run.began, group.iter().map(time).sum());
         let fault = format!("it took {} ms, and no claim leads to a failed node from {group:?}", took / MS);
         require!(took <= allowed || group.iter().any(|it| needs_failed(&runs[*it])), "{}", run.blame(market, &fault));
     }
@@ -38,6 +40,24 @@ fn time_alone(run: &Run, step: Micros) -> Micros {
         ref act => Micros::from(act.is_wait()) * step,
     };
     step + 2 * run.lines.iter().map(time).sum::<Micros>()
+}
+
+/// Two shops' handlers that call each other with work left are parted only by a call that gives up or times out.
+fn time_in_circles(runs: &[Run], group: &[usize], run: &Run) -> Micros {
+    let failures = |run: &Run| {
+        let has_failed = |at: &usize| match (run.act(*at), &run.events[*at].what) {
+            (Act::Invoke { way: Way::Across, .. }, What::Failed(it)) => {
+                matches!(it.code, Code::Timeout | Code::Conflict)
+            }
+            _ => false,
+        };
+        (0..run.events.len()).filter(has_failed).count() as Micros
+    };
+    let calls_across =
+        |run: &Run| (0..run.standing).any(|at| matches!(run.act(at), Act::Invoke { way: Way::Across, .. }));
+    let mut others = group.iter().map(|other| &runs[*other]);
+    let has_partner = others.any(|other| other.shop != run.shop && other.overlaps(run) && calls_across(other));
+    if has_partner { failures(run) * Micros::from(limits::DEFAULT_TIMEOUT_MS) * MS } else { 0 }
 }
 
 fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool {
