@@ -39,7 +39,8 @@ pub enum Move {
     Claims {
         uses: Uses,
         had_claim: bool,
-        is_called_back: bool,
+        /// It is a call back, or a holder has let go for it and its like.
+        is_awaited: bool,
     },
 }
 

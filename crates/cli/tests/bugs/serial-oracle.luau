@@ -38,6 +38,22 @@ local PEER = [[
     function peer.sell(_, event) world.trade({ with = event.from, take = { coins = 10 }, give = { sword = 1 } }) end
     function peer.gift_via(_, event) world.call(event.args.far, "gift_to", { to = event.from }) end
     function peer.gift_to(_, event) world.trade({ with = event.args.to, give = { sword = 1 } }) end
+    function peer.gift_twice(self, event) peer.gift(self, event); peer.gift(self, event) end
+    function peer.late_gift(self, event) world.sleep(30); peer.gift(self, event) end
+    function peer.forked_gift(self, event) world.all({ function() peer.gift(self, event) end }) end
+    function peer.hidden_gift(_, event) methods[event.args.verb]({ with = event.from, give = { sword = 1 } }) end
+    function peer.gift_and_fail(self, event) peer.gift(self, event); world.sleep(0); peer.refuse() end
+    function peer.busy(self, event)
+        self.state.began = true
+        world.call(event.args.far, "price")
+        self.state.ended = self.state.began
+        world.call(event.args.far, "price")
+    end
+    function peer.knock(self, event)
+        self.state.began = true
+        world.call(event.from, "visit", event.args)
+        self.state.ended = true
+    end
     return peer
 ]]
 

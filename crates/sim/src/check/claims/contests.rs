@@ -18,9 +18,9 @@ pub fn check(history: &History) -> Verdict {
             (Move::Waits(uses), Some(place)) => line[place].1 = uses,
             (Move::Waits(uses), None) => line.push((made, uses)),
             (Move::Leaves, _) => line.retain(|(waiter, _)| waiter.handler != made.handler),
-            (Move::Claims { uses, had_claim, is_called_back }, _) => {
+            (Move::Claims { uses, had_claim, is_awaited }, _) => {
                 let passed = line[..place.unwrap_or(line.len())].iter().find(|(_, wanted)| clash(wanted, uses));
-                if let Some((waiter, _)) = passed.filter(|_| !had_claim && !is_called_back) {
+                if let Some((waiter, _)) = passed.filter(|_| !had_claim && !is_awaited) {
                     return Err(format!("{} took its first claim before {}, which waited", name(made), name(waiter)));
                 }
             }

@@ -32,6 +32,8 @@ pub struct Callee(pub Name, pub Name);
 pub enum Word {
     NeverCalls,
     MayCall,
+    /// Its caller could wait no longer, and other callees of that name never call back.
+    Guess,
     /// The call's own time has run out while its caller waited to hear.
     Silence,
 }
@@ -75,6 +77,10 @@ impl Handler {
 
     pub(super) fn word_of(&self, callee: &Callee) -> Option<Word> {
         self.heard().iter().find(|(asked, _)| asked == callee).map(|(_, word)| *word)
+    }
+
+    pub(super) fn has_guessed(&self) -> bool {
+        self.heard().iter().any(|(_, word)| *word == Word::Guess)
     }
 
     /// A start has no rivals, and one that holds the gate has nothing to gain.

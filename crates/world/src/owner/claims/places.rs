@@ -18,6 +18,8 @@ use std::collections::BTreeMap;
 pub(super) const GRACE_MS: u64 = 100;
 /// Past so many, all are forgotten.
 const REPUTES: usize = 4_096;
+/// Each turn of an object looks at all of its holders that have let go with a record.
+const RECORDS: usize = 32;
 
 #[derive(Default)]
 pub struct Places {
@@ -78,11 +80,16 @@ impl Places {
     }
 
     pub(super) fn guess(&self, script: u128, name: &Name) -> Word {
-        if self.reputes.get(&(script, name.clone())) == Some(&true) { Word::NeverCalls } else { Word::MayCall }
+        if self.reputes.get(&(script, name.clone())) == Some(&true) { Word::Guess } else { Word::MayCall }
     }
 }
 
 impl Owner {
+    /// Whether a caller that lets go on a guess notes who passes it, so that a call back can still be given a place.
+    pub(super) fn keeps_record_of_guess(&self, handler: &Handler) -> bool {
+        handler.has_guessed() && self.contest(handler).is_none_or(|contest| contest.passed.len() < RECORDS)
+    }
+
     /// The turn has been undone. It keeps its vote, since the wait is short.
     pub fn stand_behind(&mut self, handler: &mut Handler, cx: &mut Context) -> Lived {
         if let Err(error) = self.may_suspend(handler) {

@@ -27,7 +27,7 @@ impl Owner {
             }
             contest.hold(handler.id | LAPSING, &want.uses);
             contest.leave(handler.id, Some(cx.link.now));
-            self.witness(handler, cx, || handler.claims(&want, &callers));
+            self.witness(handler, cx, || self.claiming(handler, &want, &callers));
             self.witness(handler, cx, || Move::Leaves);
             let draft = handler.draft.as_mut().expect("just seen");
             let lapses_ms = self.clock_ms + (2 * draft.waited_ms + MARGIN_MS).min(limits::DEFAULT_TIMEOUT_MS.into());
