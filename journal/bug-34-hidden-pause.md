@@ -54,5 +54,7 @@ An independent review paused real nodes and switches 40 times under reads and wr
 - A fetch with no tie takes two round trips: see [bug 175](bug-175-hot-objects-time-out-when-far-apart.md).
 - A node asks each shard that it subscribes to for a reading about once a second, and ages are up to about 25 ms higher. That was not measured on a large cluster.
 - `scripts/measure world --rtt-ms 40 --rate 20000 --seconds 5 --nodes 8 --machines 4` gave a median of 93 ms and a worst p99 of 203 ms, with no error, in one run on six cores of a busy host.
-- In about one seed in some thousands, a guarded write that follows a read takes longer than `isolation` allows for three commits and two round trips. The one that was traced had waited to propose its entries.
+- A script's write has up to three commits, and each can stand behind such an entry. `isolation` allowed nothing for that, and failed 4 of 400 seeds that were given one victim and links of 10 to 20 ms.
+  It now adds the time for which the step's shards really held entries, up to a round trip for each commit, and fails any longer hold.
+- An owner that holds entries when a snapshot is due makes that from its files, which takes a load of the shard.
 - The wire has two more messages, and a clock in each batch, peek, view and watermark.

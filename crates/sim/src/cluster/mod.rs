@@ -4,6 +4,7 @@
 //! the same calls give the same run. Nothing fails here by itself: a test or a fault schedule says what does.
 
 mod agenda;
+mod checks_of_clocks;
 mod client;
 mod clock;
 mod contract;
@@ -73,7 +74,7 @@ pub struct Setup {
     pub socket_bytes: usize,
     /// The check remembers every pair of ends, which is too much for a very large cluster.
     pub checks_contract: bool,
-    /// Fills `Cluster::witnessed` and `witnessed_moves`.
+    /// Fills `Cluster::witnessed`, `witnessed_moves` and `clock_checks`.
     pub witnesses_calls: bool,
     /// Prints every frame, request and log line as it happens.
     pub trace: bool,
@@ -195,6 +196,7 @@ pub struct Cluster {
     pub story: Vec<(Micros, String)>,
     pub mishaps: Mishaps,
     pub(crate) freezes: Vec<crate::faults::Freeze>,
+    pub(crate) clock_checks: Vec<checks_of_clocks::ClockCheck>,
     now: Micros,
     rng: Rng,
     agenda: Agenda<Event>,
@@ -226,6 +228,7 @@ impl Cluster {
             story: Vec::new(),
             mishaps: Mishaps::default(),
             freezes: Vec::new(),
+            clock_checks: Vec::new(),
             now: setup.begins_at,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::new(),

@@ -4,7 +4,7 @@
 //! and `lanternfall-serial` judges their waits.
 
 pub mod contests;
-mod course;
+pub mod course;
 pub mod events;
 pub mod lines;
 mod shops;

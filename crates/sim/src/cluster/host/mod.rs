@@ -88,6 +88,7 @@ struct Process {
     pause_in_step: Option<Micros>,
     /// With the stamp of their step.
     unsent: (Vec<Output>, Micros),
+    clock_checks: super::checks_of_clocks::OpenChecks,
 }
 
 impl Host {
@@ -222,6 +223,7 @@ impl Cluster {
             lanes: Default::default(),
             paused_until: 0,
             pause_in_step: None,
+            clock_checks: Default::default(),
             unsent: (Vec::new(), 0),
         });
         if host.life > 0 {

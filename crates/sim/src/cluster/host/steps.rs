@@ -183,6 +183,8 @@ impl Cluster {
             let (calls, moves) = process.node.take_witnessed();
             self.witnessed.entry(id).or_default().extend(calls);
             self.witnessed_moves.extend(moves);
+            let awaited = process.node.awaited_confirmations().collect();
+            process.clock_checks.note_step(now, awaited, &mut self.clock_checks);
         }
         let mut outputs: Vec<Output> = std::iter::from_fn(|| process.node.poll_output()).collect();
         outputs.iter().for_each(|output| audit(&mut process.node, output, disk));
