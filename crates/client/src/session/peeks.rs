@@ -5,7 +5,7 @@
 use super::outbox::Outbox;
 use crate::Peek;
 use lanternfall_model::protocol::ToNode;
-use lanternfall_model::{MS, Micros, NodeId, ShardMap};
+use lanternfall_model::{MS, Micros, NodeId, ShardId, ShardMap};
 use std::collections::BTreeMap;
 
 const SILENCE: Micros = 300 * MS;
@@ -16,6 +16,7 @@ const SWEEP_INTERVAL: Micros = 5 * MS;
 pub struct Asked {
     pub tag: u64,
     pub peek: Peek,
+    shard: ShardId,
     deadline: Micros,
     /// The node that was asked first, and when.
     first: (NodeId, Micros),
@@ -48,16 +49,19 @@ pub struct Peeks {
     round_trip: Micros,
     last_number: u64,
     asked: BTreeMap<u64, Asked>,
+    counts: BTreeMap<ShardId, usize>,
     next_sweep: Micros,
 }
 
 impl Peeks {
     pub fn new(home: NodeId, is_pinned: bool) -> Peeks {
-        Peeks { home, is_pinned, round_trip: LATE_MIN, last_number: 0, asked: BTreeMap::new(), next_sweep: Micros::MAX }
+        let (asked, counts) = Default::default();
+        Peeks { home, is_pinned, round_trip: LATE_MIN, last_number: 0, asked, counts, next_sweep: Micros::MAX }
     }
 
-    pub fn len(&self) -> usize {
-        self.asked.len()
+    /// How many are for objects of the shard.
+    pub fn count(&self, shard: ShardId) -> usize {
+        self.counts.get(&shard).copied().unwrap_or(0)
     }
 
     pub fn deadline(&self) -> Micros {
@@ -69,11 +73,12 @@ impl Peeks {
         if self.is_pinned { Micros::MAX } else { now + silence }
     }
 
-    pub fn ask(&mut self, now: Micros, tag: u64, peek: Peek, outbox: &mut Outbox) {
+    pub fn ask(&mut self, now: Micros, tag: u64, peek: Peek, shard: ShardId, outbox: &mut Outbox) {
         self.last_number += 1;
+        *self.counts.entry(shard).or_default() += 1;
         let deadline = now + u64::from(peek.timeout_ms) * MS;
         let resend_at = self.resend_at(now, (LATE_ROUND_TRIPS * self.round_trip).clamp(LATE_MIN, SILENCE));
-        let asked = Asked { tag, peek, deadline, first: (self.home, now), node: self.home, resend_at };
+        let asked = Asked { tag, peek, shard, deadline, first: (self.home, now), node: self.home, resend_at };
         asked.send(self.last_number, now, !self.is_pinned, outbox);
         self.next_sweep = self.deadline().min(deadline).min(asked.resend_at);
         self.asked.insert(self.last_number, asked);
@@ -82,6 +87,7 @@ impl Peeks {
     /// Takes an answered peek. The node that could answer serves the next ones.
     pub fn answer(&mut self, now: Micros, number: u64, from: NodeId, is_ok: bool) -> Option<Asked> {
         let asked = self.asked.remove(&number)?;
+        self.uncount(&asked);
         if is_ok {
             if asked.first.0 == from {
                 self.round_trip = (7 * self.round_trip + (now - asked.first.1).min(SILENCE)) / 8;
@@ -89,6 +95,10 @@ impl Peeks {
             self.prefer(from);
         }
         Some(asked)
+    }
+
+    fn uncount(&mut self, asked: &Asked) {
+        *self.counts.get_mut(&asked.shard).expect("it was counted when it was asked") -= 1;
     }
 
     pub fn prefer(&mut self, node: NodeId) {
@@ -109,7 +119,8 @@ impl Peeks {
         if now < self.deadline() {
             return Vec::new();
         }
-        let late = self.asked.extract_if(.., |_, asked| asked.deadline <= now).map(|(_, asked)| asked).collect();
+        let late = Vec::from_iter(self.asked.extract_if(.., |_, asked| asked.deadline <= now).map(|(_, asked)| asked));
+        late.iter().for_each(|asked| self.uncount(asked));
         let resend_at = self.resend_at(now, SILENCE);
         for (number, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.resend_at <= now) {
             if !self.is_pinned {

@@ -1,10 +1,13 @@
 //! What a client's peek holds, and whom it waits for.
 
-use crate::world::{World, buy, world};
+use crate::world::{World, buy, world, world_of};
+use lanternfall_client::session::Options;
 use lanternfall_client::{Call, Peek};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, ObjectView, Op, Reply, Write};
-use lanternfall_model::{MS, Name, Packed, SECOND};
-use lanternfall_sim::cluster::{Cluster, event_op};
+use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND};
+use lanternfall_sim::Setup;
+use lanternfall_sim::cluster::{Cluster, Crash, event_op};
 use serde_json::json;
 
 fn peek(cluster: &mut Cluster, id: &str) -> ObjectView {
@@ -49,6 +52,56 @@ fn no_peek_waits_for_a_paused_node_that_does_not_own_its_object() {
             assert!(cluster.now() - began < most, "{} µs with node {paused} paused", cluster.now() - began);
         }
     }
+}
+
+#[test]
+fn the_first_peek_after_its_home_has_paused_does_not_wait_for_it() {
+    let wait_with = |paused| {
+        let mut cluster = world();
+        let sign = cluster.object_on(if paused == 1 { 2 } else { 1 }, "sign", &[]);
+        (0..20).for_each(|_| drop(peek(&mut cluster, &sign)));
+        cluster.pause(paused, SECOND);
+        let began = cluster.now();
+        peek(&mut cluster, &sign);
+        cluster.now() - began
+    };
+    let longest = world().nodes().into_iter().map(wait_with).max();
+    known_bug(89, "it waited", || assert!(longest < Some(10 * MS), "it waited"));
+}
+
+/// A creator's client sends `count` peeks for a lost shard, of which the last is one too many.
+fn check_room_behind_peeks_of_a_lost_shard(options: Options, count: usize) {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let (sign, lost) = (cluster.object_on(1, "sign", &[]), cluster.object_on(7, "lost", &[]));
+    let client = cluster.add_client_with(
+        Principal { role: Role::Creator, name: "mara".into() },
+        false,
+        Options { home: Some(2), ..options },
+    );
+    let peek_sign = |cluster: &mut Cluster| {
+        let request = cluster.peek(client, Peek::new(&*sign, 250));
+        cluster.wait(request).map(drop)
+    };
+    peek_sign(&mut cluster).unwrap();
+    [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    for _ in 0..2 {
+        let requests = Vec::from_iter((0..count).map(|_| cluster.peek(client, Peek::new(&*lost, 250))));
+        cluster.run_for(100 * MS);
+        peek_sign(&mut cluster).unwrap();
+        let codes = [count - 1, count - 2].map(|at| cluster.wait(requests[at]).unwrap_err().code);
+        assert_eq!(codes, [Code::Overloaded, Code::Timeout]);
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
+fn peeks_of_a_lost_shard_leave_a_node_room_for_others() {
+    check_room_behind_peeks_of_a_lost_shard(Options::default(), 10_001);
+}
+
+#[test]
+fn peeks_of_a_lost_shard_leave_a_client_room_for_others() {
+    check_room_behind_peeks_of_a_lost_shard(Options { in_flight_per_shard: 10, ..Options::default() }, 11);
 }
 
 /// Each changes the board, whose id is `event.args`.
