@@ -1,5 +1,7 @@
 # Bug 34: a pause that the clock did not show gave an old fresh read, and too small an age
 
+**Partly fixed.** [Some pauses](#what-no-fix-can-give) cannot be seen, which a marked test shows. 62b93f0's manual put every hidden pause beyond its assumptions.
+
 ## How it showed
 
 A machine was frozen with its clock, as a hypervisor can. After 5 s its deposed owner answered a `get` with a replaced value. After 280 ms a script
@@ -41,7 +43,7 @@ The first draft of the ties asked for a reading by way of the map, and panicked 
 
 ## Tests
 
-`crates/sim/tests/stories/hidden_pause.rs`. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
+`crates/sim/tests/stories/hidden_pause.rs`, whose last test is marked: a pause of 15 ms breaks a peek's bound of 10. A third of the simulator's storms also stop clocks, and `age` judges them with only the allowances above.
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 

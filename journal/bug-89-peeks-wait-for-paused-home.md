@@ -1,5 +1,8 @@
 # Bug 89: every peek of a client waited for one paused node
 
+**Partly fixed.** The first peeks still wait until their home is late. Only asking two nodes for every peek would spare that, at twice the work with no fault.
+`the_first_peek_after_its_home_has_paused_does_not_wait_for_it`, in `stories/peeks.rs`, is marked as expected to fail.
+
 ## How it showed
 
 With the client's home node paused, a peek took 302 ms, and a `get` of the same object 1 ms.

@@ -1,6 +1,7 @@
 //! Backups taken while items change hands.
 
 use lanternfall_client::{Call, Peek};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::backup::{Backup, Captured, FREEZE_MS, Settlement, cover_the_world, freeze_ms, shard_addresses};
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Outcome, Reply, Supply, Transfer, Write};
@@ -149,7 +150,9 @@ fn a_node_that_is_paused_during_a_backup_holds_up_others_only_as_long_as_it_woul
     cluster.run_for(5 * MS);
     let (started, give) = (cluster.now(), Items::of([("coins", 1)]));
     cluster.call(&from, Op::Transfer(Box::new(Transfer { to, give, take: Items::NONE }))).unwrap();
-    assert!(cluster.now() - started < 50 * MS, "the transfer took {} µs", cluster.now() - started);
+    let took = cluster.now() - started;
+    assert!(took < 50 * MS, "the transfer took {took} µs");
+    known_bug(93, "it waited", || assert!(took < 15 * MS, "it waited for the freeze to lapse"));
 }
 
 #[test]

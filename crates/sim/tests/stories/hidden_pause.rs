@@ -3,6 +3,7 @@
 use crate::world::{World, buy, world_of};
 use lanternfall_client::session::Options;
 use lanternfall_client::{Call, Peek};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Micros, Name, Principal, SECOND};
 use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
@@ -186,4 +187,38 @@ fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
 #[test]
 fn a_peek_keeps_its_bound_after_a_hidden_pause() {
     assert_eq!([false, true].map(|is_gateway| reads_past_their_bound(Reading::Peek, is_gateway)), [[0, 0]; 2]);
+}
+
+#[test]
+fn a_peek_keeps_its_bound_after_a_hidden_pause_that_passes_for_jitter() {
+    let (bound_ms, pause) = (10, 15 * MS);
+    let is_old = |seed: u64, is_hidden: bool| {
+        let cluster = &mut world(seed);
+        let client = cluster.add_client(Principal::operator(), false);
+        cluster.run_for(SECOND);
+        let ways = cluster.ways_of(client);
+        // The client's home is on one of its ways.
+        let (home, owner) = (ways[seed as usize % 2], (1..=5).find(|node| !ways.contains(node)).unwrap());
+        let target = cluster.object_on(owner, "key", &[]);
+        let shows_zero = |cluster: &mut Cluster| {
+            let request = cluster.peek(client, Peek::new(&*target, bound_ms));
+            matches!(cluster.wait(request), Ok(Reply::Object(view)) if view.state.to_json()["n"] == json!(0))
+        };
+        for _ in 0..40 {
+            cluster.run_for(20 * MS);
+            assert!(shows_zero(cluster));
+        }
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        let until = cluster.now() + pause;
+        cluster.set_drift(home, if is_hidden { -999_999 } else { 0 });
+        cluster.pause_machine(home, pause);
+        cluster.set_n(&target, 1);
+        assert!(cluster.now() + u64::from(bound_ms) * MS < until);
+        cluster.run_to(until);
+        cluster.set_drift(home, 0);
+        shows_zero(cluster)
+    };
+    let [control, hidden] = [false, true].map(|is_hidden| (0..10).filter(|seed| is_old(*seed, is_hidden)).count());
+    assert_eq!(control, 0);
+    known_bug(34, "too old", || assert_eq!(hidden, 0, "too old"));
 }

@@ -64,14 +64,18 @@ impl Fair {
         self.cluster.now() - began
     }
 
+    fn deploy_upgrade(&mut self) {
+        let next = "booth.state_version = 2 function booth._upgrade() end return booth";
+        self.cluster.deploy(KEPT_ELSEWHERE, &include_str!("needs.luau").replace("return booth", next)).unwrap();
+        self.cluster.run_for(50 * MS);
+    }
+
     /// Raises `state_version`, and lets the handler that puts the gate's upgrade off end, so that the gate drains.
     fn drain(&mut self, gate: &Name, holder: Op) {
         self.begin(gate, event_op("greet", json!(self.lost), None, None));
         self.cluster.run_for(DEADLINE - 300 * MS);
         self.begin(gate, holder);
-        let next = "booth.state_version = 2 function booth._upgrade() end return booth";
-        self.cluster.deploy(KEPT_ELSEWHERE, &include_str!("needs.luau").replace("return booth", next)).unwrap();
-        self.cluster.run_for(50 * MS);
+        self.deploy_upgrade();
         self.begin(gate, event("knock", json!(null)));
         self.cluster.run_for(400 * MS);
     }
@@ -221,6 +225,19 @@ fn an_event_is_not_held_for_an_upgrade_that_waits_for_a_lost_shard() {
     let wait = fair.time_of(greet);
     assert!(fair.cluster.wait(greet).is_ok() && wait < 2 * DEADLINE, "{} ms", wait / MS);
     known_bug(311, "it was held", || assert!(wait < PROMPT, "it was held"));
+}
+
+#[test]
+fn an_event_does_not_wait_at_all_for_an_upgrade_that_a_lost_shard_puts_off() {
+    let mut fair = Fair::with_script(KEPT_ELSEWHERE);
+    let gate = fair.gates[0].clone();
+    fair.begin(&gate, event("greet", json!(fair.lost)));
+    fair.cluster.run_for(200 * MS);
+    fair.deploy_upgrade();
+    let knock = fair.begin(&gate, event("knock", json!(null)));
+    let wait = fair.time_of(knock);
+    assert!(fair.cluster.wait(knock).is_ok() && wait < 2 * PROMPT, "{} ms", wait / MS);
+    known_bug(86, "it was held", || assert!(wait < PROMPT / 4, "it was held"));
 }
 
 /// The lost shard's coordinator gets a hold after the large trade has begun to wait, which is then never decided.
