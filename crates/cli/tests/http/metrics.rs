@@ -22,11 +22,12 @@ fn the_manual_lists_just_the_series_that_are_served_and_each_has_help() {
 fn errors_timeouts_and_syncs_are_counted() {
     let cluster = world::start();
     let operator = Visitor::operator(&cluster, 1);
-    let waiter = r#"return { wait = function() world.call("town:door", "nap", 5000, { timeout_ms = 50 }) end }"#;
+    let waiter = r#"return { wait = function() world.call("town:door", "nap", 60000, { timeout_ms = 1000 }) end }"#;
     cluster.ok(1, "PUT", "/v1/scripts/waiter", waiter);
     cluster.ok(1, "PUT", "/v1/objects/inn:waiter", json!({ "script": "waiter" }));
     assert_eq!(operator.send("POST /v1/objects/inn:waiter/events/wait", "").failure(), (504, "timeout"));
-    operator.send("POST /v1/objects/town:door/events/nap?timeout_ms=50", json!({ "args": 5_000 })).failure();
+    let nap = operator.send("POST /v1/objects/town:door/events/nap?timeout_ms=1000", json!({ "args": 60_000 }));
+    assert_eq!(nap.failure(), (504, "timeout"));
     operator.send("GET /v1/objects/nobody", "").failure();
     operator.send("GET /v1/nothing", "").failure();
     for (series, count) in [
