@@ -58,4 +58,4 @@ was not emptied, and then wait until all are emptied again. Their log now says s
 A second review looked for a fix of what remains, and found none. A mark beside the credentials that only joiners cause would be narrower than the table's first row. But
 `switches_that_outlive_a_world_serve_the_next_ones_map` takes these very steps, with a joiner that is off and the same credentials, and requires a new world. So did the report of bug 4.
 
-With the fix taken out, both stories fail, and so does the simulator's `upkeep` checker on seed 9300183 with eight nodes.
+With the fix taken out, both stories fail, and so does the simulator's `upkeep` checker on seed 71 with eight nodes. That takes a chore of its own, in which a shard's founders fail one by one. Without it, none of 500 seeds moved a shard far enough.

@@ -5,7 +5,7 @@
 use super::Verdict;
 use crate::cluster::{Cluster, Crash, Setup, Space, create_op};
 use fastrand::Rng;
-use lanternfall_model::{Code, Name, NodeId, SECOND, Set, VOTERS};
+use lanternfall_model::{Code, MS, Name, NodeId, SECOND, Set, VOTERS};
 use serde_json::json;
 
 /// Past the time after which a node's copies are rebuilt elsewhere.
@@ -24,6 +24,7 @@ pub fn run(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
         _ => {
             replace_every_disk(cluster, rng)?;
             cut_all_power(cluster, &ids)?;
+            leave_new_founders_alone(cluster, rng)?;
         }
     }
     require!(cluster.poll_until(PATIENCE, Cluster::is_ready), "the cluster is not ready after its upkeep");
@@ -86,6 +87,39 @@ fn cut_all_power(cluster: &mut Cluster, ids: &[Name]) -> Verdict {
     for (id, read) in reads {
         require!(!cluster.wait(read).is_err_and(|error| error.code == Code::NotFound), "{id} is said not to exist");
     }
+    nodes.iter().for_each(|node| cluster.start(*node));
+    Ok(())
+}
+
+/// A shard's founders fail one by one, so that it moves off all four. They get new disks, and are first back after a power cut.
+fn leave_new_founders_alone(cluster: &mut Cluster, rng: &mut Rng) -> Verdict {
+    let (nodes, founding) = (cluster.nodes(), cluster.setup.map.clone());
+    let shards = founding.shards.iter().filter(|shard| shard.members.iter().all(|node| nodes.contains(node)));
+    // If they are all the world's founders, they may found another, which is a known issue.
+    let is_possible = nodes.len() >= 2 * VOTERS && founding.nodes.len() > VOTERS;
+    let Some(shard) = rng.choice(Vec::from_iter(shards)).filter(|_| is_possible) else { return Ok(()) };
+    require!(cluster.poll_until(PATIENCE, Cluster::is_ready), "the cluster is not ready after a power cut");
+    for &founder in &shard.members {
+        cluster.crash(founder, Crash::Kill);
+        let is_replaced = |cluster: &Cluster| {
+            let statuses = nodes.iter().filter_map(|node| cluster.host(*node).status());
+            statuses.flat_map(|it| it.groups).all(|it| it.term == 0 || (it.caught_up && !it.voters.contains(&founder)))
+        };
+        require!(cluster.poll_until(PATIENCE, is_replaced), "node {founder} is dead, and is not replaced");
+    }
+    for &founder in &shard.members {
+        cluster.host_mut(founder).empty_folder();
+    }
+    if rng.bool() {
+        // Long enough to meet their world, and too short for the shard to come back.
+        shard.members.iter().for_each(|founder| cluster.start(*founder));
+        cluster.run_for(200 * MS);
+    }
+    nodes.iter().for_each(|node| cluster.crash(*node, Crash::PowerLoss));
+    shard.members.iter().for_each(|founder| cluster.start(*founder));
+    cluster.run_for(3 * SECOND);
+    let mut statuses = shard.members.iter().filter_map(|founder| cluster.host(*founder).status());
+    require!(statuses.all(|status| status.owned.is_empty()), "nodes {:?} have founded a shard again", shard.members);
     nodes.iter().for_each(|node| cluster.start(*node));
     Ok(())
 }
