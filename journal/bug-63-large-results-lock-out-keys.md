@@ -14,10 +14,8 @@ A holder's keys may keep 128 MiB of outcomes. Past that every new key was refuse
 A full quota now refuses only what it has no room for. A handler that ends with a result of over 1 KiB, and has had no effect, is
 undone with `overloaded` (`check_result`, in `owner/keys.rs`). All else runs, and its key keeps its outcome.
 
-A handler that has had an effect cannot be undone. Its result is kept until the keys hold twice the quota. Past that its caller
-gets the result, and its key keeps only that it ran: a resend gets `expired`, and is not applied.
-
-Dropping large results from the first quota on would have been simpler, but would give up a resend's answer far sooner.
+A handler that has had an effect cannot be undone. Its result is kept until the keys hold twice the quota. Past that, new keyed
+events are refused, and other keyed requests go on. At first such a key forgot its result instead, which was [bug 353](bug-353-a-key-forgets-its-outcome.md).
 
 An independent review found the lock-out again on nodes of 1 GiB, where large results filled the shard's memory before the quota.
 They must now fit [the budget itself](bug-52-memory-outside-quotas.md), and keys have a reserve beyond it.

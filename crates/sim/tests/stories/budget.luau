@@ -37,6 +37,12 @@ function hoarder.paid_page(self: any)
     return string.rep("x", 20_000)
 end
 
+function hoarder.late_page(self: any)
+    self.state.n = (self.state.n or 0) + 1
+    world.sleep(500)
+    return string.rep("x", 20_000)
+end
+
 function hoarder.pay_then_record(self: any, event: any)
     self.state.paid = true
     world.sleep(event.args)

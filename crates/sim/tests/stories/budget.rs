@@ -156,10 +156,12 @@ fn large_results_do_not_lock_a_game_server_out_of_its_keyed_requests() {
     assert_eq!(read(&mut yard, "page", 0), None, "a key was forgotten");
     assert_eq!(read(&mut yard, "doze", 0), None);
 
-    // These cannot be undone. At last their keys keep only that they have run.
-    (0..8).for_each(|number| assert_eq!(read(&mut yard, "paid_page", number), None));
-    assert_eq!([0, 7].map(|number| read(&mut yard, "paid_page", number)), [None, Some(Code::Expired)]);
-    assert_eq!(yard.cluster.field(&book, "n"), 8);
+    // These cannot be undone, so at last they are not begun. Each resend gets the same outcome.
+    for _ in 0..2 {
+        let codes = Vec::from_iter((0..8).map(|number| read(&mut yard, "paid_page", number)));
+        assert_eq!(codes, [[None; 5].as_slice(), &[Some(Code::Overloaded); 3]].concat());
+    }
+    assert_eq!(yard.cluster.field(&book, "n"), 5);
     let moves = [(); 2].map(|()| yard.keyed(game, &avatar, move_on(), "move").unwrap());
     assert_eq!((&moves[0], yard.cluster.field(&avatar, "n")), (&moves[1], json!(1)));
 }
@@ -230,10 +232,40 @@ fn large_results_leave_a_small_shard_room_for_keys_and_for_other_creators() {
         }
         assert!((BUDGET / 2..BUDGET).contains(&(yard.gauges().shard_bytes as usize)), "{name}");
         for number in 0..100 {
-            yard.keyed(game, &book, event("glance", json!(null)), &format!("small{number}")).unwrap();
+            let glance = yard.keyed(game, &book, event("glance", json!(null)), &format!("small{number}"));
+            assert_eq!(code(glance), (name == "paid_page").then_some(Code::Overloaded));
         }
-        yard.hoarder("bob");
+        let other = yard.hoarder("bob");
+        yard.keyed(game, &other, event("glance", json!(null)), "other").unwrap();
     }
+}
+
+#[test]
+fn the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects() {
+    let mut yard = Yard::small();
+    let (ann, book, game) = (yard.hoarder("ann"), yard.hoarder("operator"), yard.game());
+    yard.fill(&ann, "stores", 0);
+    for number in 0..60 {
+        yard.keyed(game, &book, event("page", json!(null)), &format!("page{number}")).unwrap();
+    }
+    yard.cluster.run_for(SECOND);
+    assert_eq!(code(yard.keyed(game, &ann, event("glance", json!(null)), "glance")), None);
+}
+
+#[test]
+fn a_key_gives_its_first_answer_again_though_many_large_results_come_at_once() {
+    let mut yard = Yard::small();
+    let (book, game) = (yard.hoarder("ann"), yard.game());
+    let keys = Vec::from_iter((0..150).map(|number| format!("large{number}")));
+    let op = || event("late_page", json!(null));
+    let submit = |key: &String| yard.cluster.submit(game, Call::new(&*book, op()).key(Key::Caller(key.into())));
+    let requests = Vec::from_iter(keys.iter().map(submit));
+    let answers = Vec::from_iter(requests.into_iter().map(|request| yard.cluster.wait(request)));
+    assert!(keys.iter().zip(&answers).all(|(key, first)| yard.keyed(game, &book, op(), key) == *first));
+    let codes = Vec::from_iter(answers.into_iter().map(code));
+    assert_eq!((codes[0], codes[149], yard.cluster.field(&book, "n")), (None, Some(Code::Partial), json!(150)));
+    yard.cluster.run_for(SECOND);
+    assert!(yard.gauges().shard_bytes < BUDGET as u64 / 8 * 9);
 }
 
 #[test]

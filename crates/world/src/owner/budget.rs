@@ -40,6 +40,8 @@ pub struct Budget {
     records: Kinds,
     uncounted: Kinds,
     overdrawn: usize,
+    /// The keys that are not the operators', which alone fill the reserve for keys.
+    creators_keys: usize,
     next_measure: Micros,
     /// The holders of keys that are the operators' to bear, as far as this reign knows.
     pub operators_keys: Set<u64>,
@@ -105,6 +107,7 @@ impl Owner {
         };
         self.budget.operators_keys.retain(|holder| self.store.key_use.contains_key(holder));
         let keys: usize = self.budget.operators_keys.iter().map(|holder| key_bytes(&self.store.key_use[holder])).sum();
+        self.budget.creators_keys = self.budget.records.keys - keys;
         let (lasting, half) = (self.lasting_bytes_of(&OPERATOR.into()), self.capacities.shard_bytes / 2);
         let share = (self.capacities.shard_bytes - half.min(lasting + keys)) / (TIMES_FREE + 1) * TIMES_FREE;
         let keys = keys.saturating_sub(half.saturating_sub(lasting));
@@ -202,7 +205,7 @@ impl Owner {
 
     /// For one more key of this holder's, with a small outcome.
     pub(super) fn has_memory_for_key(&self, holder: u64) -> bool {
-        let total = self.counted().keys;
+        let total = self.budget.creators_keys;
         let size = self.left_for(total) + self.capacities.shard_bytes / 4;
         self.fits(|| self.key_bytes_of(holder), ROW_BYTES, total, size)
     }
@@ -211,9 +214,20 @@ impl Owner {
         self.budget.operators_keys.contains(&holder) || self.fits_budget(|| self.key_bytes_of(holder), bytes)
     }
 
-    /// Whether results that could not be refused have taken this holder's keys past any share.
+    fn has_outcomes_over(&self, holder: u64, bytes: usize) -> bool {
+        self.store.key_use.get(&holder).is_some_and(|used| used.bytes > bytes)
+            && !self.budget.operators_keys.contains(&holder)
+    }
+
+    /// Whether results that could not be refused have taken this holder's keys well past any share.
     pub(super) fn is_past_any_share(&self, holder: u64) -> bool {
-        self.key_bytes_of(holder) > self.largest_share() && !self.budget.operators_keys.contains(&holder)
+        self.has_outcomes_over(holder, self.capacities.shard_bytes / 8 * 7)
+    }
+
+    /// Whether they have gone on to take the room of other holders' keys, or the node's.
+    pub(super) fn is_past_key_reserve(&self, holder: u64) -> bool {
+        let budget = self.capacities.shard_bytes;
+        self.has_outcomes_over(holder, if self.budget.creators_keys > 2 * budget { budget / 64 } else { budget })
     }
 
     #[inline]
