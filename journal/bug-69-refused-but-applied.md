@@ -28,7 +28,7 @@ Losing every command's answer then showed more:
 ## Tests
 
 `a_change_whose_answer_is_lost_is_in_doubt_or_gets_its_real_outcome` in `crates/cli/tests/http/commands.rs` loses the answer of each command that
-changes something over HTTP, and `doubts.rs` beside it of each that uses the binary protocol, but for `restore`, which cannot be resumed.
+changes something over HTTP, and `doubts.rs` beside it of each that uses the binary protocol. `restore` cannot be resumed, so its test loses answers for two seconds and expects the whole world.
 `LostAnswers` in `clients/python/tests/test_outcomes.py` does so for each Python call that changes something. Each checks that the change applied,
 and that the key in the `timeout` gives its outcome and changes nothing more.
 

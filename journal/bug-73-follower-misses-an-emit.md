@@ -7,11 +7,12 @@ A client that began to follow while a turn was being saved was shown the version
 **Fix.** A follower gets no view until the object is saved up to the moment that it joined (`owner/readers.rs`).
 
 A record of real processes once showed this for an old follower, just after a failover. A new owner knows no followers, and each joins again.
-So that follower was new to it, and a turn that ended just before it joined dropped its emit in the same way. This was reasoned, and not reproduced.
+So that follower was new to it, and a turn that ended just before it joined dropped its emit in the same way. Without the fix,
+`an_old_follower_that_sees_a_turn_happen_after_a_failover_gets_its_emit` is shown version 21 and then later ones, and never hears emit 22.
 
 An independent check of the fix found a second cause, in 3 of 722 follows. A client shares one follow among its streams, and gave a new stream the last view
 also while that follow was interrupted. Only the older streams had been told. A newcomer now gets `Missed` too, until the next view (`client`: `following.rs`).
 
 **Tests.** `crates/sim/tests/stories/followers.rs`, and one in `following.rs`.
 
-**Cost.** A first view of an object that is changing comes up to one commit later.
+**Cost.** A first view of an object that is changing comes up to one commit later. So the first input's control, which expects the view from before the turn, fails: it is shown the later view and the emit.

@@ -1,5 +1,6 @@
 //! Loses the answer of each command that changes something by the binary protocol. `commands.rs` has those that use HTTP.
 
+use crate::backup;
 use crate::cluster::{Cluster, wait_for};
 use crate::commands::{command, outcome};
 use crate::world::{self, Visitor};
@@ -11,6 +12,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 const DEPOT: &str = r#"return {
     order = function(self) world.send(self.id, "take") end,
@@ -72,7 +74,11 @@ fn proxy(listener: TcpListener, machine: &str, shared: &SharedTrap) {
 
 impl Stage {
     fn start() -> Stage {
-        let (mut cluster, trap) = (world::start(), SharedTrap::default());
+        Stage::around(world::start())
+    }
+
+    fn around(mut cluster: Cluster) -> Stage {
+        let trap = SharedTrap::default();
         let (ids, moved) = (cluster.ids(), |address: &str| address.replace("127.0.0.1", "127.0.0.2"));
         ids.iter().for_each(|id| cluster.kill(*id));
         let addresses = cluster.file.nodes.iter().map(|node| &node.address);
@@ -194,4 +200,27 @@ fn a_lost_load_is_in_doubt_and_claims_no_count() {
 fn a_lost_drain_is_settled_by_the_key_that_it_names() {
     let answer = Stage::start().lose_and_settle("drain 5 --no-wait", "/v1/cluster", || Value::Null);
     assert_eq!(answer["node"], 5);
+}
+
+/// It cannot be resumed, so it goes on asking for a minute.
+#[test]
+fn a_restore_whose_answers_are_lost_for_a_while_gets_its_real_outcome() {
+    let (old, stage) = (world::start(), Stage::around(Cluster::start(4)));
+    let file = old.dir().join("world.jsonl");
+    backup::succeed(backup::command("backup", &old, &file));
+    let visitor = Visitor::operator(&stage.cluster, 1);
+    let has_applied = Box::new(move || visitor.send("GET /v1/scripts/door", "").status == 200);
+    let trap = Arc::new(Trap { has_applied, is_sprung: false.into() });
+    *stage.trap.lock().unwrap() = Some(trap.clone());
+    let restore = backup::command("restore", &stage.cluster, &file);
+    let restore = thread::spawn(|| backup::succeed(restore));
+    wait_for("an answer to be lost", || (trap.is_sprung.load(Relaxed) || (trap.has_applied)()).then_some(()));
+    thread::sleep(Duration::from_secs(2));
+    assert!(!restore.is_finished(), "it ended with no answers");
+    *stage.trap.lock().unwrap() = None;
+    assert_eq!(restore.join().unwrap()["objects"], 3);
+    for path in ["ann", "town:door", "market:stall"].map(|id| format!("/v1/objects/{id}")) {
+        let (was, is) = (old.ok(1, "GET", &path, ""), stage.look(&path));
+        assert_eq!((&was["state"], &was["items"]), (&is["state"], &is["items"]), "{path}");
+    }
 }

@@ -2,9 +2,21 @@
 
 use crate::world::{World, world_of};
 use lanternfall_client::session::Event;
-use lanternfall_model::{MS, Principal, SECOND};
-use lanternfall_sim::Setup;
+use lanternfall_model::{MS, Micros, Principal, SECOND};
+use lanternfall_sim::cluster::{Crash, Setup};
 use serde_json::json;
+
+fn shown_and_heard(events: &[(Micros, Event)]) -> (Vec<u64>, Vec<u64>) {
+    let (mut shown, mut heard) = (Vec::new(), Vec::new());
+    for (_, event) in events {
+        match event {
+            Event::View { object: Some(view), .. } => shown.push(view.state.to_json()["n"].as_u64().unwrap()),
+            Event::Emit { data, .. } => heard.push(data.to_json().as_u64().unwrap()),
+            other => panic!("{other:?}"),
+        }
+    }
+    (shown, heard)
+}
 
 #[test]
 fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
@@ -25,14 +37,7 @@ fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
             cluster.run_for(MS);
         }
         cluster.run_for(SECOND);
-        let (mut shown, mut heard) = (Vec::new(), Vec::new());
-        for (_, event) in cluster.followed(follower) {
-            match event {
-                Event::View { object: Some(view), .. } => shown.push(view.state.to_json()["n"].as_u64().unwrap()),
-                Event::Emit { data, .. } => heard.push(data.to_json().as_u64().unwrap()),
-                other => panic!("{other:?}"),
-            }
-        }
+        let (shown, heard) = shown_and_heard(cluster.followed(follower));
         assert_eq!(shown.last(), Some(&10));
         assert!((shown[0] + 1..=10).all(|n| heard.contains(&n)), "it was shown {shown:?}, and heard {heard:?}");
     }
@@ -53,4 +58,30 @@ fn a_follower_is_told_for_as_long_as_no_owner_answers_it() {
     assert!([(); 4].map(|()| warnings_in(4 * SECOND)).iter().all(|count| (1..=3).contains(count)), "it looks alive");
     warnings_in(14 * SECOND);
     assert_eq!(warnings_in(10 * SECOND), 0);
+}
+
+/// To a new owner, every follower is new.
+#[test]
+fn an_old_follower_that_sees_a_turn_happen_after_a_failover_gets_its_emit() {
+    for seed in 0..8 {
+        let mut cluster = world_of(Setup { seed, disk_delay: 10 * MS, ..Setup::new(5, 1) });
+        let source = "return {
+            _init = function() world.every(10, '_ring') end,
+            _ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end,
+        }";
+        cluster.deploy("bell", source).unwrap();
+        let bell = cluster.id_on(1, "bell");
+        cluster.create(&bell, Some("bell"), json!({ "n": 0 }), &[]).unwrap();
+        let follower = cluster.add_client(Principal::operator(), false);
+        cluster.follow(follower, &bell);
+        cluster.run_for(200 * MS);
+        cluster.crash(1, Crash::Kill);
+        cluster.run_for(2 * SECOND);
+        let events = cluster.followed(follower);
+        let told = events.iter().rposition(|(_, event)| matches!(event, Event::Interrupted { .. })).unwrap();
+        let (shown, heard) = shown_and_heard(&events[told + 1..]);
+        assert!(shown.len() > 10, "it was shown only {shown:?}");
+        let mut seen = shown[0] + 1..shown[shown.len() - 1];
+        assert_eq!(seen.find(|n| !heard.contains(n)), None, "seed {seed}: it was shown {} first", shown[0]);
+    }
 }
