@@ -11,6 +11,7 @@
 
 Small wrong displays, all mended: a region's list after a spawn, "unsaved" after Discard, a deleted door that looked shut, the result of a
 handler that destroys its object, and "No prints or errors yet" for a log that the viewer may not see.
+The count of objects still takes in scripts, since no shard counts them apart. The page and `status` now name it so, and it leaves out the directory's own two objects.
 
 The fix of bug 40 later had a cut-off node refuse every token. The page missed those words, and at a reload took the refusal for a bad token. Both are mended.
 

@@ -831,7 +831,7 @@ components:
         why_unready: { type: [string, "null"] }
         owned: { type: integer, description: Shards. }
         delay_ms: { type: number, description: How long work has lately waited for a core. }
-        objects: { type: integer }
+        objects: { type: integer, description: With the scripts that its shards keep }
         restoring: { type: boolean, description: A restore has not finished with one of its shards. }
         requests: { type: integer }
         overloaded: { type: integer }

@@ -22,7 +22,7 @@ const LISTED_SHARDS = 40;
 /** @type {[string, Column][]} */
 const COLUMNS = [
   ["Shards", "owned"],
-  ["Objects", "objects"],
+  ["Objects and scripts", "objects"],
   ["Requests/s", "requestRate"],
   ["Handlers/s", "handlerRate"],
   ["CPU %", "cpuPercent"],
@@ -150,7 +150,7 @@ export function clusterPage(signal) {
     fill(
       tiles,
       tile("Nodes up", `${contact.isLost ? "?" : count(up)} of ${count(all.length)}`, up),
-      tile("Objects", count(total("objects")), total("objects")),
+      tile("Objects and scripts", count(total("objects")), total("objects")),
       rateTile("Requests a second", "requestRate"),
       rateTile("Handlers a second", "handlerRate"),
       tile("Worst HTTP p99", `${count(worst)} ms`, worst),

@@ -1,7 +1,8 @@
 // What a page shows of a change is that change's own outcome, and what it shows of the world is true.
 
 import assert from "node:assert/strict";
-import { deploy, inBrowser, lanternfall, loseAnswers, press, see, signIn } from "./stage.js";
+import { join } from "node:path";
+import { deploy, folder, inBrowser, lanternfall, loseAnswers, press, see, signIn } from "./stage.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -109,4 +110,12 @@ inBrowser("a door that has been deleted is not shown as shut", async (page) => {
   await see(page, "[data-object='gate:door']", /Open|Shut/);
   lanternfall("delete", "gate:door");
   await see(page, "[data-object='gate:door']", "gone");
+});
+
+inBrowser("the count that includes scripts says so", async (page, go) => {
+  deploy("unused", PAINT);
+  const { objects, scripts } = JSON.parse(lanternfall("backup", join(folder, "count.jsonl"), "--json"));
+  await go("cluster");
+  const tile = page.locator(".tile", { hasText: "Objects and scripts" });
+  await tile.getByText(String(objects + scripts), { exact: true }).waitFor();
 });

@@ -80,7 +80,7 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
 fn show_nodes(mut nodes: Vec<Node>, machines: &[MachineLoad], doubled: &[Doubled], rows: usize) {
     let up = nodes.iter().filter(|node| node.up).count();
     let objects: u64 = nodes.iter().map(|node| node.objects).sum();
-    say(format_args!("{up} of {} nodes up, with {objects} objects", nodes.len()));
+    say(format_args!("{up} of {} nodes up, with {objects} objects and scripts", nodes.len()));
     if nodes.iter().any(|node| node.restoring) {
         say("a restore has not finished: no timer runs, and no backup can be taken");
     }

@@ -66,7 +66,7 @@ impl Backups {
     }
 }
 
-fn count(ledger: &Ledger) -> u64 {
+pub(super) fn count(ledger: &Ledger) -> u64 {
     (ledger.objects.len() - [MAP_ID, TOKENS_ID].iter().filter_map(|id| ledger.objects.get(id)).count()) as u64
 }
 
