@@ -7,7 +7,7 @@ use super::Verdict;
 use super::model::place_of;
 use super::runs::Run;
 use super::trail::What;
-use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, Way, is_in_store, root_of};
+use crate::lines::{Act, GOODS, HIGHEST_PRICE, Line, PURCHASE, Style, Way, flatten, is_in_store, root_of};
 use crate::market::Market;
 use lanternfall_model::{Code, MS, Micros, limits};
 
@@ -70,7 +70,7 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
     // What a call back uses joins its caller's claim, which lasts until that ends.
     let is_heir = one.caller.is_some_and(|(caller, _)| caller == other);
     let holds_up = may_claim(rival) && clash(one, rival)
-        || share_gate(one, rival)
+        || share_gate(market, one, rival)
         || share_lock
         || one.buyer == rival.buyer
         || share_scarce_item(market, runs, one, rival);
@@ -78,11 +78,13 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
 }
 
 /// A callee is only asked whether it calls back if the call is the wait at hand. One further ahead takes the gate.
-fn share_gate(one: &Run, other: &Run) -> bool {
+/// So does any later wait in a script that may destroy its shop, which the handler must keep in being until then.
+fn share_gate(market: &Market, one: &Run, other: &Run) -> bool {
+    let may_destroy = market.handlers.iter().flat_map(|lines| flatten(lines)).any(|it| matches!(it.act, Act::Destroy));
     let waits = |run: &'_ Run| run.lines.iter().filter(|line| line.act.is_wait()).count();
     let calls_late = |run: &Run| {
         let mut later = run.lines.iter().map(|line| &line.act).filter(|act| act.is_wait()).skip(1);
-        later.any(|act| matches!(act, Act::Tell(call) if call.contains("world.call")))
+        later.any(|act| may_destroy || matches!(act, Act::Tell(call) if call.contains("world.call")))
     };
     (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0)
 }
