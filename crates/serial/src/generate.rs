@@ -49,9 +49,11 @@ enum Race {
     Deposit,
     /// An order that is counted or only checked, and a rival that sees both that and the swords
     Gift,
+    /// A call back that outlasts its call, and changes what its caller then looks at twice
+    LateCallBack,
 }
 
-const RACES: [Race; 5] = [Race::Cheque, Race::Offer, Race::OwnId, Race::Deposit, Race::Gift];
+const RACES: [Race; 6] = [Race::Cheque, Race::Offer, Race::OwnId, Race::Deposit, Race::Gift, Race::LateCallBack];
 
 impl Market {
     /// `name` gives the id of an object from its part and a number.
@@ -60,6 +62,7 @@ impl Market {
         // It is drawn apart, so that adding a race changes only the markets that get it.
         let race = RACES.get(Rng::with_seed(!rng.get_seed()).usize(..25)).copied().filter(|_| !is_doomed);
         let has_wares = matches!(race, Some(Race::Offer | Race::Deposit | Race::Gift));
+        let is_hasty = matches!(race, Some(Race::Deposit | Race::LateCallBack));
         let (entries, is_doomed) = race.map_or((entries, is_doomed), |race| (entries.max(2), race == Race::Cheque));
         let count = entries + rng.usize(1..4);
         // A market that keeps to a few places has more clashes, and one in a plain style has more exact claims.
@@ -79,7 +82,7 @@ impl Market {
             let stock = goods(if is_bare { [0, 2, 0] } else { [100, 12, 60] });
             Shop::new(&name, index, stock, WHO.map(|_| goods([60, 12, 0])))
         };
-        Market { handlers, entries, has_transfers: false, has_wares, shops: (0..2).map(shop).collect() }
+        Market { handlers, entries, has_transfers: false, has_wares, is_hasty, shops: (0..2).map(shop).collect() }
     }
 
     /// A market of drafts whose items change while they wait. One counts its pearls and then its buyer's: if it runs again
@@ -94,7 +97,7 @@ impl Market {
             vec![lines(count), lines([Trade(Deal::GivePearl, 0)]), lines(sell), lines([Trade(Deal::Restock, 0)])];
         handlers.iter_mut().for_each(|lines| number(lines, &mut 0));
         let shops = (0..2).map(|index| Shop::new(&name, index, [0, 0, 60], [[60, 20, 0]; 3])).collect();
-        Market { entries: handlers.len(), has_transfers: true, has_wares: false, handlers, shops }
+        Market { entries: handlers.len(), has_transfers: true, handlers, shops, ..Market::default() }
     }
 
     /// Many of a visit's rivals are double clicks, and some come to the other shop, so that the two call each other.
@@ -104,7 +107,8 @@ impl Market {
         let route = [Route::Send, Route::Timer].get(rng.usize(..12)).filter(|_| !may_destroy).unwrap_or(&Route::Event);
         let raises = ["exists", "overloaded", "refused", "stale"][rng.usize(..4)];
         let (handler, buyer) = (rng.usize(..self.entries), rng.usize(..WHO.len()));
-        let patience_ms = *[2, 8, 30, 100].get(rng.usize(..16)).unwrap_or(&limits::DEFAULT_TIMEOUT_MS);
+        let patience = rng.usize(..if self.is_hasty { 5 } else { 16 });
+        let patience_ms = *[2, 8, 30, 100].get(patience).unwrap_or(&limits::DEFAULT_TIMEOUT_MS);
         let visit = Visit {
             shop: rng.usize(..2),
             handler,
@@ -319,9 +323,14 @@ impl Author<'_> {
             Race::Offer => vec![CountItems(0, TOKENS), tell, CountItems(1, TOKENS)],
             Race::OwnId if self.is_called => vec![Add { place, across: None }],
             Race::OwnId => vec![Load(0, "stock"), tell, self.invoke_by(Way::Own)],
-            Race::Deposit if self.is_called || is_first && is_plain => vec![order, tell, HandBack],
+            Race::Deposit if self.is_called => vec![order, tell.clone(), tell.clone(), tell, HandBack],
+            Race::Deposit if is_first && is_plain && way == Way::Back => vec![order, tell, HandBack],
             Race::Deposit if is_first => vec![self.invoke_by(way)],
             Race::Deposit => vec![HandBack],
+            Race::LateCallBack if self.is_called => {
+                vec![Load(0, "busy"), tell.clone(), tell, Add { place, across: None }]
+            }
+            Race::LateCallBack => vec![self.invoke_by(way), Load(0, place), tell.clone(), tell, Load(1, place)],
             Race::Gift if is_first && is_plain => vec![Load(0, place), order],
             Race::Gift if is_first => vec![Add { place, across: None }, order],
             Race::Gift => vec![Add { place, across: None }, CountItems(0, SWORDS)],

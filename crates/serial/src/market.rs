@@ -19,6 +19,8 @@ pub struct Market {
     pub(crate) has_transfers: bool,
     /// Whether its shops deal in swords with their books.
     pub(crate) has_wares: bool,
+    /// Most of its visits give up on their calls soon.
+    pub(crate) is_hasty: bool,
     pub shops: Vec<Shop>,
 }
 
