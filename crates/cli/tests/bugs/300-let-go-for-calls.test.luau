@@ -28,6 +28,7 @@ local AUDIT = 'return self.state.orders == world.count(self.id, "sword")'
 local RACES = {
     { name = "a gift", order = ORDER .. FORGE, rival = AUDIT },
     { name = "a gift, and a rival that waits", order = ORDER .. FORGE, rival = `world.call("town:smith", "done"); {AUDIT}` },
+    { name = "a gift, and a rival that locks", order = ORDER .. FORGE, rival = `world.lock("till"); {AUDIT}` },
     {
         name = "a call back",
         order = ORDER .. 'world.call("town:smith", "confirm")',
