@@ -23,3 +23,5 @@ would make them need the failed node, against promise 5. Without the gate, a cal
 
 A client's plain requests now wait for its question too: a round trip, or 100 ms at most ([bug 380](bug-380-question-delays-its-client.md)). An event that clashes with a waiter that keeps its place needs whatever that one needs.
 A claim with the gate notes whether its holder has work left, in a field that it already had.
+
+**Independent review.** A reading of the rows and of the kept places found no way to pass one. The guess that ends a question refused calls back, which is [bug 301](bug-301-wrong-guess-refuses-a-call-back.md).

@@ -1,6 +1,6 @@
 # Bug 140: an item that a callee gave its caller landed outside the caller's order
 
-An independent try at the fix of [bug 19](bug-19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too. No item was made or lost.
+**Partly fixed.** An independent try at the fix of [bug 19](bug-19-call-back-oversells.md) found it, with no fault. Release 62b93f0 has it too. No item was made or lost.
 
 | The caller | A rival |
 |---|---|
@@ -15,9 +15,13 @@ A trade carries its handler's callers, and the object that votes on it adds the 
 
 Two wider rules were dropped. Claiming all items for each such call would hold up the object's stall. Adding every arriving item to the holder's claim would let any transfer do so.
 
-A gift still lands as a transfer does if its call has timed out, if its caller has let go to part a circle, or if that could wait no longer and guessed that the callee never calls back. The manual says so.
-The only other choice there is to refuse the gift, which its caller has paid for.
+A gift still lands as a transfer does if its call has timed out. So it does if its caller has let others in, [for a circle](bug-300-letting-go-lets-everyone-in.md) or
+[on a guess](bug-301-wrong-guess-refuses-a-call-back.md), and they have clashed both with the gift and with the caller. No order fits then, and they have already seen the caller half done.
+The only other choice is to refuse the gift, which its caller has paid for. `173-no-order.test.luau` marks that case.
 
 **Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
 
 **Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.
+
+**Independent review.** 30 new scripts in `serial-gifts.test.luau` race gifts of seven kinds against rivals that count and spend, through slow links, crashes and cuts. Each gave what some serial order gives,
+and 62b93f0 fails 21 of them. Gifts after a circle did not, which was bug 300.

@@ -1,6 +1,6 @@
 # Bug 173: a handler got `conflict` after it had let a rival in
 
-In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
+**Partly fixed.** In seed 9222897 two shops called each other. One caller had used nothing of its shop, and seemed to have nothing left to do, so it let go to part the circle. After its call it counted its own
 pearls, by an id from its arguments, and got `conflict` after its effect.
 
 **Cause.** A holder that let go was always ordered before the rivals that passed it, and any later use that clashed with theirs was refused. Here it could as well have come after them.
@@ -22,3 +22,6 @@ Never letting go of a handler that might read itself would only move that error 
 **Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error.
 
 **Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.
+
+**Independent review.** 24 new scripts let go in a circle and then needed their object again, through slow links, crashes and cuts. They found [bug 300](bug-300-letting-go-lets-everyone-in.md) and
+[bug 302](bug-302-new-owner-parts-no-circle.md). `173-no-order.test.luau` marks the case that has no order.

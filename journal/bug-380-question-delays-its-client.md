@@ -14,4 +14,8 @@
 
 These were reasoned, and not built. The delay is the lesser bug. Remembering each callee's own answer would spare those that have been called before, but would be wrong after a deploy.
 
+An independent second try found no fix either. The caller's node cannot tell a failed callee from a slow one that will call back and use the field that both events change. If the later event ends before the callee is heard,
+it has either passed the earlier one, or come between that and its call back. So within the time that the callee is silent, one of order, atomicity and promptness must go.
+The 100 ms buy the first two for any callee that answers within them. What a wrong guess costs after that is [bug 301](bug-301-wrong-guess-refuses-a-call-back.md).
+
 **Test.** `crates/cli/tests/bugs/380-question.test.luau` has the old bound of 50 ms, marked, and holds the wait to its 100 ms.

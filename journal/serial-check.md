@@ -106,6 +106,11 @@ rival, and the search tries few guesses at once. A better guess from the book's 
 The guess now goes by the data. A call back that shares nothing with what its causes had done fits as a handler of its own in either case, so it is first taken for one.
 One that does share is inside if its last work on the shop came before its cause ended. No order is allowed that was not before.
 
+## Waits that need no failed node
+
+`isolation` blamed two waits that no failure caused. In seed 11002404 two shops' handlers called each other with work left, and each callee had had an effect, so only timeouts parted them. The check now allows a
+timeout for each such call that failed while the other shop was calling. And in a script that may destroy its shop, a handler with a later wait takes the gate though it uses nothing, which is [bug 174](bug-174-bystander-waits.md).
+
 ## Faults that cost only time
 
 No answer shows that a waiter was passed, or that a claim was wider than it had to be.
