@@ -43,8 +43,21 @@ no `conflict` from a circle within an object and no answered call back outside i
 expect the serial result. A stretch with changes may take effect before its last calls back, as that of a holder which has let go does; its values must still fit one order. The simulator's check that a claim foresees no more code than lies ahead is gone with its subject. `19-side-by-side.test.luau` draws 50 handlers
 from the shapes that the manual runs side by side, and bounds the simulated time of 16 rivals.
 
-The generator draws the shapes of 19, 20, 22, 23, 24 and 26. Put back one at a time, 19 fails seed 44, 20 seed 605, 22 seed 87 and 24 seed 10. Bugs 23 and 26 were not put back,
-and the generator makes no offers from scripts and no deposits in calls back, so 21 and 25 rest on their Luau tests.
+The generator draws the shapes of 19 to 26. Each was put back alone, and each seed below fails `serial` with its bug and passes without it. A change to the generator or to timing moves these seeds.
+
+| Bug | Put back as | Seed | It shows as |
+|---|---|---|---|
+| 19 | An open call never takes the gate, and no late use is refused | 60 | No order fits a key |
+| 20 | A handler that has used nothing holds no claim, though its script may destroy | 56 | A shop is destroyed in mid-stretch |
+| 21 | An offer uses no items and takes no gate, and a gift joins no claim | 272 | No order fits a count of swords |
+| 22 | The search for the code ahead stands in for the whitelist, and no late use is refused | 4 | No order fits the stock |
+| 23 | A call back claims without the gate | 406 | No order fits the stock |
+| 24 | Handlers that have used a key or an item share the gate | 13 | `conflict` after an effect |
+| 25 | A call back's items are claimed only for its outermost caller | 1943 | A sword is handed back twice |
+| 26 | A view of `self` is no look | 387 | A lost update |
+
+Bug 25 first failed none of 10,000 seeds, and 23 failed only by its circles. Their markets now have callers that give up soon, and calls back that outlast them.
+Of bug 26's seven holes only the first was put back. The generator gives each branch a field of its own, so the holes between branches rest on their Luau tests.
 
 ## Cost
 
