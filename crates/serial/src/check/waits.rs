@@ -1,7 +1,8 @@
 //! A visit may be held up only by a claim that it clashes with, or by its client's order, a lock or reserved items.
 //!
 //! Runs that may wait for each other form groups. If no one in a visit's group needs a failed object, the visit takes no
-//! longer than the whole group would, one after the other.
+//! longer than the whole group would, one after the other. Those that share only its gate add their time, but their
+//! need of a failed object excuses nothing.
 
 use super::Verdict;
 use super::model::place_of;
@@ -18,18 +19,27 @@ pub fn check(market: &Market, runs: &[Run], has_failed: &dyn Fn(&str) -> bool, s
         has_failed(&shop.id) || reads_others && (has_failed(&shop.book) || has_failed(&shop.buyers[run.buyer]))
     };
     for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.caller.is_none() && run.answer.is_some()) {
-        let mut group = vec![index];
-        for at in 0.. {
-            let Some(&member) = group.get(at) else { break };
-            let more = (0..runs.len()).filter(|other| !group.contains(other) && may_wait(market, runs, member, *other));
-            group.extend(more.collect::<Vec<_>>());
-        }
-        let time = |member: &usize| time_alone(&runs[*member], step) + time_in_circles(runs, &group, &runs[*member]);
-        let (took, allowed) = (run.ended - run.began, group.iter().map(time).sum());
+        let group = group_of(index, runs.len(), |one, other| may_wait(market, runs, one, other));
+        let line = group_of(index, runs.len(), |one, other| {
+            may_wait(market, runs, one, other) || share_gate(market, &runs[one], &runs[other])
+        });
+        let time = |member: &usize| time_alone(&runs[*member], step) + time_in_circles(runs, &line, &runs[*member]);
+        let (took, allowed) = (run.ended - run.began, line.iter().map(time).sum());
         let fault = format!("it took {} ms, and no claim leads to a failed node from {group:?}", took / MS);
         require!(took <= allowed || group.iter().any(|it| needs_failed(&runs[*it])), "{}", run.blame(market, &fault));
     }
     Ok(())
+}
+
+/// The run and all that it waits for, however indirectly.
+fn group_of(run: usize, count: usize, waits_for: impl Fn(usize, usize) -> bool) -> Vec<usize> {
+    let mut group = vec![run];
+    for at in 0.. {
+        let Some(&member) = group.get(at) else { break };
+        let more = (0..count).filter(|other| !group.contains(other) && waits_for(member, *other));
+        group.extend(more.collect::<Vec<_>>());
+    }
+    group
 }
 
 /// A step for each wait, and each may come twice, in a loop or a second run.
@@ -70,7 +80,6 @@ fn may_wait(market: &Market, runs: &[Run], waiter: usize, other: usize) -> bool 
     // What a call back uses joins its caller's claim, which lasts until that ends.
     let is_heir = one.caller.is_some_and(|(caller, _)| caller == other);
     let holds_up = may_claim(rival) && clash(one, rival)
-        || share_gate(market, one, rival)
         || share_lock
         || one.buyer == rival.buyer
         || share_scarce_item(market, runs, one, rival);
@@ -86,7 +95,8 @@ fn share_gate(market: &Market, one: &Run, other: &Run) -> bool {
         let mut later = run.lines.iter().map(|line| &line.act).filter(|act| act.is_wait()).skip(1);
         later.any(|act| may_destroy || matches!(act, Act::Tell(call) if call.contains("world.call")))
     };
-    (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0)
+    let needs_it = (calls_late(one) && waits(other) > 0) || (calls_late(other) && waits(one) > 0);
+    one.shop == other.shop && one.overlaps(other) && needs_it
 }
 
 /// Whether the compiler may be unsure what the handler's code uses.

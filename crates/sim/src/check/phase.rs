@@ -19,11 +19,14 @@ pub fn check(cluster: &mut Cluster, actor: &str, has_wall_jumped: bool, slack: M
     let answer = cluster.event(actor, "stop_beat", json!(null)).map_err(|error| error.to_string())?;
     let times: Vec<u64> = serde_json::from_value(answer).map_err(|error| error.to_string())?;
     let [set, ticks @ ..] = &times.into_iter().map(true_time_of).collect::<Vec<_>>()[..] else { unreachable!() };
-    let shift = |tick: &Micros| ((tick - set) % PERIOD).min(PERIOD - (tick - set) % PERIOD);
-    // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.
-    // A clock that stood still has lost that time for good.
-    let lost: Micros = cluster.freezes.iter().map(|freeze| freeze.until - freeze.from).sum();
-    let is_in_phase = ticks.iter().any(|tick| shift(tick) <= (tick - set) / 100 + slack + lost);
+    // An owner whose clock stood still may have lost that time for good. That can only make ticks later.
+    let own = cluster.freezes.iter().filter(|freeze| freeze.actors.contains_key(actor));
+    let lost: Micros = own.map(|freeze| freeze.until - freeze.from).sum();
+    let is_in_phase = ticks.iter().any(|tick| {
+        // Clocks may be 1% wrong, and a handover may delay one of the last two ticks.
+        let (late, error) = ((tick - set) % PERIOD, (tick - set) / 100 + slack);
+        late <= error + lost || PERIOD - late <= error
+    });
     require!(is_in_phase || has_wall_jumped, "a timer of {PERIOD} µs was set at {set}, and last ticked at {ticks:?}");
     Ok(())
 }

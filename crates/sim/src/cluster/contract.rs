@@ -128,8 +128,7 @@ impl Cluster {
         let mut verdict = self.contract.judge_arrival(flow, tag.serial);
         self.mishaps.gaps += u64::from(verdict == Ok(true));
         if let Address::Node(node) = flow.to
-            && sent_after > self.machine(self.host(node).machine).clock.monotonic(tag.stamped_at)
-            && !self.freezes.iter().any(|freeze| tag.stamped_at < freeze.until + SECOND)
+            && sent_after > self.machine(self.host(node).machine).clock.monotonic(tag.stamped_at) + self.hidden_age(tag)
         {
             verdict = Err("was given out as younger than it is");
         }
@@ -137,6 +136,12 @@ impl Cluster {
             let (now, stamped) = (self.now / MS, tag.stamped_at / MS);
             self.contract.breach = Some(format!("at {now} ms a frame of {flow} from {stamped} ms {fault}"));
         }
+    }
+
+    /// How much of a frame's age stopped clocks can hide, at either end or a hop. Links take a second to notice them.
+    fn hidden_age(&self, tag: Tag) -> Micros {
+        let recent = self.freezes.iter().filter(|freeze| tag.stamped_at < freeze.until + SECOND);
+        recent.map(|freeze| (freeze.until - freeze.from) * 102 / 100).sum()
     }
 
     /// The first frame that the grid has delivered against its contract.

@@ -5,17 +5,16 @@ use crate::chance::spread;
 use crate::cluster::Cluster;
 use crate::workload::Plan;
 use fastrand::Rng;
-use lanternfall_model::{MS, Micros, Name, SECOND};
+use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND};
 
 /// A pause that its machine's clock does not show.
 #[derive(Clone, Debug)]
 pub struct Freeze {
     pub from: Micros,
     pub until: Micros,
-    /// The actors that the machine owned.
-    pub actors: Vec<Name>,
-    /// Whether the machine has two members of a shard, whose clocks then cannot check each other.
-    pub has_follower: bool,
+    pub nodes: Vec<NodeId>,
+    /// The actors that those owned, each with its owner's followers.
+    pub actors: Map<Name, Vec<NodeId>>,
 }
 
 impl Faults {
@@ -31,10 +30,14 @@ impl Faults {
     fn freeze(&mut self, cluster: &mut Cluster, span: Micros) {
         let node = self.target(cluster);
         let (machine, from) = (cluster.host(node).machine, cluster.now());
-        let is_there = |id: &&Name| cluster.owner_of(id).is_some_and(|node| cluster.host(node).machine == machine);
-        let actors = self.actors.iter().filter(is_there).cloned().collect();
-        let has_follower = !super::grid::can_be_spared(cluster, machine);
-        cluster.freezes.push(Freeze { from, until: from + span, actors, has_follower });
+        let nodes = cluster.machine(machine).nodes.clone();
+        let with_followers = |id: &Name| {
+            let owner = cluster.owner_of(id).filter(|owner| nodes.contains(owner))?;
+            let members = cluster.map().shard_of(id).members.iter().copied();
+            Some((id.clone(), members.filter(|member| *member != owner).collect()))
+        };
+        let actors = self.actors.iter().filter_map(with_followers).collect();
+        cluster.freezes.push(Freeze { from, until: from + span, nodes, actors });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);
