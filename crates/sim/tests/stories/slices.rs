@@ -171,3 +171,28 @@ fn a_large_shard_is_split_in_slices() {
     cluster.audit_owners();
     cluster.run_for(SECOND);
 }
+
+#[test]
+fn a_split_that_is_cut_short_loses_and_doubles_nothing() {
+    for (victims, after) in [(1..=1, 0), (1..=1, 300 * MS), (1..=5, 0), (1..=5, 300 * MS)] {
+        let mut cluster = slow_world();
+        let (full, (region, ids)) = (fill(&mut cluster, "timers"), crowd(&mut cluster, None));
+        let held = |cluster: &Cluster| {
+            let all = Vec::from_iter(cluster.nodes().into_iter().map(|node| cluster.host(node).status().unwrap()));
+            let objects: u64 = all.iter().flat_map(|it| &it.owned).map(|shard| shard.objects).sum();
+            (objects, all.iter().map(|it| it.gauges.timers).sum::<u64>())
+        };
+        let before = held(&cluster);
+        cluster.join_five();
+        assert!(cluster.poll_until(10 * SECOND, |cluster| cluster.owner_of(&region).is_none()));
+        cluster.run_for(after);
+        victims.clone().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        cluster.run_for(SECOND);
+        victims.for_each(|node| cluster.start(node));
+        cluster.run_for(30 * SECOND);
+        assert_eq!((cluster.map().shards.len(), held(&cluster)), (10, before));
+        assert!(ids.iter().step_by(100).chain([&full]).all(|id| cluster.get(id).is_ok()));
+        cluster.audit_owners();
+        cluster.run_for(SECOND);
+    }
+}

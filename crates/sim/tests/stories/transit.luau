@@ -16,6 +16,14 @@ function flooder.post(self: any, event: any)
     end
 end
 
+function flooder.flood(_: any, event: any)
+    world.every(200, "_flood", event.args)
+end
+
+function flooder._flood(_: any, event: any)
+    flooder.post({ state = {} }, event)
+end
+
 function flooder.take(self: any, event: any)
     self.state.is_disordered = self.state.is_disordered or event.args.number ~= (self.state.taken or 0) + 1
     self.state.taken = event.args.number

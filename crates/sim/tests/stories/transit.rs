@@ -2,6 +2,7 @@
 
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, ToClient, Write};
 use lanternfall_model::{Code, MS, Name, NodeId, Packed, Principal, SECOND, format_name, wire};
@@ -230,5 +231,55 @@ fn one_creators_large_changes_get_no_other_refused() {
         (0..20).for_each(|_| _ = cluster.begin_event(&ann, "scribble", json!(null)));
         cluster.run_for(5 * MS);
         assert_eq!(code(cluster.call(&bob, move_on())), None);
+    }
+}
+
+#[test]
+fn creators_whose_large_sends_fill_the_cores_time_no_modest_one_out() {
+    let mut cluster = world(26 << 20);
+    let [ann, shelf] = [1, 2].map(|node| flooder(&mut cluster, node, "ann", json!({})));
+    let pairs = Vec::from_iter((0..20).map(|number| {
+        [0, 1].map(|next| flooder(&mut cluster, (number + next) % 5 + 1, &format!("greedy{number}"), json!({})))
+    }));
+    (1..=5).for_each(|node| cluster.machine_mut(node).processor.slowness = 2);
+    let write = |cluster: &mut Cluster| code(cluster.call(&ann, event("bounce", json!(shelf))));
+    assert_eq!(write(&mut cluster), None);
+    pairs.iter().for_each(|[from, to]| _ = cluster.begin_event(from, "flood", json!(to)));
+    cluster.run_for(3 * SECOND);
+    let codes = [(); 3].map(|()| write(&mut cluster));
+    known_bug(355, "Timeout", || assert!(codes == [None; 3], "its writes ended with {codes:?}"));
+}
+
+#[test]
+fn no_letter_fetch_or_watch_waits_for_good_when_marks_are_lost_and_an_end_fails() {
+    let faults: [fn(&mut Cluster); 4] =
+        [|_| {}, |it| it.crash(1, Crash::Kill), |it| it.crash(2, Crash::PowerLoss), |it| it.join_five()];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let mut cluster = world(BUDGET);
+        let ids = murals(&mut cluster, 30);
+        let [ann, reader, watcher, box_] = [(1, "ann"), (1, "bob"), (1, "cyd"), (2, "ann")]
+            .map(|(node, creator)| flooder(&mut cluster, node, creator, json!({})));
+        cluster.event(&watcher, "follow", json!(ids[..20])).unwrap();
+        cluster.run_for(SECOND);
+        // Each loss resets its channel too.
+        cluster.intercept(|packet| match packet.peer_message() {
+            Some(PeerMessage::MarkRead { .. }) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        let posts = (0..10).filter(|_| cluster.event(&ann, "post", json!(box_)).is_ok()).count();
+        for _ in 0..3 {
+            ids.iter().for_each(|id| _ = cluster.call(id, move_on()).unwrap());
+        }
+        fault(&mut cluster);
+        cluster.run_for(15 * SECOND);
+        let taken = (cluster.field(&box_, "taken"), cluster.field(&box_, "is_disordered"));
+        assert_eq!((posts, taken), (10, (json!(40), json!(false))), "fault {number}");
+        assert!(ids[..20].iter().all(|id| cluster.field(&watcher, id) == 4), "fault {number}");
+        // A read that gets its views too slowly is `stale`.
+        let sum = cluster.event(&reader, "sum", json!(ids)).map_err(|error| error.code);
+        assert!([Ok(json!(120)), Err(Code::Stale)].contains(&sum), "fault {number}: {sum:?}");
+        cluster.let_go();
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.event(&reader, "sum", json!(ids)), Ok(json!(120)), "fault {number}");
     }
 }

@@ -1,0 +1,25 @@
+# Bug 355: creators' large values take the cores from other creators
+
+**Open.**
+
+## How it showed
+
+`harness local --extras throng --mix purchases --kinds kill --hold-s 30 --seed 2` breaks `carries-on`, on three cores and on five. For the first 20 s, until the twenty creators
+have filled their budgets, the operator's purchases take 1.5 to 2 s at the median, and those with a deadline of 2 s time out. Before and after, they take 30 to 70 ms.
+
+## Cause
+
+It is not the failed node. With `--kinds calm --direct` the delays are the same. All five cores were busy, each node's core thread waited for a processor as long as it ran,
+and frames came 200 to 300 ms late.
+
+A creator's fair share counts its scripts' time. Copying its letters and changes to the log, to three followers and into snapshots is charged to no one, and a purchase
+queues behind those bytes at each leg. The throttle holds back only clients, and this load comes from timers.
+
+## What a fix needs
+
+A rate of bytes for each creator's turns, which falls while frames are late. That is a new mechanism, and it was not tried. The checker is unchanged.
+Whether 62b93f0 is as slow was not measured: on nodes of 1 GiB it has no budget to keep it alive under this load.
+
+## Test
+
+`creators_whose_large_sends_fill_the_cores_time_no_modest_one_out` in `crates/sim/tests/stories/transit.rs`, which is marked.
