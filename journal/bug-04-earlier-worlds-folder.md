@@ -55,3 +55,4 @@ With frames from other worlds let in again, the simulator's `upkeep` checker fai
 Two folders of an earlier world, beside one node of the later one, do not bear each other out, with an id or without (`two_folders_from_an_earlier_world_do_not_bear_each_other_out_beside_the_later_one`).
 Two faults were found, and mended with [bug 363](bug-363-emptied-joiners-wait-for-the-directory.md). A joiner on its seed's host passed for that machine's gateway, and so was given a doubted map.
 And two machines of four that had restarted doubted their map for ever.
+A world of 62b93f0 whose map had changed was upgraded while all its hosts changed address, and no node took itself for a stranger.

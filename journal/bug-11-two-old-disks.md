@@ -70,3 +70,5 @@ machine would then stop its shards until an operator came. A folder could note i
 
 It found that the advice to start the fourth with an empty folder failed for a joiner in the directory's shard ([bug 363](bug-363-emptied-joiners-wait-for-the-directory.md)), and that the directory's wait
 holds up every token ([bug 362](bug-362-blackout-waits-for-the-directory.md)).
+
+On real processes, three that could see an old disk waited 70 s for the fourth and lost nothing. Three that could not went on, and lost the 32 objects' changes. The late member kept its 16 copies and said so.

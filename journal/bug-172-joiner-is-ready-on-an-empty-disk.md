@@ -33,3 +33,8 @@ given no new copy, so the map of its own side names all that it must have.
 ## Cost
 
 A start or a join is ready up to 500 ms later. A node that has missed a map checks no token until it has that map. The answer is two numbers longer.
+
+## Independent review
+
+The harness replaced every disk in turn under load, twice, in a cluster of five founders that two nodes joined, and once on four machines of two nodes. Nothing was lost. Nor did
+`upkeep` fail when about 350 seeds were all made to end with it. Two joiners that were emptied at once could not start at all: [bug 363](bug-363-emptied-joiners-wait-for-the-directory.md).

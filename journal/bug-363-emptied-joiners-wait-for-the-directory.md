@@ -23,6 +23,8 @@ If the other two had restarted as well, in a cluster of four or five machines, t
 `two_joiners_come_back_on_empty_folders_while_the_directory_waits_for_them` in `crates/cli/tests/membership.rs`, `a_client_is_not_given_the_map_of_an_earlier_worlds_folder` in
 `crates/cli/tests/worlds.rs`, and `two_machines_that_restart_alone_give_out_their_map_in_the_end` in `crates/sim/tests/stories/folders.rs`.
 
+On real processes, two emptied joiners were ready after 6 s, and after 38 to 48 s if the other nodes had restarted too. One that was being drained let its shards serve again and left. Before, it was refused.
+
 ## Cost
 
 The wire has one request less. Two machines that both have an earlier world's folders give out its map, if no node of the later one is heard for 40 s.
