@@ -304,3 +304,14 @@ test(
         expect(sim.send("hill:pet", "ping"), "ready")
     end)
 )
+
+for _, creator in { "creator", "cleo" } do
+    test(`bug 335: a late call back runs inside an _init of {creator}'s that has caught its timeout and raised it`, function()
+        shop('self.state.n += 1; world.sleep(4500); return world.call(event.from, "ping", nil, { timeout_ms = 5000 })')
+        local buy = 'local worked, answer = pcall(world.call, "town:shop", "buy", nil, { timeout_ms = 300 })'
+        pet(`{buy}; if not worked then error(answer) end; self.state.heard = answer`, creator)
+        sim.advance(30000)
+        expect({ sim.send("hill:pet", "ping"), sim.get("hill:pet").state.heard }, { "ready", "ready" })
+        expect(sim.send("town:shop", "count"), 1)
+    end)
+end
