@@ -20,3 +20,6 @@ Leaving the send in its outbox would have resent it for ever. Keeping the sender
 
 **Cost.** One new effect in logs. Deleting an object no longer frees the room of its refused sends. So a creator whose short-lived objects send to ids
 that are gone must clear those lists, one id at a time, or it reaches its bound after about 80,000 in a shard.
+
+**Independent review.** On real processes, such lists came through a backup and a restore, were hidden from another creator, and were retried once each. But they could hardly be found, and the command
+failed on emptying one: see [bug 334](bug-334-destroyed-senders-lists-cannot-be-emptied.md).

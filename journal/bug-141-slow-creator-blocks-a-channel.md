@@ -1,5 +1,7 @@
 # Bug 141: sends that another creator was slow to take held up their creator's writes and calls
 
+**Partly fixed.** Its later sends to that shard still wait behind them, though they are for other objects.
+
 **How it showed.** It was found while fixing [bug 54](bug-54-one-object-stops-a-channel.md), and release 62b93f0 has it too. Once 8,192 of one creator's requests
 waited for another creator's objects in a shard, that creator's calls and writes to the shard timed out.
 
@@ -16,7 +18,12 @@ since it would otherwise have waited. So are later ones to the same object. A ch
 | Log the waiting sends at their objects | They would run in the receiver's own queue, which a stranger could then fill, and end with the receiver if it were destroyed |
 | A channel of their own for sends | A call would often pass the send just before it, which no release has done |
 
-**Tests.** The last four in `crates/sim/tests/stories/channels.rs`.
+**What is left.** A pair's sends must keep their order, and the channel's order is all that keeps it. Letting some sends pass would need the receiver to know, across failovers
+and splits, which pairs have one left behind. That has not been built. The later sends are late, and none is lost.
+
+**Tests.** The last six in `crates/sim/tests/stories/channels.rs`, where the case of later sends is marked.
 
 **Cost.** One more field in two messages. A write or call that passes is up to 50 ms late, and may run before an earlier send to the same object.
 It still takes its turn among the sends that its object's queue has already taken.
+
+**Independent review.** The last of those tests loses one in eight batches, and adds failovers at both ends, splits and restores. In 40 seeds every send and call applied once and in order.

@@ -1,7 +1,7 @@
 # Bug 60: an `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up
 
 **Partly fixed.** A start that catches an outage's error, then waits for another object, and then raises the error still fails until its creator acts.
-So does one whose callee has given up or is another creator's, and so do two shapes that only sleep.
+So does one whose callee has given up, is another creator's or has been turned away by a claim, and so do two shapes that only sleep.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -33,13 +33,20 @@ write, and that has not been built.
 A forecast that has used the state, a store, the clock or a random number counts only if it ends in the outage's own code, since a write during the sleep could change
 any other ending. A callee with no earlier effect has no forecast ([bug 330](bug-330-forecast-answers-for-a-callee.md)), and another creator's does not wait ([bug 332](bug-332-strangers-start-holds-a-shop.md)).
 
+A callee that gets `conflict` after an effect fails, also if the claim in its way was kept by an outage. Sitting that out would keep its own claim, and `conflict` is what
+breaks a circle of claims. Nor does a callee wait whose call was made by 62b93f0 or earlier, since such a call does not say that it is a start's.
+
 A callee gives up after a day, or after ten minutes if it keeps another handler waiting, since two of them could be waiting for each other. One that fails in its
 own code after an effect has met no fault that could heal. Neither can be called again, as [bug 27](bug-27-start-repeats-a-call.md) explains. A deploy or `set-script --init` ends all of these.
 
-**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where each of these five cases is marked, and two on starts in the stories' `channels.rs`.
+**Tests.** `crates/cli/tests/bugs/starts-recover.test.luau`, where each of these six cases is marked, and two on starts in the stories' `channels.rs`.
 
 **Cost.** A start's callee keeps its claim and locks through an outage, so its rivals can time out for ten minutes, where it used to end half-way after two seconds.
 A start that catches its call's error now gets `timeout` from such a callee. A turn that catches an outage's error and sleeps runs twice, and if it is found to
 fail, its sends and changes are dropped. A start's calls carry one more entry among their claims.
 
 **Independent review.** Of the first four rows, ten runs of a plain write during five styles of `_upgrade`, with crashes, repeated no call and lost no write.
+A review of the last two rows found bugs [330](bug-330-forecast-answers-for-a-callee.md), [331](bug-331-stalled-callee-loses-its-offer.md) and [332](bug-332-strangers-start-holds-a-shop.md).
+It then ran 882 generated starts, with callees three deep, offers, branches, locks and calls back, under cuts, crashes and slow links. None applied anything twice. Two stayed closed: one by
+[bug 335](bug-335-late-call-back-never-reaches-a-start.md), and one by the `conflict` above. A waiting callee also came through splits, failovers and its own deletion.
+Of eight styles of `_init` that 62b93f0 left unfinished in an outage, seven started after an upgrade of the nodes, with each effect once. The eighth had a callee from before it.

@@ -27,3 +27,4 @@ panicked. It now takes the code of a handler that is still there.
 Its sends, timers and watches that wait for anything are delayed for up to five minutes, and so are their senders' later sends. A failover begins the stages again.
 
 **Independent review.** 108 runs of nine styles of handler across a deploy, with cuts and crashes, ran no old code on new state, and applied each event once and in its avatar's order.
+A review of the stage that held slow handlers found bug 333. Sleepers and waiting sends that 62b93f0 left in the middle of an upgrade finished in order on upgraded nodes, and `_upgrade` ran once.

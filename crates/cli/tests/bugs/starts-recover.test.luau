@@ -315,3 +315,19 @@ for _, creator in { "creator", "cleo" } do
         expect(sim.send("town:shop", "count"), 1)
     end)
 end
+
+test(
+    "a start whose callee is turned away after an effect, by a claim that an outage has kept, starts once that has healed",
+    known_bug(60, "has kept what this one needs", function()
+        registry(`local day = {READ}; self.state.members += 0 * day`)
+        sim.advance(1000)
+        shop('self.state.n += 1; local members = world.call("town:registry", "count"); self.state.n += members')
+        sim.deploy("cub", 'return { ping = function() end, _init = function() world.call("town:shop", "buy") end }')
+        sim.spawn("hill:cub", { script = "cub" })
+        sim.advance(6000)
+        sim.heal()
+        sim.advance(30000)
+        expect(sim.send("hill:pet", "ping"), "ready")
+        sim.send("hill:cub", "ping")
+    end)
+)

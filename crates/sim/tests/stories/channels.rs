@@ -3,6 +3,7 @@
 use crate::restore::{back_up, restore, restored};
 use crate::world::{World, world_of};
 use fastrand::Rng;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::deliveries::FailedOp;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Create, Op, Reply};
@@ -236,6 +237,18 @@ fn a_call_to_the_slow_object_itself_is_not_refused_and_holds_up_no_other() {
         Some(trail(400))
     );
     assert_eq!(it.cluster.field(&it.lamp, "trail"), trail(2));
+}
+
+#[test]
+fn sends_that_another_creator_is_slow_to_take_hold_up_no_send_to_another_object() {
+    let (mut it, slow) = flooded(400);
+    it.cluster.event(&it.asker, "tell", json!({ "to": it.lamp, "first": 1, "last": 1 })).unwrap();
+    it.cluster.run_for(SECOND);
+    assert_ne!(it.cluster.field(&slow, "trail"), trail(400), "the flood must last");
+    let early = it.cluster.field(&it.lamp, "trail");
+    it.cluster.run_for(60 * SECOND);
+    assert_eq!([&it.lamp, &slow].map(|id| it.cluster.field(id, "trail")), [trail(1), trail(400)]);
+    known_bug(141, "it waited behind them", || assert_eq!(early, trail(1), "it waited behind them"));
 }
 
 #[test]

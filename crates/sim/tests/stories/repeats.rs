@@ -3,7 +3,8 @@
 use crate::restore::restored;
 use crate::world::{World, world};
 use lanternfall_model::protocol::{Op, Write};
-use lanternfall_model::{MS, Packed, SECOND};
+use lanternfall_model::{MS, Name, Packed, SECOND};
+use lanternfall_sim::Cluster;
 use lanternfall_world::PeerMessage;
 use serde_json::json;
 
@@ -50,26 +51,60 @@ fn a_call_of_an_init_whose_handler_had_an_effect_and_failed_is_not_made_again_af
     }
 }
 
-#[test]
-fn a_callee_that_sits_out_an_outage_for_an_init_goes_on_after_a_restore() {
+/// A member's `_init` has called a club, which has counted it and now waits for a gate to open.
+fn club_in_an_outage() -> (Cluster, [Name; 2]) {
     let source = "return {
         _init = function(self) if self.state.joins then self.state.n = world.call(self.state.joins, 'join') end end,
         join = function(self) self.state.n += 1; return world.call('gate', 'pass') end,
         pass = function(self) if self.state.is_shut then error({ code = 'refused', message = 'shut' }) end return 7 end,
     }";
-    let mut old = world();
-    old.deploy("club", source).unwrap();
-    let [club, member] = [1, 3].map(|node| old.id_on(node, "club"));
-    old.create("gate", Some("club"), json!({ "is_shut": true }), &[]).unwrap();
-    old.create(&club, Some("club"), json!({ "n": 0 }), &[]).unwrap();
-    old.create(&member, Some("club"), json!({ "joins": club }), &[]).unwrap();
-    old.run_for(5 * SECOND);
+    let mut cluster = world();
+    cluster.deploy("club", source).unwrap();
+    let [club, member] = [1, 3].map(|node| cluster.id_on(node, "club"));
+    cluster.create("gate", Some("club"), json!({ "is_shut": true }), &[]).unwrap();
+    cluster.create(&club, Some("club"), json!({ "n": 0 }), &[]).unwrap();
+    cluster.create(&member, Some("club"), json!({ "joins": club }), &[]).unwrap();
+    cluster.run_for(5 * SECOND);
+    (cluster, [club, member])
+}
+
+fn open_gate(cluster: &mut Cluster) {
+    let open = Write { set: Packed::from_json(&json!({ "is_shut": false })), ..Write::default() };
+    cluster.call("gate", Op::Write(open)).unwrap();
+    cluster.run_for(20 * SECOND);
+}
+
+#[test]
+fn a_callee_that_sits_out_an_outage_for_an_init_goes_on_after_a_restore() {
+    let (mut old, ids) = club_in_an_outage();
     let mut new = restored(&mut old);
     new.run_for(5 * SECOND);
-    let open = Write { set: Packed::from_json(&json!({ "is_shut": false })), ..Write::default() };
-    new.call("gate", Op::Write(open)).unwrap();
-    new.run_for(20 * SECOND);
-    assert_eq!([&club, &member].map(|id| new.field(id, "n")), [1, 7]);
+    open_gate(&mut new);
+    assert_eq!(ids.map(|id| new.field(&id, "n")), [1, 7]);
+}
+
+#[test]
+fn a_callee_that_sits_out_an_outage_for_an_init_goes_on_after_splits_and_failovers() {
+    let (mut cluster, ids) = club_in_an_outage();
+    cluster.join_five();
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.map().shards.len(), 10);
+    ids.iter().for_each(|id| cluster.fail_over(id));
+    open_gate(&mut cluster);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(ids.map(|id| cluster.field(&id, "n")), [1, 7]);
+}
+
+#[test]
+fn a_callee_that_sits_out_an_outage_can_be_deleted_and_its_start_given_up() {
+    let (mut cluster, [club, member]) = club_in_an_outage();
+    cluster.call(&club, Op::Delete).unwrap();
+    cluster.create(&club, Some("club"), json!({ "n": 0 }), &[]).unwrap();
+    open_gate(&mut cluster);
+    assert_eq!(cluster.field(&club, "n"), 0);
+    cluster.call(&member, Op::SetScript { script: "club".into(), init: true }).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!([&club, &member].map(|id| cluster.field(id, "n")), [1, 7]);
 }
 
 #[test]
