@@ -6,7 +6,7 @@
 waited for another creator's objects in a shard, that creator's calls and writes to the shard timed out.
 
 **Cause.** A send that finds no room stays with its sender, and letters between two shards keep their order. A full queue of the creator's own did the same.
-So did slow sends from before a split, which go one at a time.
+So did slow sends from before a split, which went one at a time.
 
 **Fix** (`owner/outbox/passing.rs`). While a send holds a channel up, the channel's writes and calls go a second time, in batches that leave the sends out.
 They keep their numbers, so the receiver takes each once, and their order among themselves. One that finds no room is left for later and not refused,
@@ -26,4 +26,4 @@ and splits, which pairs have one left behind. That has not been built. The later
 **Cost.** One more field in two messages. A write or call that passes is up to 50 ms late, and may run before an earlier send to the same object.
 It still takes its turn among the sends that its object's queue has already taken.
 
-**Independent review.** The last of those tests loses one in eight batches, and adds failovers at both ends, splits and restores. In 40 seeds every send and call applied once and in order.
+**Independent review.** The last of those tests loses one in eight batches, and adds failovers at both ends, splits and restores. It found [bug 336](bug-336-writes-swap-after-a-split.md). With that mended, in 40 seeds every send and call applied once and in order.

@@ -4,9 +4,8 @@ With one call of 50 s open while nodes joined, 47 of 55 quick calls between the 
 
 **Cause.** A letter from before a split keeps its old session, so nothing ties later letters to it. They were all kept back until it had its receipt.
 
-**Fix.** Only an old send keeps them back, and a send is answered once it starts or is logged (`owner/outbox.rs`). No order is promised between an open
-write or call and another handler's letters. Letting later letters go once an old send had been taken would not do: a new owner
-of the receiver may have lost it, and would take them first.
+**Fix.** Old letters take their places in their channel's present order, so none waits for a receipt (`owner/admission.rs`). The first fix kept later letters back only behind an old
+send, and let old writes and calls go in no order. That was [bug 336](bug-336-writes-swap-after-a-split.md).
 
 **Test.** `a_slow_call_from_before_a_split_holds_up_no_other` in `crates/sim/tests/stories/channels.rs`.
 

@@ -19,6 +19,10 @@ const THING: &str = "return {
     note = function(self, event) self.state.trail ..= `{event.args} ` end,
     ask = function(_, event) return world.call(event.args, 'ping') end,
     ping = function() return true end,
+    count = function(self, event)
+        self.state.n = (self.state.n or 0) + 1
+        world.write(event.args, { set = { n = self.state.n } }, { timeout_ms = 60000 })
+    end,
     ask_for = function(_, event) world.call(event.args.to, 'note', event.args.note, { timeout_ms = 60000 }) end,
     jot = function(_, event)
         local jots = {}
@@ -138,6 +142,32 @@ fn a_slow_call_from_before_a_split_holds_up_no_other() {
     }
     assert_eq!((it.cluster.map().shards.len(), it.cluster.field(&it.trap, "trail")), (10, json!(trail(40))));
     it.cluster.wait(slow).unwrap();
+}
+
+#[test]
+fn writes_from_before_a_split_keep_their_order_though_the_first_is_lost() {
+    for later_writes in [0, 1] {
+        let mut it = Shards::new(Capacities::default(), 1);
+        let count = |it: &mut Shards| {
+            let op = lanternfall_sim::cluster::event_op("count", json!(it.lamp), None, None);
+            let request = it.cluster.submit(0, lanternfall_client::Call::new(it.teller.clone(), op).timeout_ms(60_000));
+            it.cluster.run_for(100 * MS);
+            request
+        };
+        it.cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
+        let mut requests = vec![count(&mut it), count(&mut it)];
+        it.cluster.join_five();
+        it.cluster.run_for(30 * SECOND);
+        assert_eq!(it.cluster.map().shards.len(), 10);
+        requests.extend((0..later_writes).map(|_| count(&mut it)));
+        let mut is_to_lose = true;
+        it.cluster.steer(move |message| match message {
+            PeerMessage::Letters(it) if !it.letters.is_empty() && std::mem::take(&mut is_to_lose) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        requests.into_iter().for_each(|request| drop(it.cluster.wait(request).unwrap()));
+        assert_eq!([&it.teller, &it.lamp].map(|id| it.cluster.field(id, "n")), [2 + later_writes; 2]);
+    }
 }
 
 #[test]
@@ -267,7 +297,7 @@ fn slow_sends_from_before_a_split_hold_up_no_call() {
 
 #[test]
 fn sends_and_the_calls_that_pass_them_apply_once_through_resets_failovers_splits_and_restores() {
-    for seed in 0..std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap()) {
+    for seed in 0..std::env::var("SEEDS").map_or(6, |it| it.parse().unwrap()) {
         let (random, (mut it, slow)) = (&mut Rng::with_seed(seed), flooded(300));
         let mut losses = random.fork();
         it.cluster.intercept(move |packet| match packet.peer_message() {
@@ -283,6 +313,9 @@ fn sends_and_the_calls_that_pass_them_apply_once_through_resets_failovers_splits
             let _ = it.cluster.begin_event(&it.teller, "tell", json!({ "to": it.trap, "first": first, "last": last }));
             let jot = it.cluster.begin_event(&it.asker, "jot", json!(it.lamp));
             it.cluster.run_for(random.u64(..300 * MS));
+            assert!(it.cluster.poll_until(10 * SECOND, |cluster| {
+                [&it.lamp, &it.asker].iter().all(|id| cluster.owner_of(id).is_some())
+            }));
             match random.u8(..4) {
                 0 if round < splits_at => copies.push((restore(&back_up(&mut it.cluster, random), random), round)),
                 1 => it.cluster.fail_over(&it.lamp),

@@ -5,7 +5,7 @@
 //! follow on from the last, so they keep their order among themselves. One that finds no room is left for later, and so
 //! are the rest of the chain's to the same object.
 
-use super::{size_of, weight_of, with_old_letter};
+use super::{size_of, weight_of};
 use crate::context::Link;
 use crate::owner::Owner;
 use crate::owner::gate::Gated;
@@ -53,7 +53,7 @@ impl Passed {
 
 impl Owner {
     /// Sends a window of the chain at most.
-    pub(super) fn pass_sends(&mut self, key @ (session, to): (u64, ShardId), link: &mut Link) {
+    pub(super) fn pass_sends(&mut self, key @ (_, to): (u64, ShardId), link: &mut Link) {
         let channel = self.outbox.channels.get_mut(&key).expect("a listed channel is kept");
         let is_due = std::mem::take(&mut channel.passing.is_due);
         let Some(first) = channel.first().filter(|_| is_due) else { return };
@@ -76,18 +76,14 @@ impl Owner {
                 continue;
             }
             weight += weight_of(letter);
-            if letter.session != session {
-                batches.push(with_old_letter(empty.clone(), number, letter));
-                continue;
-            }
-            if bytes >= self.capacities.frame_bytes || batches.last().is_none_or(|last| last.session != session) {
+            if bytes >= self.capacities.frame_bytes || batches.is_empty() {
                 batches.push(Letters { after: channel.passing.last, ..empty.clone() });
                 bytes = 0;
             }
             batches.last_mut().expect("just seen to").letters.push((number, letter.clone()));
             (channel.passing.last, bytes) = (number, bytes + size_of(letter));
         }
-        if let Some(last) = batches.last_mut().filter(|last| last.session == session) {
+        if let Some(last) = batches.last_mut() {
             last.also_heard = channel.also_heard(self.store.revision, link.now);
         }
         batches.into_iter().for_each(|batch| self.store.emit(Gated::ToShard(to, PeerMessage::Letters(batch))));
