@@ -13,6 +13,6 @@ So nothing waits for an old letter's receipt any more, and the sender has no spe
 
 Waiting for the receipt of each old letter to the same object would have brought bug 64 back for that object.
 
-**Tests.** `writes_from_before_a_split_keep_their_order_though_the_first_is_lost`, and seed 5 of the last story, in `stories/channels.rs`.
+**Tests.** `writes_from_before_a_split_keep_their_order_though_the_first_is_lost`, and seed 5 of the last story, in `stories/channels.rs`. The story after the first has both halves share the old session.
 
 **Cost.** None. Old sends no longer go one to a round trip.

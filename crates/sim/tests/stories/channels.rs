@@ -171,6 +171,45 @@ fn writes_from_before_a_split_keep_their_order_though_the_first_is_lost() {
 }
 
 #[test]
+fn both_halves_of_a_split_deliver_their_old_letters_once_and_in_order() {
+    for seed in 0..std::env::var("SEEDS").map_or(3, |it| it.parse().unwrap()) {
+        let mut cluster = world_of(Setup { seed, ..Setup::new(5, 1) });
+        cluster.deploy("thing", THING).unwrap();
+        let there = cluster.id_on(3, "region");
+        let pairs = Vec::from_iter((0..8).map(|n| (cluster.id_on(1, &format!("teller{n}x")), format!("{there}:{n}"))));
+        for id in pairs.iter().flat_map(|(teller, lamp)| [teller.as_str(), lamp]) {
+            cluster.create(id, Some("thing"), json!({}), &[]).unwrap();
+        }
+        let tell = |cluster: &mut Cluster, first: u64| {
+            for (teller, lamp) in &pairs {
+                cluster.event(teller, "tell", json!({ "to": lamp, "first": first, "last": first + 19 })).unwrap();
+            }
+        };
+        cluster.steer(|message| if matches!(message, PeerMessage::Letters(_)) { Fate::Drop } else { Fate::Pass });
+        tell(&mut cluster, 1);
+        cluster.join_five();
+        cluster.run_for(30 * SECOND);
+        let owners = Vec::from_iter(pairs.iter().map(|(teller, _)| cluster.map().shard_of(teller).id));
+        assert!(owners.iter().any(|shard| *shard != owners[0]), "the tellers must be in both halves");
+        tell(&mut cluster, 21);
+        let mut losses = Rng::with_seed(seed);
+        cluster.steer(move |message| match message {
+            PeerMessage::Letters(_) | PeerMessage::Receipts { .. } if losses.u8(..3) == 0 => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        cluster.run_for(Rng::with_seed(seed).u64(..SECOND));
+        cluster.fail_over(&pairs[0].1);
+        tell(&mut cluster, 41);
+        cluster.fail_over(&pairs[0].0);
+        cluster.stop_intercepting();
+        cluster.run_for(5 * SECOND);
+        for (_, lamp) in &pairs {
+            assert_eq!(cluster.field(lamp, "trail"), trail(60), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_start_is_given_up_though_a_timer_waits_for_it() {
     let mut cluster = world_of(Setup::new(5, 1));
     let first = "return { arm = function() world.after(0, '_blink') end, _blink = function() world.sleep(2000) end }";
