@@ -15,7 +15,7 @@ Its report tells the director how its disk is. After 30 s on one write it counts
 
 ## Test
 
-`a_node_whose_disk_takes_no_writes_is_not_ready_and_is_replaced_until_it_does` in `crates/sim/tests/stories/folders.rs`.
+`a_node_whose_disk_takes_no_writes_is_not_ready_and_is_replaced_until_it_does` and `a_node_whose_copy_lags_is_not_ready` in `crates/sim/tests/stories/folders.rs`.
 
 ## Cost
 

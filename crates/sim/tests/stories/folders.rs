@@ -415,3 +415,25 @@ fn two_folders_from_an_earlier_world_do_not_bear_each_other_out_beside_the_later
         assert_ne!(node.world_for_switch(), node.world().id, "clients are given its map");
     }
 }
+
+/// Its disk works and it hears its owners, but one entry never reaches it.
+#[test]
+fn a_node_whose_copy_lags_is_not_ready() {
+    let (mut cluster, ids) = filled(Setup::new(4, 1));
+    let id = cluster.id_on(1, "large");
+    cluster.intercept(|packet| {
+        let is_large =
+            |it: &PeerMessage| matches!(it, PeerMessage::Log(message) if message.largest_entry_bytes() > 5_000);
+        if packet.to == Address::Node(4) { drop_if(packet, is_large) } else { Fate::Pass }
+    });
+    cluster.create(&id, None, json!({ "text": "x".repeat(10_000) }), &[]).unwrap();
+    cluster.run_for(SECOND);
+    assert!(is_ready(&cluster, 4));
+    cluster.run_for(2 * SECOND);
+    let status = cluster.host(4).status().unwrap();
+    assert!(status.groups.iter().all(|group| group.leader.is_some()));
+    assert!(status.why_unready.is_some_and(|it| it.contains("catching up")));
+    cluster.stop_intercepting();
+    await_ready(&mut cluster);
+    assert_all_served(&mut cluster, &ids);
+}
