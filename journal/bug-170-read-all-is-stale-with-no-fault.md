@@ -20,3 +20,7 @@ A look counts only if it finds a replica that is too old and was vouched for lat
 ## Cost
 
 None.
+
+## Independent review
+
+A reading found that every answer that is too old still counts, so a bound that cannot be met still ends in `stale`. The seeds of [bug 34's review](bug-34-hidden-pause.md#independent-review) showed no false one.

@@ -36,3 +36,7 @@ Most were fresh `compare`s, which fits bug 381. Two purchases and a booking were
 ## Cost
 
 A node's first fetch from a shard still takes two round trips. So does one after a failover, or after a few seconds with no fetch or watermark from that shard.
+
+## Independent review
+
+[That of bug 34](bug-34-hidden-pause.md#independent-review) covers the ties.

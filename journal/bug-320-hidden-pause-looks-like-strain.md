@@ -20,3 +20,7 @@ A delay is the quickest only if three windows in a row, of half a second each, h
 ## Cost
 
 Strain reads lower by the jitter of the quickest frames.
+
+## Independent review
+
+In the 900 seeds of [bug 34's review](bug-34-hidden-pause.md#independent-review), each with several stopped clocks, every cluster came to rest.

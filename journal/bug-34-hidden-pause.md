@@ -47,6 +47,12 @@ The first draft of the ties asked for a reading by way of the map, and panicked 
 
 An independent review paused real nodes and switches 40 times under reads and writes, with the first and third rows in place. No read was old, and no clock was blamed. It could not stop a real clock.
 
+## Independent review
+
+A reading of the ties, the held entries and the client's clock found no way past the allowances above, and none to lose, reorder or strand an entry: a lost request for a check is made good by the next heartbeat.
+900 stormy seeds with three to ten stopped clocks each showed no old read. One failed `contract`, whose allowance had run out while another fault still kept the frozen machine paused. It now counts from the machine's waking.
+Eight real nodes at 40 ms, short of CPU, went through 21 pauses, kills, joins and cuts with every checker holding and no clock blamed. Bounds of 45 to 250 ms were all served, as by 62b93f0.
+
 ## Cost
 
 - A read at the owner, an event that changes nothing and a trade that the other side refuses take one more round trip, to the second nearest follower, with no disk.

@@ -127,6 +127,11 @@ impl Cluster {
     pub(super) fn judge_arrival(&mut self, flow: Flow, tag: Tag, sent_after: Micros) {
         let mut verdict = self.contract.judge_arrival(flow, tag.serial);
         self.mishaps.gaps += u64::from(verdict == Ok(true));
+        for freeze in self.freezes.iter_mut().filter(|freeze| freeze.until <= self.now) {
+            if matches!(flow.to, Address::Node(node) if freeze.nodes.contains(&node)) {
+                freeze.woke_at.get_or_insert(self.now);
+            }
+        }
         if let Address::Node(node) = flow.to
             && sent_after > self.machine(self.host(node).machine).clock.monotonic(tag.stamped_at) + self.hidden_age(tag)
         {
@@ -140,7 +145,8 @@ impl Cluster {
 
     /// How much of a frame's age stopped clocks can hide, at either end or a hop. Links take a second to notice them.
     fn hidden_age(&self, tag: Tag) -> Micros {
-        let recent = self.freezes.iter().filter(|freeze| tag.stamped_at < freeze.until + SECOND);
+        let recent =
+            self.freezes.iter().filter(|freeze| tag.stamped_at < freeze.woke_at.unwrap_or(freeze.until) + SECOND);
         recent.map(|freeze| (freeze.until - freeze.from) * 102 / 100).sum()
     }
 

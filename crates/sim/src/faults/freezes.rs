@@ -12,6 +12,8 @@ use lanternfall_model::{MS, Map, Micros, Name, NodeId, SECOND};
 pub struct Freeze {
     pub from: Micros,
     pub until: Micros,
+    /// When one of its nodes next got a frame. Another fault may have kept them paused.
+    pub woke_at: Option<Micros>,
     pub nodes: Vec<NodeId>,
     /// The actors that those owned, each with its owner's followers.
     pub actors: Map<Name, Vec<NodeId>>,
@@ -37,7 +39,7 @@ impl Faults {
             Some((id.clone(), members.filter(|member| *member != owner).collect()))
         };
         let actors = self.actors.iter().filter_map(with_followers).collect();
-        cluster.freezes.push(Freeze { from, until: from + span, nodes, actors });
+        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, actors });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);
