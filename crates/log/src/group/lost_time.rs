@@ -3,6 +3,9 @@
 //! A follower's answer holds its own clock, read after the stamp that it echoes was taken and before the answer arrives. That
 //! bounds the difference of the two clocks from both sides. If a later upper bound is below an earlier lower one, this clock has lost
 //! time or that one has jumped. Two followers settle which, and no step is confirmed by fewer.
+//!
+//! A follower that has restarted has no earlier bound, and says nothing of the time before. So each step that is confirmed
+//! needs one follower that has neither restarted nor shown a loss since the last.
 
 use super::Group;
 use crate::{context::Context, membership::Replica};
@@ -17,14 +20,19 @@ pub struct Difference {
     /// The least that this clock was ahead of the peer's, and as of when.
     least: Option<(i128, Micros)>,
     broken_at: Option<Micros>,
+    /// When it was last begun or broken during the reign. It shows nothing of the time before.
+    vouches_from: Micros,
 }
 
 impl Difference {
-    fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros) {
+    fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, is_reigning: bool) {
         let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
         let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);
         if self.least.take_if(|least| ahead(now + SLACK) < by_now(*least)).is_some() {
             self.broken_at = Some(now);
+        }
+        if self.least.is_none() && is_reigning {
+            self.vouches_from = now;
         }
         self.least = self.least.into_iter().chain([(ahead(stamp), stamp)]).max_by_key(|least| by_now(*least));
     }
@@ -33,13 +41,19 @@ impl Difference {
 impl Group {
     /// What an owner has read of replicas since the pause is older than it thinks, so its unsent answers go with its reign.
     pub(super) fn compare_clocks(&mut self, cx: &mut Context, from: Replica, term: u64, stamp: Micros, theirs: Micros) {
+        let (confirmed_at, is_reigning) = (self.confirmed_at(), self.is_reigning());
         let Some(owner) = self.owner.as_mut().filter(|it| it.term == term && (1..=cx.now).contains(&stamp)) else {
             return;
         };
-        owner.peer_mut(from).into_iter().for_each(|peer| peer.difference.note(cx.now, stamp, theirs));
+        owner.peer_mut(from).into_iter().for_each(|peer| peer.difference.note(cx.now, stamp, theirs, is_reigning));
+        let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.vouches_from > confirmed_at);
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
             self.abdicate(cx, "this node's clock has stood still");
+        } else if is_reigning
+            && self.membership.quorum_value(|voter| (voter == self.me || is_unsure(voter)).into()) == 1
+        {
+            self.abdicate(cx, "its followers have restarted, and cannot tell whether this node's clock has run");
         }
     }
 }

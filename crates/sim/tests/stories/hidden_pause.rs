@@ -6,7 +6,7 @@ use lanternfall_client::{Call, Peek};
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::protocol::{Key, Op, Outcome, Reply, Supply};
 use lanternfall_model::{Code, Items, MS, Micros, Name, Principal, SECOND};
-use lanternfall_sim::cluster::{Address, ClientIndex, Fate, RequestId, event_op};
+use lanternfall_sim::cluster::{Address, ClientIndex, Crash, Fate, RequestId, event_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
 use serde_json::json;
@@ -182,6 +182,33 @@ fn a_replica_keeps_its_bound_after_a_hidden_pause() {
 fn a_turn_that_is_saved_keeps_its_replicas_bound_after_a_hidden_pause() {
     let ways = [(Reading::SavedEvent, false), (Reading::SavedEvent, true), (Reading::Sleeper, false)];
     assert_eq!(ways.map(|(reading, is_gateway)| reads_past_their_bound(reading, is_gateway)), [[0, 0]; 3], "{ways:?}");
+}
+
+/// Node 3 stays down, and no one can be elected meanwhile. So these and node 4 confirm the owner's next step.
+#[test]
+fn followers_that_restart_during_a_hidden_pause_vouch_for_no_clock() {
+    let is_old = |seed: u64, restarted: &[u32]| {
+        let cluster = &mut world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+        let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(6, "key", &[]));
+        cluster.warm(&reader, &target);
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        let until = cluster.now() + 1_500 * MS;
+        cluster.set_drift(1, -999_999);
+        cluster.pause_machine(1, 1_500 * MS);
+        cluster.set_n(&target, 1);
+        cluster.crash(3, Crash::Kill);
+        restarted.iter().for_each(|node| cluster.crash(*node, Crash::Kill));
+        restarted.iter().for_each(|node| cluster.start(*node));
+        assert!(cluster.now() + SECOND < until);
+        cluster.run_to(until);
+        cluster.set_drift(1, 0);
+        let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 800 } }), None, None);
+        let request = cluster.submit(0, Call::new(&*reader, read).timeout_ms(60_000));
+        let Ok(Reply::Result { result, .. }) = cluster.wait(request) else { panic!("the read failed") };
+        result.to_json() == json!(0)
+    };
+    let old_reads = [&[2][..], &[2, 4]].map(|restarted| (0..5).filter(|seed| is_old(*seed, restarted)).count());
+    assert_eq!(old_reads, [0, 0], "of 5 seeds: [one restarted, two]");
 }
 
 #[test]
