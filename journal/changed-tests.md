@@ -1,23 +1,19 @@
 # Tests and checkers that changed with the fixes
 
-A fix may not weaken the test that it has to pass. So an independent review read the difference between release 62b93f0 and the fixed code for every
-test and checker that the release had, and the changes that were reported of newer ones. It wrote none of them, and judged by reading. Of three later changes to new tests, another review found the console's red, blue, red,
-which takes one more press, strict enough for "never an old answer as a new success". A third judged the other two, and the loss of `check_ahead`, as follows.
+A fix may not weaken the test that it has to pass. So independent reviews, which wrote none of the fixes, have read every change to a test or checker since release 62b93f0.
+They judged by reading, except where [a fault was planted](#planted-faults).
 
-## Less strict, and to be made stricter
+## Less strict, and since made stricter
 
-Times are simulated, on 3da40e6 and on the release.
-
-| Change | What is no longer required | What it needs |
+| Change | What it let through | Now |
 |---|---|---|
-| `19-callees` allows 120 ms in place of 50, since 471b907, which also added the wait | That a callee which is cut off delays no other call of its caller's object. The same client's next call takes 54 ms, or 104 ms if sent at once. The release takes 3 or 4 ms | The old bound as a marked test, and a known issue (bug 380). The bound that passes should be 60 ms, since 120 would let the wait of 100 ms grow to 165 |
-| `62-count` accepts `timeout` from a count after an effect, since 3667f7e | That this count returns with no fault. It times out after 2,002 ms, as in the release. The case also lost its later trade and the check that every payment succeeds, and it allows 3.3 s for a timeout of 2 s | The old case as a marked test, and bug 62 listed as partly fixed. The case that passes should check the payments, which do all succeed, and end within 2,050 ms |
-| The simulator's `check_ahead` is gone | That a claim covers no more code than lies ahead | A seeded check that the shapes which the manual runs side by side do not take the gate alone |
-
-`check_ahead` objected only to claims that were too wide, so no promise about answers rested on it. `serial` judges those that are too narrow.
-The promise of isolation (P21) is checked less well without it. `isolation` judges who waits for whom only in runs with a failed node, and takes a handler with a `pcall` or a closure
-to clash with every other. `service` judges only requests that were not served, and lets any rival's work excuse a timeout. So a needless wait that ends in time, in a calm run, fails no seed.
-Only fixed examples would show it: those that run side by side in `19-styles`, `19-callees` and the stories' `claims.rs`.
+| `19-callees` allowed 120 ms in place of 50 | A call's wait for a cut-off callee | It allows 60. The old bound is bug 380's marked test |
+| `62-count` accepted `timeout` | A count after an effect that never returns | The old case is bug 62's marked test. The other checks every payment, and ends within 2,050 ms |
+| The simulator's `check_ahead` went | Claims that are too wide | `19-side-by-side` draws 50 handlers that must run side by side. Seeds still miss a needless wait that ends in time |
+| `serial`'s `share_gate` | Any wait behind a gate whose other users needed the failed node, which is bug 174 | Those users add their time, and their need of that node excuses nothing. A seed that meets bug 174 fails |
+| `contract` passed over stamps for a second after any machine's freeze | An error of any size, on any link | A stamp may be late only by as much as clocks stood still. Allowing for the receiver's clock alone failed 17 of 200 seeds, since senders and hops hide time too |
+| `phase` allowed all machines' freezes, early or late | Any phase, once they added up to 850 ms | Only freezes of the timer's owner count, and only for late ticks |
+| `age` allowed a freeze's length if any other overlapped it, or if any shard had two members on that machine | More than the manual does | One of the reader's own followers must have stood still |
 
 ## Less strict
 
@@ -26,16 +22,28 @@ Only fixed examples would show it: those that run side by side in `19-styles`, `
 | A start whose callee pays and then fails is tested as paid once and closed | That it also starts once the fault has healed | Only a second call could answer it, and that would pay again. It stays closed until a deploy: a part of bug 60 |
 | `serial`'s `would_lose_update` | No `conflict` for a write after a view of the shop itself | The rule requires that conflict, if a rival changed the path during a sleep. The model also checks such writes now |
 | `serial`'s windows | That a stretch with changes stands at its call back's place in the book | No promise names that place. The stretch is still whole, and every value and real time must fit |
-| The simulator's `errors` | No `denied` for an offer from a bare name that a creator may have made | That is bug 39's rule. `access` now requires that such a trade does not happen |
+| The simulator's `errors` | No `denied` for a use of an `avatar` that a creator may have made | That is bug 39's rule. `access` requires that no such use succeeds, except of ids that come and go |
+| `errors`, by `drains` | That an object never stands idle while its last `_upgrade` waits for a sleeper | The manual holds events for that. Only those sleeps count, and bug 312 was still found. With a failed server it is bug 311, which has a marked test |
+| `service`, by `explain_refusal` | That a line is still too long when its refusal arrives | The line decides when the turn is undone. That moment counts only if it is within one step's time of the answer |
+| `age` | That a view's age counts from when the script got it, just after its machine was frozen | Freezes are new, and outside the assumptions. It is bug 34's known issue. A later turn may count from its request's sending, which only `hidden_pause.rs` holds more tightly |
+| `isolation`, by `time_for_clocks` | The old bound, for a step whose shards held entries for a check of clocks | That round trip is bug 34's cost with or without a failed node. Only time that was really spent counts, and each such hold now has a bound |
+| `serial`'s `share_gate`, also in scripts that may destroy | That handlers with no field in common take no time from each other | It is bug 174's wait, with no failed node |
+| `serial`'s `time_in_circles` | That a visit's time leaves out calls that failed between two shops | The manual parts such circles by a timeout. It adds 2 s for each such failure while the other shop was calling, but does not prove that there was a circle |
+| `serial`'s windows, after a call to the other shop | That a stretch stands at the place in the book of its gift, or of its look by a computed id | As for a call back above |
+| `claims`, by `is_awaited` | That a circle's call keeps to the line while a holder has let go | Bystanders in that line wait for the holder, and it for the call. The product itself says which calls those are, as it does for calls back |
+| Two stories of large results in `budget.rs` | That a holder whose handlers have overdrawn its keys can still send keyed events to that creator | The other choice forgot outcomes (bug 353). The release refused sooner. It is a part of bug 63 again, and has no marked test |
+| `upgrades-come` marks sleeps of seven minutes again | Nothing that 3da40e6 required | The fix that passed it was undone, and the test of that fix went with it |
+| The control of bug 73's first test, which is not in this repository | That a new follower's first view is from before a turn that is being saved | No promise names that view. `followers.rs` requires the emit of every turn after the first view, whichever that is |
 
 ## As strict, with a setting that is not the default
 
 | Tests | Setting | The default is tested by |
 |---|---|---|
 | The log's `guards.rs`, and one story of `resends.rs` | `trust_disk`: no wait of 30 s for a fourth member (bug 11). Limits, timing and seeds are the same | `two_disks.rs`, and the random faults, which keep the wait |
-| `lines.rs`, and three stories of `order.rs` | `line_patience` of 1 s, not 50 ms (bug 90), since they hold a verdict back for 100 ms | `needs.rs`, and every seed's `order` |
+| `lines.rs`, and three stories of `order.rs` | `line_patience` of 1 s, not 25 ms (bug 90), since they hold a verdict back for 100 ms | `needs.rs`, and every seed's `order` |
+| The seeds, and most stories | `founding_wait` of 0 (bug 3) | `folders.rs`, and the tests on real processes |
 
-Both settings stand for costs. Three members that have restarted no longer serve at once, and a burn no longer waits for a slow verdict.
+The settings stand for costs. Three members that have restarted no longer serve at once, a burn no longer waits for a slow verdict, and a founding takes a second.
 
 ## As strict or stricter
 
@@ -43,10 +51,33 @@ Both settings stand for costs. Three members that have restarted no longer serve
 |---|---|
 | Four stories of `claims.rs`, two of `redelivery.rs`, one each of `overload.rs` and `quotas.rs`, and one of the console | They asserted a bug (24, 8, 84, 85 and 74), and now assert the right result |
 | `serial` | Circles excuse no `conflict`, an answered call back is always inside its cause, no rival may destroy amid a stretch, and a search that gives up fails. It draws more shapes, so seeds have other handlers |
-| The simulator's `isolation`, `service` and `errors` | Starved trades, full sessions and waiting callees excuse nothing, a burn's line only 50 ms, and a failed trade only its own items |
+| The simulator's `isolation`, `service` and `errors` | Starved trades, full sessions and waiting callees excuse nothing. In `isolation` nor does a burn's line, a failed trade excuses only its own items while it may be undecided, and whole events are timed |
 | The simulator's runs | Restores go through the real file. The world must come to rest a second time before it is read |
 | The fault harness | No backup is passed over, and each must be one moment of the world |
 | `resends.rs`, a run of gaps | It fills the session with open requests, since one slow request no longer does. Both bounds are the same |
 | `offers.rs` | Six stories went with the path that they tested, and the seventh has two more delays |
 | `begin_holder` in `claims.rs`; `entries.rs`; `whole_restores.rs` | Only their set-up changed |
 | The writer of releases' fixtures | It no longer requires a write to wait behind a send, which only 76422ca made it do. The readers' checks are the same |
+| The simulator's `order` and `backups` | Two functions of `order` take the handler as an argument. A shop's book counts among its parties, since it now holds swords |
+| `serial`'s wares | They are new shapes. Deals in doubt widen only counts of wares, and the last counts of those are not compared |
+| The five pinned seeds of `cli/tests/sim.rs` | They were marked tests, which any change of timing disarms. Bugs 170, 172 and 173 have stories, and 174 a marked one. Bug 171 was the checker's, and its story holds the product to `drains` |
+| The marked tests of bugs 4, 34, 36, 60, 72, 92, 111, 120, 130, 140, 141, 200 and 201 | Each lost its mark, and has its old case or a like one among more |
+| Bug 150's marked test in `budget.rs` | It reads the replicas' bytes where it counted replicas, some of which are still empty. It has the same bound, a floor, and watches ten times as long |
+| `starts-repeat-nothing` | Its callee now raises `timeout` itself, since a real one is sat out. `starts-recover` has the real one, and requires one payment |
+| Five stories that hold back a script's fetch | They hold back its followers' copies too |
+| `steady.rs` | Its floor, which had been halved, is back |
+| `a_restore_goes_on_through_splits` | Its last backup waits for the shards to settle. The restore and the comparison are the same |
+| `errors_timeouts_and_syncs_are_counted` | Its timeouts are 1 s, not 50 ms. It times nothing, counts the same, and asserts one more code |
+| The fault harness | A restarted process has its limit on memory from its first instruction |
+
+## Planted faults
+
+Each was run on seeds 1 to 300, which pass without it, under the narrowed checkers.
+
+| Fault | Caught by |
+|---|---|
+| A new owner does not make up a repeating timer's lost time | `phase`, in 14 seeds |
+| A line refuses with ten times its margin | `service`, in 3 seeds |
+| Every handler that waits takes the gate alone | No seed. 40 of the 50 cases of `19-side-by-side` |
+| Events that are held for an upgrade are not woken by it | No seed |
+| An owner ignores that its clock has stood still | No seed |

@@ -200,3 +200,31 @@ So the round trip of bug 34's fix is what makes `far` fail (bug 175), by doublin
 
 It took 566 ms, where the slowest calm one took 362. Several rushes overlapped at one office, and five rivals' sales, 64 to 101 ms apart, outdated it in turn. Each needed one fresh read and one trade.
 No sale waited for the failed node, whose shards had new owners by then. So it is a queue of rivals, and neither the fault nor plain writes. Bug 34's round trip lengthens each step, but no run without it was made.
+
+## 6 January 2027, after the remaining fixes
+
+The history check ran on 1c91399, one part at a time on eight cores, with the nodes' folders in memory. It made 1,781,896 requests through 304 faults.
+No acknowledged change was lost or doubled, no client's order was broken, and every check objected to its doctored record. **The verdict is FAIL,** by the checks below.
+
+| Seed | Part | Requests | Faults | Broke |
+|---|---|---|---|---|
+| 8801 | `rivals-near` | 197,316 | 29 | Only `fast-paths-ran` |
+| 8802 | `near` | 205,073 | 36 | Nothing |
+| 8803 | `far` | 139,927 | 22 | `bystanders-are-not-delayed`, 1 of 11,963 |
+| 8804 | `cuts` | 95,145 | 32 | Nothing |
+| 8805 | `scenes` | | | `isolation-behind-an-avatar`, 388 ms against 186. `isolation-from-script-home`, 218 ms against 196 |
+| 8806 | `rivals-far` | 194,681 | 38 | Only `fast-paths-ran` |
+| 8807 | `grid` | 247,828 | 49 | Nothing |
+| 8808 | `rivals-cuts` | 156,341 | 38 | Only `fast-paths-ran` |
+| 8809 | `rivals-lone` | 105,221 | 8 | The same |
+| 8810 | `long` | 257,118 | 30 | Nothing |
+| 8811 | `rivals-long` | 183,246 | 22 | Only `fast-paths-ran` |
+
+Builds shared the cores for the start of seed 8801, whose recorder stalled for 5.8 s.
+
+- **`fast-paths-ran`** lacks only `offers_held`, as before. It is no promise.
+- **`isolation-behind-an-avatar`** is bug 94.
+- **`isolation-from-script-home`** is bug 92. Its 40 spawns run one at a time, in about 100 ms. In six more trials with a paused node, each had one gap of 30 to 38 ms, and none waited for a failover.
+  Four ended within 140 ms. In the others all the spawns were slower, and ended after 170 and 221 ms, for a cause that was not found.
+- **`far`.** An event at a cell took 436 ms, where 432 are allowed. Three fresh `compare`s of that cell had been outdated again and again, and it ran after the second had ended, just before the third's last run.
+  That fits the claims that starved turns take, which promise 5 excepts. The record does not show claims. The last two used no object of the paused node, and the first used one that had a new owner by then.

@@ -1,0 +1,41 @@
+# Where the manual promises less than 62b93f0's did
+
+An independent review read the changed lines of `docs/promises.md` and of the pages on scripts, HTTP, clients, commands, limits, operations, disks, security and the architecture.
+The five promises keep their words, as does "Limits on a client's order". The rules for watches, backups, two bad disks and hidden pauses are stronger.
+
+## Weaker, and among the README's known issues with a marked test
+
+| 62b93f0 | Now | Bug | Can the old promise be kept? |
+|---|---|---|---|
+| A shard serves while three members are up (P25) | Three that have restarted wait 30 s for the fourth, or without limit if a disk is seen to be old | [11](bug-11-two-old-disks.md) | Yes, but two old disks then lose changes. The README's row is about that loss, and the wait is among the assumptions |
+| Events never wait for the directory (P73) | After a blackout, every request waits 30 s for an absent member of its shard | [362](bug-362-blackout-waits-for-the-directory.md) | **Perhaps.** The page names a fix that has not been tried |
+| Only a clashing claim makes a handler wait (P22) | The gate does too, with no field in common | [174](bug-174-bystander-waits.md) | Not together with P28 |
+| "Count, call, return" delays no one | Its client's later requests wait 100 ms for a failed callee | [380](bug-380-question-delays-its-client.md) | Not together with P9 and P28, by reasoning |
+| A call back runs inside its cause (P29) | It may raise `conflict` after a wrong guess or in a circle | [301](bug-301-wrong-guess-refuses-a-call-back.md), [173](bug-173-conflict-after-letting-go.md) | Not together with P21 and P28 |
+| Only plain writes and transfers land between turns (P28) | So may a callee's gift, in a circle or after a wrong guess | [140](bug-140-callees-gift-escapes-its-caller.md) | Only by refusing a gift that was paid for. The release broke this more widely |
+| Small trades do not wait for a large one | They do, and so for a failed server that it needs | [310](bug-310-small-trades-wait-behind-a-large-one.md) | Only by starving the large one |
+| After a minute the old code serves an object that waits for `_upgrade` | Handlers that would wait are then held for up to five minutes | [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | Only if the upgrade may never come |
+| A backup holds up trades and scripts' messages | It holds up every change, though at first more briefly | [93](bug-93-backup-spreads-pause.md) | Not if a backup is one moment of the world |
+
+The waits of bugs 86, 89, 92, 322 and 355, the lines of bug 17, and the rests of bugs 26, 32, 60, 61, 62 and 381 are admissions about what the release's manual left out or promised wrongly.
+Each has its row and its marked test.
+
+## Weaker, and recorded only as a fix's cost
+
+| 62b93f0 | Now | Bug | What the journal shows |
+|---|---|---|---|
+| A handler that has had an effect runs to its end (P32) | One whose script is condemned ends half-way, even if the crash was not its script's fault | [132](bug-132-poison-spreads.md) | It admits this. **It does not show that it must be so, and no marked test has it.** `docs/promises.md` names no exception |
+| The same | Deleting an object ends its sleeping handlers with `not_found` | [58](bug-58-deleted-sleepers.md) | They blocked their creator for up to 30 days |
+| A resend gets the first answer, which is the handler's (P4) | It still gets the first answer, but that is `partial` in place of a large result if the shard is full | [353](bug-353-a-key-forgets-its-outcome.md) | Why room cannot be set aside |
+| A burn or delete waits for a trade's verdict | With a request behind it, it gets `conflict` after 25 ms, also with no fault | [90](bug-90-burn-line-spreads-pause.md) | The wait broke promise 5. The changelog has the step |
+| A `peek` needs only a replica | After the client's own event it may need the owner | [72](bug-72-peek-lacks-own-purchase.md) | P15 requires it |
+| A cut-off node serves its replicas | It takes no token after 1 s | [40](bug-40-revoked-token-at-new-node.md) | It cannot know of revocations |
+| A shard is founded once its four members are up | A world needs all its founders | [3](bug-03-shard-founded-again.md) | The old rule founded shards twice |
+| Quotas are for each creator | A shard also has a budget, which can refuse growth and drop watches as `stale` | [52](bug-52-memory-outside-quotas.md) | The quotas together killed nodes |
+| `table.remove` is never refused | It is, if its element has changed unseen | [26](bug-26-lost-updates.md) | It lost updates |
+| An offer with `want` ends at the handler's own draw (P35) | Also at a callee's, or a call's timeout | [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free |
+| Any id may be an avatar | Only the operator's bare names | [39](bug-39-game-token-spends-any-object.md) | A game token could spend any object's items |
+| A restored object's creator sees its transfers | Only operators do, if a release wrote the backup | [46](bug-46-new-creator-reads-old-transfers.md) | The cost of keeping an earlier object's transfers private |
+| `#` is Luau's | A table with gaps and with tables as keys may give another border | [130](bug-130-length-of-table-with-gaps.md) | Replays differed |
+
+A write or call may now pass an earlier send to the same object ([bug 141](bug-141-slow-creator-blocks-a-channel.md)). The release kept that order, but did not promise it.
