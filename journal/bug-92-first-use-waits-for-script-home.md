@@ -1,6 +1,6 @@
 # Bug 92: a script's first use waited for the node that keeps it
 
-**Partly fixed.** A script that its home's followers have no room for still waits, which a marked test shows.
+**Partly fixed.** A first use still waits if its home's followers have no room for the script, or if one of them is down too. Marked tests show both.
 
 **How it showed.** An object on a healthy node spawned one with a script that its shard had never used. The node that keeps that script was paused, and the
 spawn's first call waited for its failover: about 300 ms, against 40. Later uses in that shard did not wait, since the shard logs the code.
@@ -8,7 +8,7 @@ spawn's first call waited for its failover: about 300 ms, against 40. Later uses
 **Cause.** Only the script's home had the code in memory, and only it could say which version was current, or that a creator had no script of that name.
 
 **Fix.** An owner streams the current version of each of its scripts to its three followers, who keep them in memory (`owner/copies.rs`). A deploy is answered once two of them
-have heard of it. A lookup whose home has not answered in 25 ms asks the followers, and takes the newer of two answers. Any two include one that knows of each answered deploy,
+have heard of it. A lookup whose home has not answered in 25 ms asks the followers, and takes the newest of their three answers. One of those knows of each answered deploy,
 so a first use gets the code that it got before. No single paused follower delays a deploy or a lookup.
 
 Spawns in a row would add up those 25 ms, so for 2 s after a late home a shard's lookups ask at once.
@@ -16,8 +16,22 @@ Spawns in a row would add up those 25 ms, so for 2 s after a late home a shard's
 On a debug build with five nodes on three cores, the bug's first case is at its limit of 150 ms. Its 40 spawns at once took 100 to 210 ms longer with the pause, against 450 ms
 before the fix. The 25 ms were the first guess, and were not the cause. One at a time, no spawn took over 54 ms, so none waits for the failover. The failover's own work is the likely rest.
 
-A follower gives nothing from an earlier reign than it or the asker knows of, after a gap in its stream, or 7 s after the owner's last message. That time bounds two cases in which the two
-sets need not meet: an asker that has missed a change of the shard's members, and a deploy that is resent and answered from its logged outcome. The shard's subscription then brings the new code, as after any deploy.
+A follower gives nothing from an earlier reign than it or the asker knows of, after a gap in its stream, or 7 s after the owner's last message.
+
+**Independent review.** It found three ways in which a first use got the code from before an answered deploy, or `not_found` after a first one. 62b93f0 had none of them.
+
+| Way | Fix |
+|---|---|
+| The deploy was resent, and answered from its logged outcome before the followers had it | That answer waits for the followers too |
+| It was repeated under its key, with the same result | The same |
+| A lookup took two answers. An asker with an old map could take both from a member that had left and one that lagged | A lookup needs all three followers |
+
+For the last, the owner first went on streaming to a member that had left, until it had heard. That was more code, and a new owner would not know of such a member.
+Three answers miss a deploy only if the asker and two members that have left have all missed both changes, and the third lags, within those 7 s.
+The shard's subscription then brings the new code, as after any deploy.
+
+The review also made 1,800 deploys, rollbacks and deletes under pauses, crashes, emptied disks and splits, with late copies and with homes that answered no fetch.
+Of the first uses that followed, 1,714 were served, each with the right code.
 
 | Other ways | Why not |
 |---|---|
@@ -26,8 +40,8 @@ sets need not meet: an asker that has missed a change of the shard's members, an
 | Every node subscribes to every script | Each node would hold every creator's code |
 | A deploy also saves the script in a second shard | Both may have one owner. The deploy would wait for that shard's failover, scripts that releases saved would have no second copy, and backups would have to leave them out |
 
-**Tests.** `crates/sim/tests/stories/script_homes.rs`.
+**Tests.** `script_homes.rs` and `script_copies.rs` in `crates/sim/tests/stories`.
 
 **Cost.** A deploy takes one more round trip. An idle shard sends each follower a message every 2 s. Each new reign searches its objects for scripts, 4,096 at a time, and sends their code three times.
 The followers keep a twelfth of a shard's budget of code for each shard, which is one budget for a node. A script that does not fit still waits for its home, as do all
-while a home has had no owner for over 5 s. The wire has four new messages.
+while a follower is down as well, or a home has had no owner for over 5 s. The wire has four new messages.

@@ -5,7 +5,9 @@ use lanternfall_client::Call;
 use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Code, Error, MS, Micros, NodeId, OPERATOR, Principal, Role, SECOND, script_object_id};
+use lanternfall_model::{
+    Code, Error, MS, Micros, NodeId, OPERATOR, Principal, Role, SECOND, ShardInfo, script_object_id,
+};
 use lanternfall_sim::cluster::{Address, Crash, Fate, create_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -59,12 +61,12 @@ fn first_uses_in_a_row_do_not_add_up_their_waits() {
 /// Well short of a failover.
 const PROMPT: Micros = 150 * MS;
 
-fn edition(number: u64) -> String {
+pub fn edition(number: u64) -> String {
     format!("return {{ which = function() return {number} end }}")
 }
 
 /// Names of the creator's scripts that `node` keeps.
-fn kept_on(cluster: &Cluster, node: NodeId, creator: &str, count: usize) -> Vec<String> {
+pub fn kept_on(cluster: &Cluster, node: NodeId, creator: &str, count: usize) -> Vec<String> {
     let is_kept = |name: &String| cluster.owner_of(&script_object_id(creator, name)) == Some(node);
     (0..).map(|number| format!("flower{number}")).filter(is_kept).take(count).collect()
 }
@@ -178,4 +180,17 @@ fn followers_keep_no_more_code_than_their_share_and_none_that_is_old() {
     let (got, is_prompt) = first_use(&mut cluster, 3, &name);
     assert_eq!(got, Ok(json!(2)));
     known_bug(92, "it waited for the script's home", || assert!(is_prompt, "it waited for the script's home"));
+}
+
+#[test]
+fn followers_serve_a_script_while_its_home_has_lost_its_quorum() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let name = kept_on(&cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&name, &edition(1)).unwrap();
+    let members = cluster.map().shard_of(&script_object_id(OPERATOR, &name)).members.clone();
+    let is_apart = |shard: &&ShardInfo| !shard.members.contains(&members[0]) && !shard.members.contains(&members[1]);
+    let shard = cluster.map().shards.iter().find(is_apart).unwrap().id;
+    members[..2].iter().for_each(|node| cluster.pause(*node, 20 * SECOND));
+    let made = cluster.create(&cluster.id_in(shard, "late"), Some(&name), json!({}), &[]);
+    known_bug(92, "it waited for the script's home", || assert!(made.is_ok(), "it waited for the script's home"));
 }

@@ -2,8 +2,8 @@
 //!
 //! Each follower gets a numbered stream, one message at a time: first every script, and then the changes. Every message
 //! names all the scripts that have changed since the last, so taking it *covers* the log up to then. A deploy is answered
-//! once all followers but one have covered it. Any two followers therefore know of it, and a lookup needs two.
-//! `node/script_copies.rs` is the followers' side.
+//! once all followers but one have covered it. A lookup needs them all, so it hears of the deploy even if it has missed a
+//! change of members. `node/script_copies.rs` is the followers' side.
 
 use super::Owner;
 use super::gate::Gated;
@@ -43,7 +43,7 @@ struct Stream {
 /// A deploy's answer.
 struct Held {
     revision: u64,
-    since: Micros,
+    saved_at: Option<Micros>,
     not_before: Micros,
     answer: Gated,
 }
@@ -97,9 +97,10 @@ impl Copies {
 }
 
 impl Owner {
-    /// Gives the answer to a deploy once its followers know of it, and not before `not_before`.
-    pub(super) fn answer_when_copied(&mut self, answer: Gated, not_before: Micros, cx: &Context) {
-        self.copies.held.push_back(Held { revision: self.store.revision, since: cx.link.now, not_before, answer });
+    /// Gives the answer to a deploy, or to a repeat of one, once its followers know of it, and not before `not_before`.
+    pub(super) fn answer_when_copied(&mut self, answer: Gated, not_before: Micros) {
+        self.copies.held.push_back(Held { revision: self.store.revision, saved_at: None, not_before, answer });
+        self.copies.next_check = 0;
     }
 
     pub fn handle_copies_taken(&mut self, from: NodeId, taken: CopiesTaken) {
@@ -122,7 +123,11 @@ impl Owner {
         let is_renewal = now >= self.copies.next_renewal;
         self.copies.next_renewal = (now + 1).next_multiple_of(RENEWAL);
         let saved = self.store.saved_revision();
-        let awaited = self.copies.held.iter().map(|held| held.revision).take_while(|it| *it <= saved).last();
+        let mut awaited = None;
+        for held in self.copies.held.iter_mut().take_while(|held| held.revision <= saved) {
+            held.saved_at.get_or_insert(now);
+            awaited = Some(held.revision);
+        }
         for stream in &mut streams {
             let has_news = !stream.changed.is_empty() || awaited.is_some_and(|revision| revision > stream.covered);
             let has_more = !stream.is_whole || !stream.backlog.is_empty();
@@ -142,7 +147,7 @@ impl Owner {
         // A follower that has not covered a deploy for so long has no copies that count.
         let is_known = |held: &mut Held| {
             streams.iter().filter(|stream| stream.covered < held.revision).count() <= 1
-                || now >= held.since + COPIES_LIFE + SECOND
+                || held.saved_at.is_some_and(|at| now >= at + COPIES_LIFE + SECOND)
         };
         while let Some(Held { revision, not_before, answer, .. }) = held.pop_front_if(is_known) {
             match not_before > now {

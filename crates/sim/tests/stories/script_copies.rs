@@ -1,0 +1,164 @@
+//! A first use that a script's followers serve never gets older code than an answered deploy.
+
+use crate::script_homes::{edition, kept_on};
+use crate::world::{World, world, world_of};
+use fastrand::Rng;
+use lanternfall_client::Call;
+use lanternfall_model::protocol::{Admin, Key, Op};
+use lanternfall_model::{Code, MAP_OBJECT, MS, Name, NodeId, OPERATOR, SECOND, ShardInfo, script_object_id};
+use lanternfall_sim::cluster::{Address, Crash, Fate, RequestId};
+use lanternfall_sim::{Cluster, Setup};
+use lanternfall_world::PeerMessage;
+use serde_json::json;
+
+/// A script whose first edition is with the followers of node 3, and its object.
+fn deployed(cluster: &mut Cluster) -> (String, Name) {
+    let name = kept_on(cluster, 3, OPERATOR, 1).remove(0);
+    cluster.deploy(&name, &edition(1)).unwrap();
+    cluster.run_for(SECOND);
+    let id = script_object_id(OPERATOR, &name);
+    (name, id)
+}
+
+fn begin_second(cluster: &mut Cluster, client: usize, id: &Name, key: Option<&str>) -> RequestId {
+    let call = Call::new(id.clone(), Op::Deploy { source: edition(2) }).timeout_ms(20_000);
+    cluster.submit(client, key.into_iter().fold(call, |call, key| call.key(Key::Caller(key.into()))))
+}
+
+/// Once the request is answered, a first use by a new object must get the second edition, or nothing.
+fn check_first_use(cluster: &mut Cluster, request: RequestId, id: &str, name: &str) {
+    assert!(cluster.run_until(20 * SECOND, |cluster| cluster.outcome(request).is_some()));
+    cluster.wait(request).unwrap();
+    match cluster.create(id, Some(name), json!({}), &[]) {
+        Ok(_) => assert_eq!(cluster.event(id, "which", json!(null)), Ok(json!(2))),
+        Err(error) => assert!(matches!(error.code, Code::Refused | Code::Timeout), "{error}"),
+    }
+}
+
+fn is_from_home(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Fetched { .. } | PeerMessage::Feed(_))
+}
+
+fn silence_home(cluster: &mut Cluster) {
+    cluster.steer(|it| match is_from_home(it) || matches!(it, PeerMessage::ScriptCopies(_)) {
+        true => Fate::Drop,
+        false => Fate::Pass,
+    });
+}
+
+#[test]
+fn a_deploy_that_is_resent_waits_for_the_followers() {
+    let mut cluster = world();
+    let (name, id) = deployed(&mut cluster);
+    silence_home(&mut cluster);
+    let deploy = begin_second(&mut cluster, 0, &id, None);
+    cluster.run_for(200 * MS);
+    cluster.links().into_iter().filter(|(_, ends)| ends.contains(&Address::Client(0))).for_each(|(link, _)| {
+        cluster.break_link(link);
+    });
+    let user = cluster.id_on(1, "first");
+    check_first_use(&mut cluster, deploy, &user, &name);
+}
+
+#[test]
+fn so_does_one_that_is_repeated_under_its_key() {
+    let mut cluster = world();
+    let (name, id) = deployed(&mut cluster);
+    silence_home(&mut cluster);
+    begin_second(&mut cluster, 0, &id, Some("once"));
+    cluster.run_for(200 * MS);
+    let other = cluster.add_client(cluster.holder(0).clone(), false);
+    let repeat = begin_second(&mut cluster, other, &id, Some("once"));
+    let user = cluster.id_on(1, "first");
+    check_first_use(&mut cluster, repeat, &user, &name);
+}
+
+/// A member leaves. It and the asker hear no more maps, and one that stays gets no more copies. The asker reaches only those two.
+#[test]
+fn a_member_that_has_not_heard_that_it_has_left_gives_no_old_code() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let (name, id) = deployed(&mut cluster);
+    let members = cluster.map().shard_of(&id).members.clone();
+    let (behind, leaver) = (members[2], members[3]);
+    let is_apart = |shard: &&ShardInfo| !shard.members.contains(&leaver) && !shard.members.contains(&members[0]);
+    let asker = cluster.map().shards.iter().rfind(is_apart).unwrap().members[0];
+    let user = cluster.id_on(asker, "first");
+    cluster.intercept(move |packet| {
+        let is_to = |nodes: &[NodeId]| nodes.iter().any(|node| packet.to == Address::Node(*node));
+        let is_lost = match packet.peer_message() {
+            Some(PeerMessage::Bulletin(_)) => is_to(&[leaver, asker]),
+            Some(PeerMessage::ScriptCopies(it)) => is_to(&[behind]) && !it.scripts.is_empty(),
+            Some(PeerMessage::WantCopy(_)) => !is_to(&[leaver, behind]),
+            message => message.is_some_and(|it| is_from_home(&it)) && is_to(&[asker]),
+        };
+        if is_lost { Fate::Drop } else { Fate::Pass }
+    });
+    cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(leaver)))).unwrap();
+    let has_left = |cluster: &Cluster| !cluster.host(3).map().shard_of(&id).members.contains(&leaver);
+    assert!(cluster.poll_until(60 * SECOND, has_left));
+    let deploy = begin_second(&mut cluster, 0, &id, None);
+    check_first_use(&mut cluster, deploy, &user, &name);
+}
+
+/// Each round changes a script while a fault strikes, and then uses it for the first time. Homes answer no fetch.
+fn first_uses_under_faults(seed: u64) -> usize {
+    let (mut cluster, mut rng) = (world_of(Setup { seed, ..Setup::new(5, 1) }), Rng::with_seed(seed));
+    let (mut losses, mut served) = (rng.fork(), 0);
+    cluster.steer(move |message| match message {
+        PeerMessage::ScriptCopies(_) | PeerMessage::TookOver { .. } if losses.u8(..4) == 0 => Fate::Hold,
+        message if is_from_home(message) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    for round in 0..12 {
+        let (name, answer) = (format!("flower{round}"), |cluster: &mut Cluster, id: &Name, op| {
+            let request = cluster.submit(0, Call::new(id.clone(), op).timeout_ms(20_000));
+            assert!(cluster.run_until(21 * SECOND, |cluster| cluster.outcome(request).is_some()));
+        });
+        let id = script_object_id(OPERATOR, &name);
+        let (earlier, change, expected) = match rng.u8(..4) {
+            0 => (vec![], Op::Deploy { source: edition(2) }, Ok(json!(2))),
+            1 => (vec![1], Op::Deploy { source: edition(2) }, Ok(json!(2))),
+            2 => (vec![2, 1], Op::Rollback, Ok(json!(2))),
+            _ => (vec![1], Op::Delete, Err(Code::NotFound)),
+        };
+        earlier.into_iter().for_each(|number| answer(&mut cluster, &id, Op::Deploy { source: edition(number) }));
+        if round == 4 && rng.bool() {
+            cluster.join_five();
+        }
+        let victim = cluster.map().shard_of(&id).members[rng.usize(..2) * rng.usize(..4)];
+        let change = cluster.submit(0, Call::new(id.clone(), change).timeout_ms(20_000));
+        cluster.run_for(rng.u64(..30 * MS));
+        match rng.u8(..4) {
+            0 => cluster.pause(victim, rng.u64(1..SECOND)),
+            fault => {
+                cluster.crash(victim, Crash::PowerLoss);
+                if fault == 1 {
+                    cluster.host_mut(victim).empty_folder();
+                }
+                cluster.run_for(rng.u64(..500 * MS));
+                cluster.start(victim);
+            }
+        }
+        assert!(cluster.run_until(21 * SECOND, |cluster| cluster.outcome(change).is_some()));
+        cluster.wait(change).unwrap();
+        if rng.bool() {
+            cluster.release_held();
+        }
+        let user = format!("user{}", rng.u32(..));
+        let got =
+            cluster.create(&user, Some(&name), json!({}), &[]).and_then(|_| cluster.event(&user, "which", json!(null)));
+        let got = got.map_err(|error| error.code);
+        if !matches!(got, Err(Code::Refused | Code::Timeout)) {
+            assert_eq!(got, expected, "seed {seed}, round {round}");
+            served += 1;
+        }
+        assert!(cluster.poll_until(120 * SECOND, Cluster::is_ready));
+    }
+    served
+}
+
+#[test]
+fn first_uses_get_the_last_answered_change_through_faults_and_splits() {
+    let served: usize = (0..3).map(first_uses_under_faults).sum();
+    assert!(served >= 24, "only {served} of 36 were served");
+}
