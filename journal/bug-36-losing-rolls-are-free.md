@@ -11,13 +11,16 @@
 | A result | A variant of the receipt |
 | An error, whether the script raised it, a budget ran out or the owner refused the turn | A mark in the error's message, which the engine removes. So keys, retries and backups keep it with no new rule |
 | An error from a handler that a new owner has not yet run | The same mark, since it may have drawn |
-| `timeout`, or `expired` from a key | Nothing. It counts as a draw, since a roll may decide how long its handler takes |
+| `timeout`, or `expired` from a key | Nothing. It counts as a draw, since a roll may decide how long its handler takes. A later try under the same key that brings a result settles it |
 
 The first fix covered only results. An independent review then found that a callee could tell its roll by raising an error.
+
+A second review found a regression in that. A handler that tried a timed-out call again under its key, as the manual says, was denied its trade though nothing had drawn.
+The refusal also blamed `math.random`. Timeouts are now kept by their keys, and the refusal names its cause.
 
 A number that another handler has stored is state like any other, and is not followed. A buyer cannot roll it again by being denied.
 
 **Test.** `crates/cli/tests/bugs/36-rolls.test.luau`. Seven of its ways sold dragons after the first fix.
 
-**Cost.** An offer with `want` is denied after a call to any handler that draws, whatever for, and after a call that has timed out.
+**Cost.** An offer with `want` is denied after a call to any handler that draws, whatever for, and after a call that has timed out and has not returned since.
 A handler that a release suspended keeps its rule for timeouts. Receipts and handlers' notes each have a new variant.

@@ -9,6 +9,7 @@ local function pull(prize, want)
         unsaved = function(self) if math.random(3) == 1 then self.state.a, self.state.b = string.rep("x", 40000), string.rep("y", 40000) else world.sleep(1) end end,
         spin = function() local wins = math.random(3) == 1; while wins do end error("lost") end,
         dawdle = function() if math.random(3) == 1 then world.sleep(400) end end,
+        slow = function(self, event) world.sleep(300); return if event.args and math.random(3) > 1 then "pebble" else "dragon" end,
         refuse = function() error({ code = "denied", message = "dragon" }) end,
         pull = function(self, event)
             local prize = %s
@@ -31,7 +32,17 @@ local function pull(prize, want)
     return sim.get("ada").items
 end
 
+--- Tries a call that times out again, as the manual says.
+local function retried(second_key, draws)
+    return string.format([[(function(key)
+        assert(not pcall(world.call, "hq:relay", "slow", %s, { key = key, timeout_ms = 100 }))
+        return world.call("hq:relay", "slow", %s, { key = %s })
+    end)(`{world.now()}`)]], tostring(draws), tostring(draws), second_key)
+end
+
 for name, prize in {
+    ["one whose second try brings its roll"] = retried("key", true),
+    ["one that is not tried again under its key"] = retried("key .. 'b'", false),
     ["its callee"] = 'world.call("hq:helper", "roll")',
     ["its callee's callee"] = 'world.call("hq:relay", "relay")',
     ["a keyed call"] = 'world.call("hq:helper", "roll", nil, { key = `{world.now()}` })',
@@ -62,6 +73,10 @@ end)
 
 test("so does one that raises an error and draws nothing", function()
     expect(pull('select(2, pcall(world.call, "hq:relay", "refuse")).message', { dragon = 1 }), { dragon = 3 })
+end)
+
+test("and one that timed out, once a second try under its key has its result", function()
+    expect(pull(retried("key", false), { dragon = 1 }), { dragon = 3 })
 end)
 
 test("the error of a callee that has drawn keeps its words", function()
