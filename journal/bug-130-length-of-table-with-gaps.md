@@ -30,3 +30,7 @@ when the keys were tables, and 3 when they were strings. Another checks that bor
 
 **Cost.** A new version of Luau needs the patches checked, and the build fails if one no longer fits. `#` of a marked table is a binary search, and its named part does not shrink while it has
 free nodes. A removed string key stays in memory until its node is used again or its table is freed. A marked table with gaps may give another border than it usually did.
+
+**Independent review.** It found nothing. `crates/script/tests/engine/tables.rs` checks the patched tables against a model, with and without collections, through clones,
+sorts that remove keys, and `next` over removed ones. That was run on 1,500 seeds. For a release's handlers, the patches were read: only the collector's applies to their tables,
+and it gives one of the runs that stock Luau could give. A handler's memory is counted as it is allocated, so the strings that stay are within its budget.

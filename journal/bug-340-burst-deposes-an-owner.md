@@ -11,3 +11,5 @@ and no late frame had yet shown the load. So it took 400 ms for their silence.
 **Test.** `a_burst_deposes_no_one_whenever_it_comes` in `crates/sim/tests/stories/overload.rs`.
 
 **Cost.** An owner that is that busy, and can send but not hear, steps down later by as much. It has no lease meanwhile.
+
+**Independent review.** An owner that kept taking steps of 120 ms and could not hear answered nothing, and was replaced after 3.6 s. That is now a story in the same file.

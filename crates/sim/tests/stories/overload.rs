@@ -1,7 +1,7 @@
 //! More is asked of a shard than it can do. The excess is refused at once, and the rest is answered in time.
 
 use crate::strangers::{Plaza, code, event};
-use crate::world::{World, world_of};
+use crate::world::{World, world, world_of};
 use lanternfall_client::Call;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Admin, Op, Reply, Write};
@@ -263,6 +263,22 @@ fn a_burst_deposes_no_one_whenever_it_comes() {
         slow.peak(1_000);
         slow.cluster.run_for(SECOND);
         assert_eq!(slow.cluster.total(|counters| counters.depositions), 0, "phase {phase}");
+    }
+}
+
+#[test]
+fn an_owner_that_takes_long_steps_and_cannot_hear_answers_nothing_and_steps_down() {
+    let mut cluster = world();
+    let id = cluster.object_on(3, "counter", &[]);
+    [1, 2, 4, 5].into_iter().for_each(|node: u32| cluster.network.cut_one_way(node, 3u32));
+    let add = cluster.begin_event(&id, "add", json!(null));
+    let mut steps = 0;
+    while cluster.owner_of(&id).is_none_or(|owner| owner == 3) {
+        assert!(cluster.outcome(add).is_none_or(Result::is_err));
+        cluster.pause(3, 120 * MS);
+        cluster.run_for(121 * MS);
+        steps += 1;
+        assert!(steps < 40, "it has kept its place");
     }
 }
 
