@@ -40,7 +40,9 @@ impl Pressure {
     #[inline]
     pub fn has_room(&mut self, oldest: Micros, length: usize, is_long: bool, now: Micros) -> bool {
         let is_late = now - oldest >= PATIENCE;
-        let punctual_at = *self.punctual_at.insert(self.punctual_at.filter(|_| is_late).unwrap_or(now));
+        // Timers join unjudged, so a line may have used up its grace before anyone asks.
+        let first_judged = if now - oldest < GRACE { now } else { oldest };
+        let punctual_at = *self.punctual_at.insert(self.punctual_at.filter(|_| is_late).unwrap_or(first_judged));
         if !is_long {
             return now - oldest < SECOND;
         }
@@ -104,6 +106,15 @@ mod tests {
         line.offer(7, 3 * SECOND);
         let refused = line.step(MS, 7, 0) + line.step(300 * MS, 7 * 300, 10) + line.offer(7, 2 * SECOND);
         assert_eq!((refused, line.wait()), (0, 0));
+    }
+
+    #[test]
+    fn a_line_that_has_been_late_for_long_gets_no_grace_when_it_is_first_judged() {
+        for (waited, has_room) in [(400 * MS, true), (1_500 * MS, false)] {
+            let mut pressure = Pressure::default();
+            (0..30_000).for_each(|tick| pressure.count_served(tick * 100));
+            assert_eq!(pressure.has_room(3 * SECOND, 300, true, 3 * SECOND + waited), has_room);
+        }
     }
 
     #[test]
