@@ -11,10 +11,12 @@ spawn's first call waited for its failover: about 300 ms, against 40. Later uses
 have heard of it. A lookup whose home has not answered in 25 ms asks the followers, and takes the newest of their three answers. One of those knows of each answered deploy,
 so a first use gets the code that it got before. No single paused follower delays a deploy or a lookup.
 
-Spawns in a row would add up those 25 ms, so for 2 s after a late home a shard's lookups ask at once.
+Spawns in a row would add up those 25 ms, so for 2 s after a node has been late, a shard's lookups of the scripts that it keeps ask at once.
 
-On a debug build with five nodes on three cores, the bug's first case is at its limit of 150 ms. Its 40 spawns at once took 100 to 210 ms longer with the pause, against 450 ms
-before the fix. The 25 ms were the first guess, and were not the cause. One at a time, no spawn took over 54 ms, so none waits for the failover. The failover's own work is the likely rest.
+At first all its lookups did. The bug's first case, 40 spawns that run one at a time, then took about 100 ms longer with the pause, which is that case's limit. The failover's work was the guess, and was wrong.
+In the simulator, with nine nodes, the needless questions about healthy homes added 1.5 ms to each spawn: 257 ms against 161 with no pause, and now 185.
+On real processes with three busy cores, the paused node costs about as much when no script is looked up at all, 85 to 108 ms in two runs. It is also a follower of the
+spawner's shard, whose commits then wait for both of the others.
 
 A follower gives nothing from an earlier reign than it or the asker knows of, after a gap in its stream, or 7 s after the owner's last message.
 

@@ -58,6 +58,26 @@ fn first_uses_in_a_row_do_not_add_up_their_waits() {
     assert!(paused < usual + 100 * MS, "{paused} µs against {usual}");
 }
 
+#[test]
+fn a_late_home_does_not_slow_first_uses_from_the_others() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let (flowers, garden) = (Vec::from_iter((0..80).map(|n| format!("flower{n}"))), cluster.id_on(1, "garden"));
+    for name in flowers.iter().map(String::as_str).chain(["garden"]) {
+        cluster.deploy(name, THING).unwrap();
+    }
+    cluster.create(&garden, Some("garden"), json!({}), &[]).unwrap();
+    let mut time_to_plant = |flowers: &[String], pause| {
+        cluster.run_for(3 * SECOND);
+        cluster.pause(3, pause);
+        let began = cluster.now();
+        let plantings = Vec::from_iter(flowers.iter().map(|it| cluster.begin_event(&garden, "plant", json!(it))));
+        plantings.into_iter().for_each(|planting| _ = cluster.wait(planting).unwrap());
+        cluster.now() - began
+    };
+    let (usual, paused) = (time_to_plant(&flowers[..40], 1), time_to_plant(&flowers[40..], 3 * SECOND));
+    assert!(paused < usual + 60 * MS, "{paused} µs against {usual}");
+}
+
 /// Well short of a failover.
 const PROMPT: Micros = 150 * MS;
 

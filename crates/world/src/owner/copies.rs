@@ -100,7 +100,10 @@ impl Owner {
     /// Gives the answer to a deploy, or to a repeat of one, once its followers know of it, and not before `not_before`.
     pub(super) fn answer_when_copied(&mut self, answer: Gated, not_before: Micros) {
         self.copies.held.push_back(Held { revision: self.store.revision, saved_at: None, not_before, answer });
-        self.copies.next_check = 0;
+        // A repeat may have nothing left to save, and then no entry would prompt a check.
+        if self.store.revision <= self.store.saved_revision() {
+            self.copies.next_check = 0;
+        }
     }
 
     pub fn handle_copies_taken(&mut self, from: NodeId, taken: CopiesTaken) {
