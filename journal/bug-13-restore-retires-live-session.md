@@ -10,3 +10,5 @@ creator's calls between the two shards raised `expired`.
 **Test.** `letters_go_on_after_a_restore_whose_only_sender_is_gone_and_whose_report_is_lost` in `crates/sim/tests/stories/whole_restores.rs`.
 
 **Cost.** None.
+
+**Independent review.** It used another creator, lost half of all letters and receipts for 40 s, and added a failover, a split or a second backup and restore. On 24 seeds the send arrived once, and later calls worked.

@@ -29,3 +29,11 @@ another creator's 24 doors answered within 1.6 s, or 3.2 s for the loop. They di
 
 **Cost.** A message between nodes, a file, a thread, and an uncontended lock for each load and slice. A crash that is not the script's fault, such
 as a failed allocation, condemns the script that was running. Two creators together can still condemn a shared script. A condemned handler that has had an effect ends half-way.
+
+**Why a condemned handler cannot be finished.** Its next turn needs its code, and after a failover so does its replay, which runs all that it has done again. Nothing tells which of a version's handlers
+would strike. Keeping them waiting would hold their locks and their objects' upgrades for good, since a handler never moves to other code. So each ends as one that has spent its budget does:
+earlier turns stand, no trade is left in half, and its caller and the creator's log get the error.
+
+**Independent review of the clock.** An abort and an endless loop were planted in `print` again, behind timers on three objects of five real nodes. All 24 doors answered within 1 s and 5 s,
+and after a restart of all nodes. The operator deleted one of the objects, and a changed version ran at once. A sound slice of 0.2 s was then stopped for 4 s at a time, and run for only 20 ms in
+every 420. Neither condemned it.

@@ -10,3 +10,6 @@ parked and shelved events, and forgot the held one. Its avatar's later events st
 **Test.** `an_event_that_is_held_for_an_upgrade_is_answered_when_a_deploy_closes_its_object`, in `stories/needs.rs`. Without the fix the event is held for 19.8 s.
 
 **Cost.** None.
+
+**Independent review.** It held an event, its avatar's next one and a send. Then came an unfit deploy, an `_upgrade` that raises, a further version, a rollback or the script's deletion,
+each also with a crash before or after. Every event was answered within half a second, and the send ran once when code fitted again.

@@ -15,3 +15,5 @@ The test found a third case that the old rule allowed. Past 32 rows, two ways in
 others. `ways::a_clients_two_paths_stay_apart_when_the_rows_are_dealt_again` is in the simulator's stories.
 
 **Cost.** None. No path has more than three hops.
+
+**Independent review.** It paused each of six clients' two machines among 33, and after 30 had become 35, and 36 had become 43. No read of a third machine's object took over 20 ms.

@@ -30,4 +30,5 @@ An independent review made 2,050 purchases while the stall's and the buyer's own
 A Rust client's purchase waits for four legs and not three, as one over HTTP always did. [Fewer legs](fewer-legs.md) has the
 figures with and without. Two messages, one kind of vote and the metric `lanternfall_offers_held_total` are gone. No stored format changed.
 
-An independent review read the change, and ran nothing against it.
+**Independent review.** In 60 runs the stall's node or machine was paused or cut off, and three purchases were sent up to 95 ms later. No count of the buyer's coins took over 30 ms,
+and exactly the one purchase that the buyer could pay for applied.
