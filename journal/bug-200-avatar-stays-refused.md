@@ -23,4 +23,4 @@ Letting an early turn keep its vote would mend the first load with no refusal. I
 
 **Independent review.** It ran 160 mixes of five kinds of event for one avatar, at 11 to 67 a second, through slow events, cuts, slow links and crashes. Items and order were kept, no refused event
 sold anything, and none timed out 12 s after the fault. Ten loads that had begun clean were being refused by then, and were followed for a minute. Three are too much with no fault, and
-have a spell every 12 s or so, where 62b93f0 times out for good. The other seven had one spell of 4 to 7 s, up to 15 s after the fault, and none after it. 62b93f0 served six of those in full.
+have a spell every 12 s or so, where 62b93f0 times out for good. The other seven had one spell of 4 to 7 s, up to 17 s after the fault, and none after it. 62b93f0 served six of those in full.
