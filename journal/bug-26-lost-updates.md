@@ -46,4 +46,4 @@ times, with one vote. Handlers' notes have format 5, and older ones replay by th
 
 An independent try ran three races across a sleep, and one between branches through slow links, crashes and cuts. Each gave what some serial order gives.
 
-**Independent review.** Races in new styles, judged against every serial order under cuts and crashes, found nothing.
+**Independent review.** Races in new styles, judged against every serial order under cuts and crashes, found nothing. Later seeds found three holes around views, which are [bug 303](bug-303-views-lift-the-guard.md).

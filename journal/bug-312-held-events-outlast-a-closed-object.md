@@ -2,6 +2,8 @@
 
 **How it showed.** In seed 10000904 an object stood idle for 29 s on a healed cluster, and a score of its events timed out. It failed in the words of [bug 171](bug-171-event-times-out-after-healing.md), but was a fault of the product.
 
+Seed 10202264 showed it as a `conflict` after 30 s, for an event that stood in line behind the held one. This fix alone mends that seed.
+
 **Cause.** The object was [draining](bug-61-upgrade-never-comes.md), so an event was held for the new code. A rollback then left the script unfit for the state, which closes the object. Closing answered the
 parked and shelved events, and forgot the held one. Its avatar's later events stood behind it. It woke only at its deadline, and then ran on the old code.
 
