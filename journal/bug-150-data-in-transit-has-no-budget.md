@@ -48,9 +48,8 @@ The harness's `--extras throng` is the load on real processes.
 
 ## What is left
 
-- The margin is thin. With five nodes on three cores that other work also used, a node reached 931 MiB of its 1,024 after a restart of all.
-- A node that was killed under that load did not catch up within a minute while the load went on, so `throng` broke `progress` on those three cores.
-  It was not tried on a machine with a core for each node.
+- The margin is thin under a limit on data. The allocator reserves 128 MiB at a time and keeps it, so nodes of 1,024 MiB reached 931 to 973 while at most 699 were resident. None died.
+- Other creators' requests are slow while the throng grows, which is [bug 355](bug-355-large-values-take-the-cores.md).
 - A full node takes further shards in the end, if no other member does.
 - Answers, and writes and calls that pass refused sends, do not wait for marks. The shard's budget and the switch's bounds limit them.
 
@@ -59,3 +58,28 @@ The harness's `--extras throng` is the load on real processes.
 A shard's budget is a third smaller, and on a node of 1 GiB it is 26 MiB where it was 51. Such a node's outboxes and unsaved entries are smaller too, so
 bursts of large sends get `overloaded` sooner. A full node's takeovers come up to 16 s late. A snapshot is measured before it is encoded, which is one more pass
 on its own thread. The wire has two more messages, the log one more effect, and snapshot 4 one more field. Speed was not measured.
+
+## Independent review
+
+| Tried | Result |
+|---|---|
+| Every answer to a mark lost, alone and with a sender's crash, a receiver's, or a split | Letters arrive once and in order, and watches end on the newest view. A read of many large objects may get `stale` meanwhile. `no_letter_fetch_or_watch_waits_for_good_when_marks_are_lost_and_an_end_fails` |
+| A power cut of one node or of five, early and late in a sliced split | Nothing is lost or doubled: `a_split_that_is_cut_short_loses_and_doubles_nothing`. No snapshot is made from an untrimmed ledger. |
+| A failed node holding up others' traffic | By the code it cannot: a way that holds nothing always has room, and a mark lapses in a second. |
+| A full node's late election | It delayed ordinary failovers: [bug 350](bug-350-large-shards-fail-over-late.md) |
+| A killed node's catching up, and the peak after a restart | [Bug 351](bug-351-copies-wait-for-routine-snapshots.md) and [bug 352](bug-352-a-start-holds-every-log.md) |
+| Three shards of about 120 MiB that 62b93f0 stored, opened on nodes of 1 GiB | Ready in 5 s. Reads, deletes, resends and the operator's changes work, growth gets `limit`, and a failover takes 0.4 to 0.8 s. It found [bug 354](bug-354-operators-keys-fill-the-reserve.md). Of 3,000 old sleepers that each send 8 KB to a handler that grows its state, up to 202 did not finish, and the lists of failures were full. |
+| Each workload for 3 s at 4,000 a second, on five nodes of 3.2 GiB | No error in ten of them. `many-scripts` gets `limit` there, and none with 25 GiB; with 6.4 it fills. `edition` was run only at its default rate, which is more than it can serve. |
+
+### Shards at their budgets
+
+Five nodes had 8 GiB each, in a debug build. Eight creators filled one shard until each got `limit`, and its owner was killed.
+Each of the owner's four shards was taken over once, nothing was lost, and the next 100 writes succeeded.
+
+| 264 MiB of | The first write was answered after |
+|---|---|
+| 541,000 timers | 1.2 s |
+| 44,528 sleepers | 0.6 s |
+| 504,990 locks | 1.1 s |
+
+No node died in any run of `throng`, with seeds 1 to 3, on three cores or five, through kills and restarts of all.

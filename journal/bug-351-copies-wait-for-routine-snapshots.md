@@ -11,16 +11,23 @@ A trial build logged each snapshot's sending. The node needed 16 copies of about
 one only every 2 to 5 s. It also sent each file to the two members that were up to date, through the small window for routine snapshots. And a node encodes
 nothing more for sending while 32 MiB are on their way.
 
-A first guess was that routine snapshots filled the receiver's room. The trace showed each copy admitted within 210 ms.
+A first guess was that routine snapshots filled the receiver's room. That trace showed each copy admitted within 210 ms.
+
+With that mended, three cores took 18 s where they had taken 35. But on a busier machine the same case took 62 s, and a second trace showed another cause.
+A copy waited up to 11 s for its turn, and what was logged meanwhile then came as a ration, at 1 MB a second. The last copies were 20 s old before the node was ready.
 
 ## Fix
 
 A snapshot that a member waits for goes to that member alone (`group/snapshots.rs`). Copies already came before routine snapshots, so they now follow each other.
+The entries after a copy are not rationed (`group/catching_up.rs`). They go 1.5 MB at a time, as for a member that the quorum needs.
 
-## Test
+Routine snapshots can still take the receiver's room first. That delayed one copy by 6 s.
 
-`a_copy_for_a_returning_member_is_sent_to_no_other` in `crates/log/tests/log/members.rs`. A test of the whole delay needs states of over 32 MiB, and took 80 s.
+## Tests
+
+`a_copy_for_a_returning_member_is_sent_to_no_other` and `what_was_logged_while_a_copy_waited_follows_it_at_once`, in `crates/log/tests/log/members.rs`. A test of the whole delay needs states of over 32 MiB, and took 80 s.
 
 ## Cost
 
 The other members need a snapshot of their own later, so an owner encodes up to one more for each copy.
+A backlog after a copy shares the line with live entries at full speed. What that does to latency during a rebuild was not measured.
