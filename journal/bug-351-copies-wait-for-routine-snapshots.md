@@ -21,7 +21,7 @@ A copy waited up to 11 s for its turn, and what was logged meanwhile then came a
 A snapshot that a member waits for goes to that member alone (`group/snapshots.rs`). Copies already came before routine snapshots, so they now follow each other.
 The entries after a copy are not rationed (`group/catching_up.rs`). They go 1.5 MB at a time, as for a member that the quorum needs.
 
-Routine snapshots can still take the receiver's room first. That delayed one copy by 6 s.
+Routine snapshots can still take the receiver's room first. That delayed one copy by 6 s. With both changes the case took 46 s on the busy machine, in one run of a debug build.
 
 ## Tests
 
