@@ -27,6 +27,7 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `service`, by `explain_refusal` | That a line is still too long when its refusal arrives | The line decides when the turn is undone. That moment counts only if it is within one step's time of the answer |
 | `age` | That a view's age counts from when the script got it, just after its machine was frozen | Freezes are new, and outside the assumptions. It is bug 34's known issue. A later turn may count from its request's sending, which only `hidden_pause.rs` holds more tightly |
 | `isolation`, by `time_for_clocks` | The old bound, for a step whose shards held entries for a check of clocks | That round trip is bug 34's cost with or without a failed node. Only time that was really spent counts, and each such hold now has a bound |
+| `contract`, by `woke_at` | That stamps are right a second after a freeze, if another fault has kept that machine paused | Its peers still echo its old clock. The size of the error is bounded as before |
 | `serial`'s `share_gate`, also in scripts that may destroy | That handlers with no field in common take no time from each other | It is bug 174's wait, with no failed node |
 | `serial`'s `time_in_circles` | That a visit's time leaves out calls that failed between two shops | The manual parts such circles by a timeout. It adds 2 s for each such failure while the other shop was calling, but does not prove that there was a circle |
 | `serial`'s windows, after a call to the other shop | That a stretch stands at the place in the book of its gift, or of its look by a computed id | As for a call back above |
@@ -68,6 +69,7 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `steady.rs` | Its floor, which had been halved, is back |
 | `a_restore_goes_on_through_splits` | Its last backup waits for the shards to settle. The restore and the comparison are the same |
 | `errors_timeouts_and_syncs_are_counted` | Its timeouts are 1 s, not 50 ms. It times nothing, counts the same, and asserts one more code |
+| `upkeep` | It has one more chore |
 | The fault harness | A restarted process has its limit on memory from its first instruction |
 
 ## Planted faults
@@ -80,4 +82,4 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 | A line refuses with ten times its margin | `service`, in 3 seeds |
 | Every handler that waits takes the gate alone | No seed. 40 of the 50 cases of `19-side-by-side` |
 | Events that are held for an upgrade are not woken by it | No seed |
-| An owner ignores that its clock has stood still | No seed |
+| An owner ignores that its clock has stood still | No seed. Nor did `age` object in seeds 301 to 1,500. Seed 718 failed `serial`, by a `conflict` that was not traced |

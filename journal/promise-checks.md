@@ -228,3 +228,21 @@ Builds shared the cores for the start of seed 8801, whose recorder stalled for 5
   Four ended within 140 ms. In the others all the spawns were slower, and ended after 170 and 221 ms, for a cause that was not found.
 - **`far`.** An event at a cell took 436 ms, where 432 are allowed. Three fresh `compare`s of that cell had been outdated again and again, and it ran after the second had ended, just before the third's last run.
   That fits the claims that starved turns take, which promise 5 excepts. The record does not show claims. The last two used no object of the paused node, and the first used one that had a new owner by then.
+
+### After those fixes were reviewed and mended
+
+Six parts ran in the same way, on "Mark bug 355, and test lost marks and splits that are cut short": 823,107 requests through 154 faults. No answer was wrong.
+
+| Seed | Part | Requests | Faults | Broke |
+|---|---|---|---|---|
+| 8821 | `far` | 140,346 | 22 | `bystanders-are-not-delayed`, 1 of 11,998 |
+| 8822 | `rivals-near` | 197,386 | 29 | Only `fast-paths-ran` |
+| 8823 | `scenes` | | | Only `isolation-behind-an-avatar`: bug 94 |
+| 8824 | `rivals-far` | 203,690 | 38 | Only `fast-paths-ran` |
+| 8825 | `near` | 186,467 | 33 | Nothing |
+| 8826 | `cuts` | 95,218 | 32 | Nothing |
+
+In `far` a purchase took 698 ms, where 655 are allowed. Its handler trades, and then counts the buyer's apples. The same buyer sent four more purchases to that stall within 275 ms.
+The count held all three that succeeded, and the four were answered together. So it waited for its own object's trades, which is bug 62, and not for the failed node.
+
+`isolation-from-script-home` held this time, but nothing had been done for it, so it lies near its limit. A later fix of bug 92 stops lookups from asking healthy homes' followers. The scene has not run on that.
