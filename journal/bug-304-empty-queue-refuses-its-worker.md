@@ -1,0 +1,11 @@
+# Bug 304: a worker that had seen an empty queue could not take its head
+
+In seed 11107857 a handler found `#queue` to be 0, slept, and got `conflict` from `table.remove(queue, 1)`, after its effect. Release 62b93f0 served it.
+
+**Cause.** A length is noted as a read of the place past the list's end. The guard of [bug 26](bug-26-lost-updates.md) refuses to remove a changed element that the handler has read, and took that place for one.
+
+**Fix.** A place that was last found empty holds no element that the handler can have meant. An index that comes from an earlier look is still judged.
+
+**Test.** `crates/cli/tests/bugs/304-empty-queue.test.luau`, whose first case failed before the fix.
+
+**Cost.** None.
