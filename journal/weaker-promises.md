@@ -24,7 +24,7 @@ Each has its row and its marked test.
 
 | 62b93f0 | Now | Bug | What the journal shows |
 |---|---|---|---|
-| A handler that has had an effect runs to its end (P32) | One whose script is condemned ends half-way, even if the crash was not its script's fault | [132](bug-132-poison-spreads.md) | It admits this. **It does not show that it must be so, and no marked test has it.** `docs/promises.md` names no exception |
+| A handler that has had an effect runs to its end (P32) | One whose script is condemned ends half-way, even if the crash was not its script's fault | [132](bug-132-poison-spreads.md) | Why its code cannot be run again. `docs/promises.md` names the exception. **No marked test has it** |
 | The same | Deleting an object ends its sleeping handlers with `not_found` | [58](bug-58-deleted-sleepers.md) | They blocked their creator for up to 30 days |
 | A resend gets the first answer, which is the handler's (P4) | It still gets the first answer, but that is `partial` in place of a large result if the shard is full | [353](bug-353-a-key-forgets-its-outcome.md) | Why room cannot be set aside |
 | A burn or delete waits for a trade's verdict | With a request behind it, it gets `conflict` after 25 ms, also with no fault | [90](bug-90-burn-line-spreads-pause.md) | The wait broke promise 5. The changelog has the step |
