@@ -28,5 +28,5 @@ scripts/measure world --rate 200000 --seconds 6 --nodes 8 --machines 4
 | After a power cut, a shard waits 30 s for its fourth member | [11](bug-11-two-old-disks.md) |
 | A new world needs all its founders | [3](bug-03-shard-founded-again.md) |
 | A node that hears no other machine for a second refuses every token | [40](bug-40-revoked-token-at-new-node.md) |
-| A shard may hold a twentieth of its node's memory | [52](bug-52-memory-outside-quotas.md) |
+| A shard may hold a thirtieth of its node's memory | [52](bug-52-memory-outside-quotas.md) |
 | Plain writes wait during a backup's freeze | [110](bug-110-backup-crosses-order.md) |
