@@ -29,10 +29,15 @@ A follower gives nothing from an earlier reign than it or the asker knows of, af
 | A lookup took two answers. An asker with an old map could take both from a member that had left and one that lagged | A lookup needs all three followers |
 
 For the last, the owner first went on streaming to a member that had left, until it had heard. That was more code, and a new owner would not know of such a member.
-Three answers miss a deploy only if the asker and two members that have left have all missed both changes, and the third lags, within those 7 s.
-The shard's subscription then brings the new code, as after any deploy.
 
-The review also made 1,800 deploys, rollbacks and deletes under pauses, crashes, emptied disks and splits, with late copies and with homes that answered no fetch.
+Three answers could still miss a deploy, if the asker and two members that had left had missed both changes, and the third lagged. A second review showed that in
+`nor_do_two_such_members_and_one_that_lags`. The copies now go by the log, and not by the map. An owner streams to the log's voters, and each message names the entry that last changed
+the membership. A follower answers only while its own log is at that entry, and a lookup needs three answers that name the same one. No voter is replaced before three of the four
+have seen a later entry, so those answers come from today's voters. A follower whose log holds a shard that its map lacks says nothing, since the script may be in a split's new half. That last rule has no test of its own.
+
+Holding each deploy for 8 s after a change of members would have needed no change to the wire. But a new owner does not know when the last one was.
+
+The first review also made 1,800 deploys, rollbacks and deletes under pauses, crashes, emptied disks and splits, with late copies and with homes that answered no fetch.
 Of the first uses that followed, 1,714 were served, each with the right code.
 
 | Other ways | Why not |
@@ -46,4 +51,4 @@ Of the first uses that followed, 1,714 were served, each with the right code.
 
 **Cost.** A deploy takes one more round trip. An idle shard sends each follower a message every 2 s. Each new reign searches its objects for scripts, 4,096 at a time, and sends their code three times.
 The followers keep a twelfth of a shard's budget of code for each shard, which is one budget for a node. A script that does not fit still waits for its home, as do all
-while a follower is down as well, or a home has had no owner for over 5 s. The wire has four new messages.
+while a follower is down as well, or a home has had no owner for over 5 s, and for a round trip after each change of its members. The wire has four new messages.

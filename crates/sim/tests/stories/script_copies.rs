@@ -100,6 +100,44 @@ fn a_member_that_has_not_heard_that_it_has_left_gives_no_old_code() {
     check_first_use(&mut cluster, deploy, &user, &name);
 }
 
+/// Two members leave, one after the other. They and the asker hear no more maps, and the third gets no more copies.
+#[test]
+fn nor_do_two_such_members_and_one_that_lags() {
+    for (behind, hear_the_log) in [(1, true), (3, true), (1, false), (3, false)] {
+        let mut cluster = world_of(Setup::new(13, 1));
+        let (name, id) = deployed(&mut cluster);
+        let members = cluster.map().shard_of(&id).members.clone();
+        let behind = members[behind];
+        let leavers = Vec::from_iter(members[1..].iter().copied().filter(|member| *member != behind));
+        let is_apart = |shard: &&ShardInfo| members.iter().all(|member| !shard.members.contains(member));
+        let asker = cluster.map().shards.iter().rfind(is_apart).unwrap().members[0];
+        let (user, unaware) = (cluster.id_on(asker, "first"), [leavers[0], leavers[1], asker]);
+        let steer = |cluster: &mut Cluster, cut_off: Vec<NodeId>| {
+            let members = cluster.host(3).map().shard_of(&id).members.clone();
+            cluster.intercept(move |packet| {
+                let is_to = |nodes: &[NodeId]| nodes.iter().any(|node| packet.to == Address::Node(*node));
+                let is_from = |nodes: &[NodeId]| nodes.iter().any(|node| packet.from == Address::Node(*node));
+                let is_lost = match packet.peer_message() {
+                    Some(PeerMessage::Bulletin(_)) => is_to(&unaware),
+                    Some(PeerMessage::ScriptCopies(it)) => is_to(&[behind]) && !it.scripts.is_empty(),
+                    Some(PeerMessage::Log(_)) => is_to(&cut_off) && is_from(&members),
+                    message => message.is_some_and(|it| is_from_home(&it)) && is_to(&[asker]),
+                };
+                if is_lost { Fate::Drop } else { Fate::Pass }
+            });
+        };
+        for (gone, leaver) in leavers.iter().enumerate() {
+            steer(&mut cluster, if hear_the_log { vec![] } else { leavers[..=gone].to_vec() });
+            cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Drain(*leaver)))).unwrap();
+            let has_left = |cluster: &Cluster| !cluster.host(3).map().shard_of(&id).members.contains(leaver);
+            assert!(cluster.poll_until(60 * SECOND, has_left));
+            cluster.run_for(SECOND);
+        }
+        let deploy = begin_second(&mut cluster, 0, &id, None);
+        check_first_use(&mut cluster, deploy, &user, &name);
+    }
+}
+
 /// Each round changes a script while a fault strikes, and then uses it for the first time. Homes answer no fetch.
 fn first_uses_under_faults(seed: u64) -> usize {
     let (mut cluster, mut rng) = (world_of(Setup { seed, ..Setup::new(5, 1) }), Rng::with_seed(seed));

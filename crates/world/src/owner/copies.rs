@@ -2,8 +2,8 @@
 //!
 //! Each follower gets a numbered stream, one message at a time: first every script, and then the changes. Every message
 //! names all the scripts that have changed since the last, so taking it *covers* the log up to then. A deploy is answered
-//! once all followers but one have covered it. A lookup needs them all, so it hears of the deploy even if it has missed a
-//! change of members. `node/script_copies.rs` is the followers' side.
+//! once all followers but one have covered it. A lookup needs three answers that the log vouches for, so it hears of the
+//! deploy whatever maps anyone has missed. `node/script_copies.rs` is the followers' side.
 
 use super::Owner;
 use super::gate::Gated;
@@ -31,6 +31,8 @@ struct Stream {
     sent: Option<Micros>,
     /// That of the last message, or 0 before the first.
     number: u64,
+    /// As the last message gave it.
+    membership: Option<u64>,
     /// The next part of the ledger to search.
     part: usize,
     changed: BTreeSet<Name>,
@@ -50,7 +52,9 @@ struct Held {
 
 #[derive(Default)]
 pub struct Copies {
+    /// One for each of the log's other voters.
     streams: Vec<Stream>,
+    membership: Option<u64>,
     last_number: u64,
     held: VecDeque<Held>,
     /// The size of each script whose code the followers keep, and the sum.
@@ -112,17 +116,26 @@ impl Owner {
         }
     }
 
+    /// The map may be ahead of the log or behind it, so the log says who the followers are.
+    #[inline]
+    pub fn follow_voters(&mut self, voters: impl Iterator<Item = NodeId>, membership: u64, cx: &Context) {
+        if self.copies.membership.replace(membership) == Some(membership) {
+            return;
+        }
+        let mut old = std::mem::take(&mut self.copies.streams);
+        self.copies.streams.extend(voters.filter(|voter| *voter != cx.link.me).map(|to| {
+            let kept = old.iter().position(|stream| stream.to == to).map(|at| old.swap_remove(at));
+            kept.unwrap_or(Stream { to, ..Stream::default() })
+        }));
+        self.copies.next_check = 0;
+    }
+
     pub(super) fn send_copies(&mut self, cx: &mut Context) {
         let now = cx.link.now;
         if now < self.copies.next_check {
             return;
         }
-        let mut old = std::mem::take(&mut self.copies.streams);
-        let followers = cx.link.routes.members(self.shard).iter().filter(|member| **member != cx.link.me);
-        let mut streams = Vec::from_iter(followers.map(|&to| {
-            let kept = old.iter().position(|stream| stream.to == to).map(|at| old.swap_remove(at));
-            kept.unwrap_or(Stream { to, ..Stream::default() })
-        }));
+        let mut streams = std::mem::take(&mut self.copies.streams);
         let is_renewal = now >= self.copies.next_renewal;
         self.copies.next_renewal = (now + 1).next_multiple_of(RENEWAL);
         let saved = self.store.saved_revision();
@@ -132,7 +145,9 @@ impl Owner {
             awaited = Some(held.revision);
         }
         for stream in &mut streams {
-            let has_news = !stream.changed.is_empty() || awaited.is_some_and(|revision| revision > stream.covered);
+            let has_news = !stream.changed.is_empty()
+                || stream.membership != self.copies.membership
+                || awaited.is_some_and(|revision| revision > stream.covered);
             let has_more = !stream.is_whole || !stream.backlog.is_empty();
             if stream.sent.map_or(has_news || has_more || is_renewal, |sent| now >= sent + SILENCE) {
                 let message = self.next_copies(stream, cx);
@@ -185,11 +200,13 @@ impl Owner {
             scripts.push((id, ScriptCopy { version: contents.version, code }));
         }
         stream.is_whole |= stream.part == PARTS && stream.backlog.is_empty();
+        stream.membership = self.copies.membership;
         self.copies.last_number += 1;
         let follows = std::mem::replace(&mut stream.number, self.copies.last_number);
         ScriptCopies {
             shard: self.shard,
             reign: self.reign,
+            membership: stream.membership.expect("a stream is to a voter"),
             slots: (self.store.first_slot, self.store.last_slot),
             number: stream.number,
             follows: (follows > 0).then_some(follows),
