@@ -19,3 +19,8 @@ A client whose two machines are both being drained replaces one, and prefers mac
 ## Cost
 
 One more dial. A client that has not had the map with the drain is not helped, and waits as it does for any two machines that fail at once.
+
+## Independent review
+
+In a grid of several rows, the new preference could put both ways in one row ([bug 365](bug-365-drain-puts-both-ways-in-one-row.md)). Nothing else was found by reading the
+choices of a pinned client, a new one, and one whose machines have left the map.

@@ -296,3 +296,18 @@ fn a_client_leaves_machines_that_are_being_drained() {
         assert_eq!(net.ends.delays.len(), 1, "the client is cut off");
     }
 }
+
+/// Two ways in one row share machines, and one that stays is enough.
+#[test]
+fn a_client_keeps_its_ways_in_two_rows_while_a_whole_row_is_drained() {
+    for seed in 0..8 {
+        let mut net = Net::new(seed, 8, 4, 1, Settings::default());
+        let rows = |net: &mut Net| net.uplink(8).1.ways().map(|way| net.host_with_id(way) / 4);
+        let (mut map, [_, drained]) = ((*net.map).clone(), rows(&mut net));
+        map.plan.draining = net.nodes().filter(|node| machine_of(*node) / 4 == drained).collect();
+        let (now, uplink) = net.uplink(8);
+        uplink.set_map(now, &map);
+        uplink.dial_failed(now, uplink.ways()[1]);
+        assert_eq!(rows(&mut net), [1 - drained, drained]);
+    }
+}
