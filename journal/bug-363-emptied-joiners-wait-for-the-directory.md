@@ -15,7 +15,7 @@ If the other two had restarted as well, in a cluster of four or five machines, t
 
 - A joiner that its seed's map lists takes its id from there (`server`'s `membership.rs`). That includes one that is being drained, since a shard may wait for it. It then leaves as any drained node does.
 - It no longer fetches the revoked tokens. Like any node, it checks no token until its peers have given it the list.
-- A map is no longer doubted once one other machine has agreed with it for 40 s, while no peer has differed and no stranger is about. Tokens still need as many machines as before.
+- Clients are given a map once one other machine has agreed with it for 40 s, while no peer has differed and no stranger is about. Tokens still need as many machines as before.
 - A joiner shows a token of its own. With the gateways' it was given a doubted map on its seed's host, which could be an earlier world's.
 
 ## Tests

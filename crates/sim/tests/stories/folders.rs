@@ -437,3 +437,44 @@ fn a_node_whose_copy_lags_is_not_ready() {
     await_ready(&mut cluster);
     assert_all_served(&mut cluster, &ids);
 }
+
+#[test]
+fn two_folders_from_an_earlier_world_that_were_up_first_do_not_spread_their_map() {
+    let earlier = unnamed(Setup { seed: 1, ..Setup::new(9, 1) }, &[50]);
+    let mut cluster = unnamed(Setup { seed: 2, ..Setup::new(9, 1) }, &[]);
+    cluster.create("before", None, json!({}), &[]).unwrap();
+    (1..=9).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    let strangers = [3, 7];
+    for node in strangers {
+        cluster.host_mut(node).take_folder_of(earlier.host(node));
+        cluster.start(node);
+    }
+    cluster.run_for(60 * SECOND);
+    let others = Vec::from_iter((1..=9).filter(|node| !strangers.contains(node)));
+    others.iter().for_each(|node| cluster.start(*node));
+    cluster.run_for(60 * SECOND);
+    for node in others {
+        assert!(cluster.host(node).is_up(), "node {node} took itself for a stranger");
+        assert!(
+            cluster.host(node).map().nodes.iter().all(|it| it.address != node_info(50).address),
+            "its map has spread"
+        );
+    }
+    assert!(strangers.iter().all(|node| !cluster.host(*node).is_up()));
+    cluster.get("before").unwrap();
+}
+
+#[test]
+fn two_folders_from_an_earlier_world_withdraw_their_map_once_the_later_one_is_heard() {
+    let (earlier, mut cluster) = (earlier_world(Setup::new(4, 1)), Cluster::ready(Setup::new(4, 1)));
+    (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    for node in 1..=2 {
+        cluster.host_mut(node).take_folder_of(earlier.host(node));
+        cluster.start(node);
+    }
+    cluster.run_for(60 * SECOND);
+    (3..=4).for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    let node = cluster.host_mut(1).node_mut().unwrap();
+    assert_ne!(node.world_for_switch(), node.world().id, "clients are given its map");
+}

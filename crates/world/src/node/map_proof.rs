@@ -4,7 +4,8 @@
 //! goes to no client. Worlds that releases founded all share one id, so there the map goes to no peer either, and must be the
 //! very one that the others have. The director has every map before anyone else, so a later one than its own is a stranger's.
 //!
-//! One other machine is enough for the map, though not for the revocations, once it has agreed for long and no one has differed.
+//! The other machines may be joiners that have lost their folders, and cannot start without the map. So clients are given it
+//! while one other machine has agreed for long and no one differs. That proves nothing, since both may be of an earlier world.
 
 use super::Node;
 use crate::{ListSource, MapMark, Output};
@@ -26,13 +27,18 @@ impl MapMark {
 
 impl Node {
     /// The founding map comes from the hosts file, and not from the folder.
-    pub(super) fn is_map_doubted(&self) -> bool {
+    fn is_map_unproven(&self) -> bool {
         !self.is_map_proven && self.map().version > 1
+    }
+
+    /// Whether clients must not be given the map.
+    pub(super) fn is_map_doubted(&self) -> bool {
+        self.is_map_unproven() && (!self.currency.is_map_seconded() || self.has_met_strangers())
     }
 
     /// Whether even peers of the same world id may be of another world than the map.
     pub(super) fn may_map_be_a_strangers(&self) -> bool {
-        self.is_map_doubted() && self.log.world().id == World::UNNAMED
+        self.is_map_unproven() && self.log.world().id == World::UNNAMED
     }
 
     /// What its switch is to file the node's maps under.
