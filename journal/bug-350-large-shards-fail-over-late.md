@@ -24,3 +24,8 @@ A member that has no room no longer fetches missed entries.
 ## Cost
 
 A node may load twice its usual number of shards at once, however far over their budget they are, as it did in 62b93f0.
+
+## Independent review
+
+It was read, and nothing was found. A node has room for half of its groups, rounded up, so one with few groups still has room for a failed neighbour's.
+A member that fetches nothing for want of room still stands, 16 s late at most.

@@ -31,3 +31,8 @@ Routine snapshots can still take the receiver's room first. That delayed one cop
 
 The other members need a snapshot of their own later, so an owner encodes up to one more for each copy.
 A backlog after a copy shares the line with live entries at full speed. What that does to latency during a rebuild was not measured.
+
+## Independent review
+
+In the log's simulator, one member was killed and started 40 times, 0.3 to 2 s apart, under load that outran the owner's backlog. The other followers' folders stayed at
+10 files or fewer. They ask for a snapshot at every tick, and make their own if none comes.

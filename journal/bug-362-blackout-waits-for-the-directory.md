@@ -23,6 +23,11 @@ spoken, or 40 s have passed, since the power cut may have taken the last revocat
 | The directory does not wait for its fourth | Its shard holds objects too, and two old disks would lose them |
 | Nodes trust each other's lists at once | A token that was revoked just before the power cut would work for those 30 s |
 | A revocation is answered only once several nodes have synced their lists | It would mend this. It needs acknowledgements from the thread that saves the map, and a rule for whose lists make a quorum while the directory moves. It has not been tried. |
+| The directory's three members vouch from their logs, with no owner | Followers hold no state, and cannot tell which of their last entries are committed. Counting those entries could revoke a token at some nodes only, and leaving them out could miss an answered revocation. Two old disks would lack it in any case, which is what the wait is for. |
+| Lists count at once if the director had been quiet before the cut | No node can know that. The list that lacks the last revocation looks like a quiet one. |
+| A shorter wait for the directory's shard | It only trades this delay for the loss of bug 11 |
+
+A second look found no small change that keeps every revoked token out. Even a full fix would help only the shards that the absent node does not keep, and so none in a cluster of four.
 
 An operator ends the wait by starting the absent node, with an empty folder if need be.
 
