@@ -28,3 +28,11 @@ On real processes, two emptied joiners were ready after 6 s, and after 38 to 48 
 ## Cost
 
 The wire has one request less. Two machines that both have an earlier world's folders give out its map, if no node of the later one is heard for 40 s.
+
+## Independent review
+
+On real processes, two emptied joiners and two restarted founders were whole after 47 s, in a new world and in one of 62b93f0. A revoked token was tried at every node meanwhile, and never taken.
+A joiner that was being drained started on an empty folder, and left with 0. By reading, one that takes a drained node's id from a seed with an old map exits as drained, and must be emptied again.
+
+Two faults were found. The rule of 40 s let an earlier world's map spread ([bug 364](bug-364-two-earlier-folders-spread-their-map.md)), and it does not help
+if the two maps differ in a world with no id ([bug 366](bug-366-two-machines-with-different-maps.md)).

@@ -478,3 +478,19 @@ fn two_folders_from_an_earlier_world_withdraw_their_map_once_the_later_one_is_he
     let node = cluster.host_mut(1).node_mut().unwrap();
     assert_ne!(node.world_for_switch(), node.world().id, "clients are given its map");
 }
+
+/// The other two may be joiners that have lost their folders, and wait for a map.
+#[test]
+fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the_later() {
+    known_bug(366, "no map is given out", || {
+        let mut cluster = unnamed(Setup::new(4, 1), &[50]);
+        cluster.crash(2, Crash::PowerLoss);
+        cluster.call(MAP_OBJECT, Op::Admin(Box::new(Admin::Join(node_info(51))))).unwrap();
+        cluster.run_for(3 * SECOND);
+        [1, 3, 4].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        (1..=2).for_each(|node| cluster.start(node));
+        cluster.run_for(60 * SECOND);
+        let node = cluster.host_mut(1).node_mut().unwrap();
+        assert_eq!(node.world_for_switch(), node.world().id, "no map is given out");
+    });
+}

@@ -1,0 +1,23 @@
+# Bug 366: two machines with different maps give none to emptied joiners
+
+**Open.** Nothing is lost, and an operator can end the wait. 62b93f0 does not recover from two empty disks at all.
+
+## How it showed
+
+A world that 62b93f0 had founded had four machines, two of them joiners. All were killed, both joiners' folders were emptied, and one of the other two had an older `map` file.
+The cluster was not ready 75 s later. It is what is left of [bug 363](bug-363-emptied-joiners-wait-for-the-directory.md).
+
+## Cause
+
+Worlds that releases founded have no id, so two machines whose maps differ cannot tell whether they are of one world. They wait for the director, which waits for the joiners,
+which wait for a map.
+
+## What was considered
+
+The later map could be given out all the same. But a folder from before a restore usually has the later one, and its clients would keep it ([bug 4](bug-04-earlier-worlds-folder.md)).
+
+An operator who knows that both are of one world stops them, and copies the newer `map` file over the older. The cluster was then whole after 47 s.
+
+## Test
+
+`two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the_later` in `crates/sim/tests/stories/folders.rs` is marked as expected to fail.
