@@ -13,8 +13,6 @@ A node keeps 1 MiB of each creator's lines. A cursor that pointed before the old
 Each ring remembers the last line that it dropped. If that is past a stream's cursor, the stream sends `missed`. A stream that has caught up moves its cursor past lines that its filter
 left out, so those do not count.
 
-Lines that a node loses by restarting are not announced. They were only ever in its memory.
-
 ## Tests
 
 `a_stream_of_logs_that_falls_behind_says_so` in `crates/cli/tests/http/watching.rs`.
@@ -22,3 +20,7 @@ Lines that a node loses by restarting are not announced. They were only ever in 
 ## Cost
 
 One flag in each answer between gateways. A filtered stream can hear `missed` when only its creator's other lines were dropped.
+
+## Independent review
+
+A stream for one object heard no `missed` while its creator's other object printed 1.9 MB. It did lose a killed node's last lines in silence, which is [bug 374](bug-374-log-stream-hides-a-silent-node.md).

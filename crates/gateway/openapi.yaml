@@ -506,7 +506,7 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: Server-sent events. Each `line` is a LogLine, and `missed` says that some may have been dropped unread.
+          description: Server-sent events. Each `line` is a LogLine, and `missed` says that some may have been dropped unread. `unreachable` has the `nodes` that have stopped answering.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/usage:

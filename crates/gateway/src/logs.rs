@@ -83,16 +83,21 @@ pub async fn follow(caller: Caller, Query(filter): Query<Filter>) -> Answer {
     let place = caller.gateway.streams.enter(&caller.holder, STREAM_WEIGHT)?;
     let (backlog, cursor) = page(&caller.gateway, &filter, None).await?;
     let filter = Filter { limit: Some(limits::LIST_PAGE as u32), ..filter };
-    let later = stream::unfold((caller.gateway.clone(), filter, cursor), async |(gateway, filter, cursor)| {
+    let start = (caller.gateway.clone(), filter, cursor, Vec::new());
+    let later = stream::unfold(start, async |(gateway, filter, cursor, named)| {
         tokio::time::sleep(POLL_INTERVAL).await;
         let next = page(&gateway, &filter, Some(cursor.clone())).await;
-        let (Gathered { lines, ends, has_gap, .. }, mut cursor) = next.unwrap_or((Gathered::default(), cursor));
+        let (Gathered { lines, ends, has_gap, unreachable, .. }, mut cursor) =
+            next.unwrap_or((Gathered::default(), cursor));
         // Lines that the filter passed over are not missed when they are dropped.
         if lines.len() < limits::LIST_PAGE {
             cursor.extend(ends);
         }
         let missed = has_gap.then(|| event("missed", &json!({})));
-        Some((stream::iter(missed.into_iter().chain(lines.into_iter().map(show))), (gateway, filter, cursor)))
+        let is_news = unreachable.iter().any(|node| !named.contains(node));
+        let silence = is_news.then(|| event("unreachable", &json!({ "nodes": unreachable })));
+        let events = missed.into_iter().chain(silence).chain(lines.into_iter().map(show));
+        Some((stream::iter(events), (gateway, filter, cursor, unreachable)))
     });
     Ok(respond(&caller, place, stream::iter(backlog.lines).map(show).chain(later.flatten())))
 }

@@ -60,6 +60,9 @@ pub async fn run(args: Args, common: &Common) -> anyhow::Result<()> {
         for (event, data) in http.events("/v1/logs/watch", &query)? {
             if event == "missed" {
                 eprintln!("some lines were missed: scripts print faster than this can follow");
+            } else if event == "unreachable" {
+                let nodes = &serde_json::from_str::<serde_json::Value>(&data)?["nodes"];
+                eprintln!("lines may be late or lost from nodes that do not answer: {nodes}");
             } else if event == "line" {
                 let line: Line = serde_json::from_str(&data)?;
                 let last_seq = shown.entry(line.node).or_default();

@@ -105,3 +105,15 @@ fn a_stream_keeps_saying_that_it_cannot_reach_an_owner() {
     cluster.ok(reader, "PATCH", "/v1/objects/stage:light", json!({ "set": { "color": "blue" } }));
     while stream.next("view")["state"]["color"] != "blue" {}
 }
+
+#[test]
+fn a_stream_of_logs_names_a_node_whose_lines_it_cannot_get() {
+    let cluster = world::start();
+    let early = Visitor::operator(&cluster, 1).watch("/v1/logs/watch");
+    cluster.pause(2);
+    let late = Visitor::operator(&cluster, 1).watch("/v1/logs/watch");
+    for mut stream in [early, late] {
+        while !stream.next("unreachable")["nodes"].as_array().unwrap().contains(&json!(2)) {}
+    }
+    cluster.resume(2);
+}

@@ -170,12 +170,13 @@ impl Events {
         serde_json::from_str(lines.next().unwrap().strip_prefix("data: ").unwrap()).unwrap()
     }
 
-    /// The names of the next events, up to the one whose data is the last that is wanted.
+    /// The names of the next events, up to the one whose data is the last that is wanted. It leaves out
+    /// `unreachable`, which a busy machine can cause at any time.
     pub fn names_until(&mut self, is_last: impl Fn(&Value) -> bool) -> Vec<String> {
         let (mut lines, mut names) = ((&mut self.0).lines().map(Result::unwrap), Vec::new());
         loop {
             let line = lines.next().unwrap();
-            names.extend(line.strip_prefix("event: ").map(String::from));
+            names.extend(line.strip_prefix("event: ").filter(|name| *name != "unreachable").map(String::from));
             if line.strip_prefix("data: ").is_some_and(|data| is_last(&serde_json::from_str(data).unwrap())) {
                 return names;
             }
