@@ -21,3 +21,9 @@ The mark is left out of the fingerprint (`owner/keys.rs`).
 ## Cost
 
 One copy of the request for each keyed call to an avatar.
+
+## Independent review
+
+A key that 62b93f0 had stored gave its first outcome with and without an avatar: after the upgrade, after a restore, and after its owner was killed.
+
+A known key is answered before the receiver checks that it is an avatar. So a call to a false avatar can get the outcome that the same object's call, with the same key and arguments, has already had. It runs nothing.

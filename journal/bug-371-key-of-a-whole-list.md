@@ -22,3 +22,9 @@ A first try gave the new reply to every request for a whole list. That would hav
 ## Cost
 
 The log and backups have one more kind of reply, `CountOfAll`.
+
+## Independent review
+
+Keys that 62b93f0 had stored over HTTP gave their first counts on the command line, and changed nothing: after the upgrade, a restore and a failover. A retry of 25,200 with the owner killed 80 ms in ran each once.
+A clearing of 22,000 was killed with 2,000 left, and 300 more then failed. Its rerun said 22,000 and left the 300, and so did one in a restored copy of that world.
+Over HTTP, the key of such a long run gives the count of its first request.

@@ -29,3 +29,5 @@ shard, an object's earlier rows are hidden from its creator. Operators see both.
 
 An independent review made ids again under 62b93f0 and 76422ca, and others after the upgrade. It then restored both the old backup and a new one into a larger cluster.
 Each new creator saw only its own rows, and operators all. A restore can give two objects of a shard one `life`, and each use of it compares the id too.
+
+Another killed the shard's owner, before and after each of two restores. The new owner showed the same rows to each. The last story in `tokens.rs` now does this.

@@ -41,3 +41,6 @@ write, also with the token ended before the resend. Each call gave its real outc
 
 A second review read each command against the replies that an owner can give it. It found the deletion above, which
 `deleting_a_script_as_an_object_is_refused_and_does_nothing` in `commands.rs` now holds for all three ways in, and [bug 371](bug-371-key-of-a-whole-list.md).
+
+A third gave the ids of a script, of the map and of the tokens to `delete`, `write`, `send`, `failed` and `set-script`, and a script's to Python's `delete`. Each was `invalid`.
+It repeated ten kinds of keyed Python change on the command line, and each gave its first outcome. Through ten kills and pauses, 4,230 purchases and 742 commands that minted each applied once.

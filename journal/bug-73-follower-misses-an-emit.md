@@ -15,4 +15,9 @@ also while that follow was interrupted. Only the older streams had been told. A 
 
 **Tests.** `crates/sim/tests/stories/followers.rs`, and one in `following.rs`.
 
-**Cost.** A first view of an object that is changing comes up to one commit later. So the first input's control, which expects the view from before the turn, fails: it is shown the later view and the emit.
+**Cost.** A first view of an object that is changing comes up to one commit later.
+
+**Independent review.** The first input has a control, in which a client joins an old follower while the turn is being saved. It demands `n = 0`, `n = 1` and the emit, and now gets the last two.
+The control is wrong. It is there to show that the emit arrives, and it does. Its `n = 0` asks for a version that nothing promises: 62b93f0's docs say that "a fresh view comes first" and that
+"versions may be skipped", and the interface says nothing of follows. A view that holds a turn which ended before the follow began is fresh.
+`an_emit_that_is_being_saved_reaches_both_an_old_follower_and_one_that_joins` replaces it, with the same steps and timing. It pins exactly what the newcomer gets, and also the old follower's two views and emit.

@@ -21,3 +21,6 @@ The fix of bug 40 later had a cut-off node refuse every token. The page missed t
 
 An independent review tried longer chains of deploys and rollbacks, a rollback that lost one answer, a deploy between a deletion and its resend, and a deploy
 while the page asked about `state_version`. The right code ran after each. It did not try the cut-off page or the small displays.
+
+An independent review of the count read `status` after an upgrade from 62b93f0, after a restore, with a node killed or paused, and after loads of 180,000 objects.
+It was exactly the objects and scripts, except that a deleted script still counts, since its record stays. The page was not opened.

@@ -44,6 +44,24 @@ fn a_follower_that_sees_a_turn_happen_gets_its_emit() {
 }
 
 #[test]
+fn an_emit_that_is_being_saved_reaches_both_an_old_follower_and_one_that_joins() {
+    let mut cluster = world_of(Setup { disk_delay: 10 * MS, ..Setup::new(5, 1) });
+    let source = "return { ring = function(self) self.state.n += 1; world.emit('rang', self.state.n) end }";
+    cluster.deploy("bell", source).unwrap();
+    cluster.create("bell", Some("bell"), json!({ "n": 0 }), &[]).unwrap();
+    let old = cluster.add_client(Principal::operator(), false);
+    cluster.follow(old, "bell");
+    cluster.run_for(200 * MS);
+    cluster.begin_event("bell", "ring", json!(null));
+    cluster.run_for(2 * MS);
+    cluster.follow(0, "bell");
+    cluster.run_for(SECOND);
+    assert_eq!(shown_and_heard(cluster.followed(old)), (vec![0, 1], vec![1]));
+    assert_eq!(shown_and_heard(cluster.followed(0)), (vec![1], vec![1]));
+    assert!(matches!(cluster.followed(0)[0].1, Event::View { .. }), "a view comes first");
+}
+
+#[test]
 fn a_follower_is_told_for_as_long_as_no_owner_answers_it() {
     let mut cluster = world_of(Setup::new(5, 1));
     let bell = cluster.object_on(1, "bell", &[]);
