@@ -31,8 +31,7 @@ may still name an id with a region.
 Two rules were rejected. Checking before the handler starts makes every event wait for its avatar's shard, against promise 5. Refusing to make
 a creator's bare object breaks loads that 62b93f0 took, and does nothing for those that exist.
 
-An id that the script keeps for a later handler, passes on, sends to or watches is a plain id, as one in `event.args` is. So is the receiver of a call
-that a restore sends again. docs/security.md says so. It matters only where an operator has made a bare name for a creator.
+Sends, watches and ids that are kept for later are [bug 373](bug-373-false-avatar-by-send-or-watch.md).
 
 ## Tests
 
@@ -46,3 +45,5 @@ operator's, with bare names.
 
 An independent review repeated a keyed call to the avatar from another handler, which found [bug 370](bug-370-avatar-changes-a-calls-key.md). It also upgraded worlds of 62b93f0 and 76422ca with a
 sleeping handler that had written and read a creator's bare object as its avatar, and that finished. The [pass through the roles](roles-pass.md) found no other way to name one.
+
+Another killed the owner while such a handler slept. On the new owner its read, count, trade, call and write were all `denied`, and its send arrived, which is bug 373.

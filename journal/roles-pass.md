@@ -11,7 +11,7 @@ The pass took the table in docs/http-api.md as its oracle, and ran against four 
 | A node that starts after a revocation with its own disk, an empty one or an old one, while no other can answer it | `crates/cli/tests/http/revoked.rs` |
 
 One thing falls short of "an avatar is an operator's bare-named object". An event that names a creator's bare object still starts, and only its handler's uses of that id are refused.
-[Bug 39](bug-39-game-token-spends-any-object.md) has the reason.
+[Bug 39](bug-39-game-token-spends-any-object.md) has the reason, and [bug 373](bug-373-false-avatar-by-send-or-watch.md) what is left.
 
 ## docs/security.md
 

@@ -2,7 +2,7 @@
 //!
 //! The limits on new input do not apply. A ledger may hold more than they allow, and all that it holds must come back.
 
-use super::{Backup, Body, Key, Letter, Object, StorePart, Timer, Transfer, Watch};
+use super::{Backup, Body, Key, Letter, ON_AVATAR, Object, StorePart, Timer, Transfer, Watch};
 use crate::deliveries::{Delivery, Kind, Stage};
 use crate::protocol::{Outcome, Reply};
 use crate::stores::check_key;
@@ -117,6 +117,7 @@ impl Timer {
 
 impl Watch {
     pub(super) fn check(&self) -> Result<(), Error> {
-        check_id(&self.target).and(check_name("handler", &self.handler))
+        let handler = self.handler.strip_suffix(ON_AVATAR).unwrap_or(&self.handler);
+        check_id(&self.target).and(check_name("handler", handler))
     }
 }

@@ -191,6 +191,9 @@ pub struct Timer {
     pub args: Packed,
 }
 
+/// Follows a watch's `handler` if a client named its target as an avatar. No handler's own name can end so.
+pub const ON_AVATAR: &str = "#avatar";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Watch {
     pub target: Name,

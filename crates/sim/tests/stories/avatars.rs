@@ -1,10 +1,11 @@
 //! A game server may give any bare name as `avatar`, and an operator may have made one for a creator.
 
 use lanternfall_client::Call;
-use lanternfall_model::protocol::{Create, Op};
-use lanternfall_model::{Code, Items, Packed, Principal, Role, SECOND, script_object_id};
-use lanternfall_sim::cluster::{Cluster, Setup, event_op};
-use serde_json::json;
+use lanternfall_model::deliveries::FailedOp;
+use lanternfall_model::protocol::{Create, Op, Reply};
+use lanternfall_model::{Code, Items, MS, Packed, Principal, Role, SECOND, script_object_id};
+use lanternfall_sim::cluster::{Cluster, Crash, RequestId, Setup, event_op};
+use serde_json::{Value as Json, json};
 
 const BOOTH: &str = "return {
     read = function(_, event) return world.read(event.avatar).state end,
@@ -15,34 +16,81 @@ const BOOTH: &str = "return {
     call = function(_, event) world.call(event.avatar, 'poke') end,
     write = function(_, event) world.write(event.avatar, { add = { n = 1 } }) end,
     by_name = function() world.call('mascot', 'poke') return world.read('mascot').state._pin end,
+    later = function(self, event)
+        world.sleep(1000)
+        local id, codes = event.avatar, {}
+        for at, use in {
+            function() world.read(id) end,
+            function() world.count(id, 'key') end,
+            function() world.trade({ with = id, give = { key = 1 } }) end,
+            function() world.call(id, 'poke') end,
+            function() world.write(id, { add = { n = 1 } }) end,
+        } do
+            local ok, problem = pcall(use)
+            codes[at] = if ok then 'ok' else problem.code
+        end
+        world.send(id, 'poke')
+        self.state.codes = codes
+    end,
+    send = function(_, event) world.send(event.avatar, 'poke') end,
+    watch = function(_, event) world.watch(event.avatar, '_seen') end,
+    watch_by_name = function() world.watch('mascot', '_seen') end,
+    _seen = function(self, event) self.state[event.view.id] = event.view.state end,
+    _watch_lost = function(self, event) self.state[event.args.id] = event.args.code end,
+    keep = function(_, event) world.after(10, '_look', event.avatar) end,
+    _look = function(self, event) self.state.seen = world.read(event.args).state._pin end,
     poke = function(self, event) assert(event.avatar == nil) self.state.n += 1 end,
 }";
 
-#[test]
-fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() {
+/// The second is in the mascot's shard.
+const BOOTHS: [&str; 2] = ["fair:booth", "mascot:booth"];
+
+fn fair() -> Cluster {
     let mut cluster = Cluster::ready(Setup::new(5, 1));
-    let [mia, game] = [(Role::Creator, "mia"), (Role::Game, "north")]
-        .map(|(role, name)| cluster.add_client(Principal { role, name: name.into() }, false));
+    let mia = cluster.add_client(Principal { role: Role::Creator, name: "mia".into() }, false);
     let deploy = cluster.submit(mia, Call::new(script_object_id("mia", "booth"), Op::Deploy { source: BOOTH.into() }));
     cluster.wait(deploy).unwrap();
     cluster.deploy("booth", BOOTH).unwrap();
-    // The second booth is in the mascot's shard.
-    for (id, creator) in [("fair:booth", "mia"), ("mascot:booth", "mia"), ("mascot", "mia"), ("ada", "operator")] {
+    for (id, creator) in [(BOOTHS[0], "mia"), (BOOTHS[1], "mia"), ("mascot", "mia"), ("ada", "operator")] {
         let (state, items) = (Packed::from_json(&json!({ "n": 0, "_pin": 4711 })), Items::of([("key", 5)]));
         let create = Create { script: Some("booth".into()), state, items, creator: Some(creator.into()) };
         cluster.call(id, Op::Create(Box::new(create))).unwrap();
     }
-    let mut ask = |booth: &str, handler: &str, avatar: &str| {
-        let request = cluster.submit(game, Call::new(booth, event_op(handler, json!(null), Some(avatar), None)));
-        cluster.wait_for_result(request).map_err(|error| error.code)
-    };
-    for booth in ["fair:booth", "mascot:booth"] {
+    cluster
+}
+
+fn begin(cluster: &mut Cluster, booth: &str, handler: &str, avatar: &str) -> RequestId {
+    let game = cluster.add_client(Principal { role: Role::Game, name: "north".into() }, false);
+    cluster.submit(game, Call::new(booth, event_op(handler, json!(null), Some(avatar), None)))
+}
+
+fn ask(cluster: &mut Cluster, booth: &str, handler: &str, avatar: &str) -> Result<Json, Code> {
+    let request = begin(cluster, booth, handler, avatar);
+    cluster.wait_for_result(request).map_err(|error| error.code)
+}
+
+fn field(cluster: &mut Cluster, id: &str, name: &str) -> Json {
+    cluster.get(id).unwrap().state.to_json()[name].clone()
+}
+
+fn fail_over(cluster: &mut Cluster, id: &str) {
+    let owner = cluster.owner_of(id).unwrap();
+    cluster.crash(owner, Crash::Kill);
+    cluster.run_for(3 * SECOND);
+    cluster.start(owner);
+    cluster.run_for(3 * SECOND);
+}
+
+#[test]
+fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() {
+    let cluster = &mut fair();
+    for booth in BOOTHS {
         for handler in ["read", "read_all", "count", "items", "give", "call", "write"] {
-            assert_eq!(ask(booth, handler, "mascot"), Err(Code::Denied), "{handler} at {booth}");
-            assert_eq!(ask(booth, handler, "ada").is_ok(), handler != "write", "{handler} at {booth}");
+            assert_eq!(ask(cluster, booth, handler, "mascot"), Err(Code::Denied), "{handler} at {booth}");
+            assert_eq!(ask(cluster, booth, handler, "ada").is_ok(), handler != "write", "{handler} at {booth}");
         }
         // A script still uses its creator's object by its own choice.
-        assert_eq!(ask(booth, "by_name", "ada"), Ok(json!(4711)));
+        assert_eq!(ask(cluster, booth, "by_name", "ada"), Ok(json!(4711)));
     }
     cluster.run_for(SECOND);
     let counts = ["ada", "mascot"].map(|id| cluster.get(id).unwrap());
@@ -50,6 +98,67 @@ fn a_handler_cannot_be_turned_on_a_creators_object_by_naming_it_as_the_avatar() 
         counts.map(|it| (it.state.to_json()["n"].as_u64(), it.items.count(b"key"))),
         [(Some(2), 7), (Some(2), 5)]
     );
+}
+
+#[test]
+fn a_handler_that_sleeps_through_a_failover_still_cannot_use_a_false_avatar() {
+    for booth in BOOTHS {
+        let cluster = &mut fair();
+        begin(cluster, booth, "later", "mascot");
+        cluster.run_for(SECOND / 2);
+        fail_over(cluster, booth);
+        assert_eq!(field(cluster, booth, "codes"), json!(vec!["denied"; 5]), "{booth}");
+        assert_eq!(field(cluster, "mascot", "n"), 0);
+    }
+}
+
+#[test]
+fn a_send_does_not_reach_a_false_avatar_even_through_a_failover() {
+    for (booth, after_ms) in BOOTHS.into_iter().flat_map(|booth| [0, 1, 2, 3, 5, 8, 500].map(|ms| (booth, ms))) {
+        let cluster = &mut fair();
+        let requests = ["mascot", "ada"].map(|avatar| begin(cluster, booth, "send", avatar));
+        cluster.run_for(after_ms * MS);
+        fail_over(cluster, booth);
+        assert!(requests.iter().all(|request| cluster.outcome(*request).is_some_and(Result::is_ok)));
+        assert_eq!(["mascot", "ada"].map(|id| field(cluster, id, "n")), [0, 1], "{booth} after {after_ms} ms");
+        let Ok(Reply::Failed(list)) = cluster.call(booth, Op::Failed(FailedOp::List)) else { panic!("no list") };
+        assert_eq!(Vec::from_iter(list.failed.iter().map(|it| it.source.as_str())), ["mascot"]);
+    }
+}
+
+#[test]
+fn a_watch_never_sees_a_false_avatar_even_after_a_failover_or_a_restore() {
+    for booth in BOOTHS {
+        let mut cluster = fair();
+        for avatar in ["mascot", "ada"] {
+            ask(&mut cluster, booth, "watch", avatar).unwrap();
+        }
+        for n in 1..=3 {
+            match n {
+                2 => fail_over(&mut cluster, booth),
+                3 => cluster = crate::restore::restored(&mut cluster),
+                _ => {}
+            }
+            for id in ["mascot", "ada"] {
+                cluster.event(id, "poke", json!(null)).unwrap();
+            }
+            cluster.run_for(2 * SECOND);
+            let seen = ["mascot", "ada"].map(|id| field(&mut cluster, booth, id));
+            assert_eq!(seen, [json!("not_found"), json!({ "n": n })], "{booth}");
+        }
+        ask(&mut cluster, booth, "watch_by_name", "ada").unwrap();
+        cluster.run_for(SECOND);
+        assert_eq!(field(&mut cluster, booth, "mascot"), json!({ "n": 3, "_pin": 4711 }));
+    }
+}
+
+#[test]
+fn an_id_that_is_kept_for_a_later_handler_shows_nothing_of_a_false_avatar() {
+    let cluster = &mut fair();
+    _ = ask(cluster, BOOTHS[0], "keep", "mascot");
+    cluster.run_for(SECOND);
+    let seen = field(cluster, BOOTHS[0], "seen");
+    lanternfall_known_bug::known_bug(373, "its private field", || assert!(seen.is_null(), "it read its private field"));
 }
 
 const PAYER: &str = "return {

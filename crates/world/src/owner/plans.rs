@@ -3,12 +3,16 @@
 //! A `world.after` with arguments and no id is *unnamed*. It replaces nothing, and gets a name of its own when it is set.
 
 use super::Owner;
+use super::access::is_named_avatar;
 use super::actions::limit;
 use super::turn::TurnHost;
 use crate::context::Context;
 use crate::ledger::{Timer, TimerSet, Watch, timer_bytes};
-use lanternfall_model::{Error, Map, Name, OPERATOR, Packed, handler_of, is_unnamed_timer_of, limits, unnamed_timer};
-use lanternfall_script::{Call, Host};
+use lanternfall_model::backup::ON_AVATAR;
+use lanternfall_model::{
+    Error, Map, Name, OPERATOR, Packed, format_name, handler_of, is_unnamed_timer_of, limits, unnamed_timer,
+};
+use lanternfall_script::{Call, Host, Invocation};
 
 fn is_unnamed(name: &Name, repeats: bool, args: &Packed) -> bool {
     !args.is_nil() && !repeats && handler_of(name) == name
@@ -85,7 +89,8 @@ impl TurnHost<'_> {
 }
 
 impl Owner {
-    pub(super) fn do_plan(&mut self, own: &Name, call: Call, cx: &mut Context) {
+    pub(super) fn do_plan(&mut self, event: &Invocation, call: Call, cx: &mut Context) {
+        let own = &event.object;
         match call {
             Call::Timer { mut name, ms, repeats, args } => {
                 if is_unnamed(&name, repeats, &args) {
@@ -111,7 +116,8 @@ impl Owner {
             }
             Call::Watch { id, name, max_age_ms, max_hz } => {
                 let gap_ms = max_hz.map_or(0, |hz| (1_000.0 / hz).ceil() as u32);
-                self.watch(own, Watch { target: id, handler: name, max_age_ms, gap_ms }, cx);
+                let handler = if is_named_avatar(event, &id) { format_name!("{name}{ON_AVATAR}") } else { name };
+                self.watch(own, Watch { target: id, handler, max_age_ms, gap_ms }, cx);
             }
             Call::Unwatch { id } => self.unwatch(own, &id, cx),
             _ => {}

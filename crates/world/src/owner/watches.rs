@@ -18,7 +18,7 @@ use crate::Pace;
 use crate::context::Context;
 use crate::ledger::{Effect, Start, Watch};
 use crate::replica::{Need, Part};
-use lanternfall_model::backup::Told;
+use lanternfall_model::backup::{ON_AVATAR, Told};
 use lanternfall_model::{Code, Error, MS, Map, Micros, Name, OPERATOR, Packed, Value, limits};
 use lanternfall_script::Invocation;
 use std::collections::BTreeSet;
@@ -36,6 +36,8 @@ const WATCH_LOST: Name = Name::new_static("_watch_lost");
 
 struct Watcher {
     handler: Name,
+    /// A client named the target as an avatar, so any other kind of object is not found.
+    is_on_avatar: bool,
     gap_ms: u32,
     queue: usize,
     /// In its last run. The ledger has that of the last with an effect.
@@ -191,8 +193,10 @@ impl Owner {
             });
             groups.len() - 1
         });
-        let (handler, gap_ms) = (watch.handler.clone(), watch.gap_ms);
-        let watcher = Watcher { handler, gap_ms, queue, told, not_before_ms: 0, is_queued: true };
+        let on_avatar = watch.handler.strip_suffix(ON_AVATAR);
+        let (handler, gap_ms) = (on_avatar.unwrap_or(&watch.handler).into(), watch.gap_ms);
+        let is_on_avatar = on_avatar.is_some();
+        let watcher = Watcher { handler, is_on_avatar, gap_ms, queue, told, not_before_ms: 0, is_queued: true };
         groups[at].watchers.insert(id.clone(), watcher);
         if !is_queued {
             self.queues.push_watch(queue, id.clone(), watch.target.clone());
@@ -365,7 +369,8 @@ impl Owner {
             self.store.rest_on(cx.link.now);
         }
         self.queues.charge(seen.iter().flatten().map(|seen| seen.bytes).sum());
-        seen
+        let is_on_avatar = self.watches.watcher_mut(id, target).is_some_and(|watcher| watcher.is_on_avatar);
+        seen.map(|seen| seen.filter(|seen| !is_on_avatar || seen.creator == OPERATOR))
     }
 
     /// The handler for a queued watcher, if it has anything to be told.
