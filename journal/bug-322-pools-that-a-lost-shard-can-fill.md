@@ -1,18 +1,27 @@
-# Bug 322: work for a lost shard can still fill three pools
+# Bug 322: work for a lost shard could still fill three pools
 
-**Open.** No answer is wrong. The limits are those of 62b93f0, or were added to bound memory.
+**How it showed.** [Bug 84](bug-84-waiting-work-uses-up-quotas.md) has most pools counted by the shard that is waited for. A reading of the others found these. No answer was wrong.
 
-**How it shows.** [Bug 84](bug-84-waiting-work-uses-up-quotas.md) has most pools counted by the shard that is waited for. A reading of the others found these:
-
-| Pool | It is filled by | Who then suffers |
+| Pool | It was filled by | Who then suffered |
 |---|---|---|
-| An object's 1,024 undecided trades | Those that one shard had under way when it failed | The object's other trades, of any item, until that shard has an owner. Gifts wait from 512. |
-| A creator's 32 MiB of requests that wait for starts in one shard | Requests for objects whose `_init` or `_upgrade` needs the failed shard | Requests for its other objects there that are starting get `overloaded` |
-| A token holder's 64 MiB of large HTTP bodies at a node, or a creator's 16 | Requests of over 8 KiB for the failed shard, until they time out | That holder's other large requests get `overloaded` |
+| An object's 1,024 undecided trades | Those that one shard had under way when it failed | The object's other trades, of any item, until that shard had an owner |
+| A creator's 32 MiB of requests that wait for starts in one shard | Requests for objects whose `_init` or `_upgrade` needed the failed shard | Requests for its other objects there that were starting got `overloaded` |
+| A token holder's 64 MiB of large HTTP bodies at a node, or a creator's 16 | Requests of over 8 KiB for the failed shard, until they timed out | That holder's other large requests got `overloaded` |
 
-The third is known from the code alone. The gateway's client takes no more than 32 MiB for one shard, so it takes a creator's token, or two failed shards.
+**Cause.** Each was one sum, whatever its holders waited for.
 
-**Why it stays.** No fix has been tried. The first needs the holds' weights by shard, and twice the holds for each object. The second needs to know which shard a start is waiting for.
-The third reserves its room before the body has been read, which may name objects of many shards.
+**Fix.** Each follows bug 84's rule, that a group may hold no more than is free.
 
-**Tests.** `crates/sim/tests/stories/pools.rs` shows the first two with small capacities, marked as expected to fail.
+| Pool | Groups | Size |
+|---|---|---|
+| Undecided trades (`owner/hold_sums.rs`) | The shard that asked for the hold | Doubled. Gifts stop at half of what is free of 1,536, so they get past a lost shard's 1,024, and leave room for purchases. |
+| Requests that wait for starts (`owner/queue.rs`) | What the object's start waits for. Lines and lookups of scripts are one more group. | Doubled, within the shard's budget as before |
+| Large bodies (`gateway`'s `uploads.rs`) | The first shard that the request asks, for its holder and for the node | As before |
+
+Requests often come before their object's start has made its calls, and a body takes its room before it names an object. So each is counted again once the shard is known, and gets `overloaded` then if that shard has no room.
+
+Counting parked requests by their object was weighed. It is simpler, but many objects whose starts need one shard would fill the pool.
+
+**Tests.** Both stories in `crates/sim/tests/stories/pools.rs`, and `large_requests_for_a_lost_shard_leave_their_holder_room_for_others` in `crates/cli/tests/http/uploads.rs`. Each failed before the fix.
+
+**Cost.** An object can have 2,048 holds, of about 2 MiB together, and a creator 64 MiB of parked requests. One holder's large bodies for a single shard stop at half of its room: 8 MiB for a creator, and 32 for others.

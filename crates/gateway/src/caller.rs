@@ -165,8 +165,14 @@ impl Caller {
         self.gateway.sessions.shared(self.holder.role)
     }
 
+    /// Counts a large body for the shard that its request will wait for.
+    fn count_body(&self, object: &str) -> Result<(), Error> {
+        self.upload.get().map_or(Ok(()), |upload| upload.wait_for(self.client().map().shard_of(object).id))
+    }
+
     /// Also for a change that is safe to repeat.
     pub async fn read(&self, object: &str, op: Op) -> Result<Reply, Error> {
+        self.count_body(object)?;
         self.gateway.sessions.ask(self.holder.role, self.call(object, op), false).await.0
     }
 
@@ -177,6 +183,7 @@ impl Caller {
         op: Op,
         show: impl FnOnce(Reply) -> Option<T>,
     ) -> Answer {
+        self.count_body(object)?;
         let mut call = self.key.iter().cloned().fold(self.call(object, op), Call::key);
         call.extra.get_or_insert_default().is_first_try = self.is_first_try;
         let (outcome, made_key) = self.gateway.sessions.ask(self.holder.role, call, self.key.is_none()).await;

@@ -2,12 +2,13 @@
 //!
 //! A body that is not small reserves its whole size before it is read, so those that are let in can always finish, and
 //! keeps it until it is answered. When the node's room is full, the holder with the most gives up an unfinished one.
+//! Those that wait for one shard may take no more than is free, so a failed shard leaves room for the others.
 
 use axum::body::{Body, Bytes, HttpBody};
 use futures_util::StreamExt;
-use lanternfall_model::{Code, Error, Map, Principal, Role};
+use lanternfall_model::{Code, Error, Map, Principal, Role, ShardId};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tokio::sync::Notify;
 
@@ -26,14 +27,37 @@ pub struct Uploads(Arc<Mutex<Room>>);
 struct Room {
     shares: Map<Principal, Share>,
     bytes: usize,
+    sent: Sent,
     last_number: u64,
 }
 
 #[derive(Default)]
 struct Share {
     bytes: usize,
+    sent: Sent,
     /// Oldest first, each with its size and the way to stop it.
     unfinished: BTreeMap<u64, (usize, Arc<Notify>)>,
+}
+
+/// The bodies whose requests have gone to an owner, by its shard.
+#[derive(Default)]
+struct Sent(Map<ShardId, usize>);
+
+impl Sent {
+    fn has_room(&self, shard: ShardId, bytes: usize, size: usize) -> bool {
+        self.0.get(&shard).unwrap_or(&0) + bytes + self.0.values().sum::<usize>() <= size
+    }
+
+    fn add(&mut self, shard: ShardId, bytes: usize) {
+        *self.0.entry(shard).or_default() += bytes;
+    }
+
+    fn remove(&mut self, shard: ShardId, bytes: usize) {
+        match self.0.get_mut(&shard) {
+            Some(held) if *held > bytes => *held -= bytes,
+            _ => _ = self.0.remove(&shard),
+        }
+    }
 }
 
 /// A body's reservation. Dropping it frees the room.
@@ -43,11 +67,16 @@ pub struct Upload {
     number: u64,
     /// Counted here once it has arrived, and until then in its share's `unfinished`.
     finished_bytes: usize,
+    shard: OnceLock<ShardId>,
     stop: Arc<Notify>,
 }
 
 fn no_room() -> Error {
     Code::Overloaded.because("this node has no room for more large request bodies")
+}
+
+fn most_for(holder: &Principal) -> usize {
+    if holder.role == Role::Creator { CREATOR_BYTES } else { HOLDER_BYTES }
 }
 
 impl Room {
@@ -84,7 +113,7 @@ impl Uploads {
     pub fn reserve(&self, holder: &Principal, bytes: usize) -> Result<Upload, Error> {
         let mut room = self.room();
         let own = room.shares.get(holder).map_or(0, |share| share.bytes) + bytes;
-        let most = if holder.role == Role::Creator { CREATOR_BYTES } else { HOLDER_BYTES };
+        let most = most_for(holder);
         if own > most {
             let rule = format!("one holder's request bodies may take {} MiB of a node at once", most >> 20);
             return Err(Code::Overloaded.because(rule));
@@ -98,7 +127,14 @@ impl Uploads {
         let share = room.shares.entry(holder.clone()).or_default();
         share.bytes += bytes;
         share.unfinished.insert(number, (bytes, stop.clone()));
-        Ok(Upload { uploads: self.clone(), holder: holder.clone(), number, finished_bytes: 0, stop })
+        Ok(Upload {
+            uploads: self.clone(),
+            holder: holder.clone(),
+            number,
+            finished_bytes: 0,
+            shard: OnceLock::new(),
+            stop,
+        })
     }
 
     /// Reads a whole body. The reservation is for as long as the request is under way.
@@ -142,6 +178,18 @@ impl Upload {
         }
     }
 
+    /// Its request is about to go to this shard. One that asks several counts for the first.
+    pub fn wait_for(&self, shard: ShardId) -> Result<(), Error> {
+        let (Room { shares, sent, .. }, bytes) = (&mut *self.uploads.room(), self.finished_bytes);
+        let Some(share) = shares.get_mut(&self.holder).filter(|_| self.shard.get().is_none()) else { return Ok(()) };
+        if !share.sent.has_room(shard, bytes, most_for(&self.holder)) || !sent.has_room(shard, bytes, NODE_BYTES) {
+            return Err(Code::Overloaded.because("too many large request bodies are waiting for this shard"));
+        }
+        self.shard.get_or_init(|| shard);
+        [&mut share.sent, sent].into_iter().for_each(|sent| sent.add(shard, bytes));
+        Ok(())
+    }
+
     fn finish(mut self) -> Upload {
         let entry = self.uploads.room().shares.get_mut(&self.holder).and_then(|it| it.unfinished.remove(&self.number));
         self.finished_bytes = entry.map_or(0, |(bytes, _)| bytes);
@@ -151,7 +199,11 @@ impl Upload {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        self.uploads.room().free(&self.holder, self.number, self.finished_bytes);
+        let room = &mut *self.uploads.room();
+        if let (Some(shard), Some(share)) = (self.shard.get(), room.shares.get_mut(&self.holder)) {
+            [&mut share.sent, &mut room.sent].into_iter().for_each(|sent| sent.remove(*shard, self.finished_bytes));
+        }
+        room.free(&self.holder, self.number, self.finished_bytes);
     }
 }
 
@@ -174,5 +226,21 @@ mod tests {
         assert!(live.iter().all(|count| (3..=4).contains(count)), "{live:?}");
         drop(held.into_iter().flatten().map(Upload::finish).collect::<Vec<_>>());
         assert_eq!((uploads.bytes(), uploads.room().shares.len()), (0, 0));
+    }
+
+    #[test]
+    fn many_holders_bodies_for_one_shard_take_half_of_the_node() {
+        let uploads = Uploads::default();
+        let send = |number: usize, shard| {
+            let holder = Principal { role: Role::Creator, name: format!("c{number}").into() };
+            let upload = uploads.reserve(&holder, BODY_BYTES)?.finish();
+            upload.wait_for(shard).map(|()| upload)
+        };
+        for _ in 0..2 {
+            let _held = Vec::from_iter((0..400).flat_map(|number| send(number / 20, 7)));
+            assert_eq!(uploads.bytes(), NODE_BYTES / 2);
+            assert!(send(0, 1).is_ok() && send(30, 1).is_ok());
+        }
+        assert!(uploads.room().sent.0.is_empty());
     }
 }

@@ -99,7 +99,8 @@ pub struct Capacities {
     pub backlog_length: usize,
     /// One creator's requests that wait for another creator's objects in a shard.
     pub guest_line: usize,
-    /// Requests that wait for one object to start, and the size of all that wait for one creator's.
+    /// Requests that wait for one object to start, and the size of those for one creator's starts that wait for the
+    /// same. There may be twice that size in all.
     pub parked_per_object: usize,
     pub parked_bytes: usize,
     /// Undelivered sends, writes and calls of one creator from one shard to another, and their size. To all shards
@@ -110,8 +111,8 @@ pub struct Capacities {
     pub letter_window: usize,
     /// One object's deliveries that wait for another try. Sends that queue behind those stop at half of it.
     pub undelivered_bytes: usize,
-    /// Checking a trade reads all of its object's holds, so more than this wait their turn. Gifts wait from half as
-    /// many, so that they cannot keep purchases out.
+    /// Checking a trade reads all of its object's holds, so more than this from one shard wait their turn. There may be
+    /// twice as many in all. Gifts wait from half as many, so that they cannot keep purchases out.
     pub holds_per_object: usize,
     /// Suspended handlers of one creator in one shard that wait for the same. There may be twice as many in all.
     pub suspended_handlers: usize,

@@ -1,4 +1,4 @@
-//! Requests that never finish arriving.
+//! Large requests that never finish arriving, or are never answered.
 
 use crate::cluster::{Cluster, PATIENCE, wait_for};
 use crate::world::{Visitor, metric, token};
@@ -52,6 +52,27 @@ fn unfinished_uploads_are_bounded_for_each_holder_and_in_all() {
     wait_for("the room to be free", || (metric(&cluster, "lanternfall_http_body_bytes") == 0.0).then_some(()));
     let loaders = Vec::from_iter((0..20).map(|_| begin_upload(&cluster, &cluster.file.token, "POST /v1/objects")));
     wait_until_left(&loaders, 16);
+}
+
+#[test]
+fn large_requests_for_a_lost_shard_leave_their_holder_room_for_others() {
+    let cluster = Cluster::start(8);
+    let token = token(&cluster, "creator", "alice");
+    let [lost, healthy] =
+        [6, 1].map(|node| (0..).map(|it| format!("r{it}:a")).find(|id| cluster.owner(1, id) == node).unwrap());
+    let body = " ".repeat(MIB - 2) + "{}";
+    let alice = Visitor::holding(&cluster, 1, &token);
+    [6, 7].into_iter().for_each(|node| cluster.pause(node));
+    let head = format!("PUT /v1/objects/{lost}?timeout_ms=60000 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}");
+    let request = format!("{head}\r\nContent-Length: {MIB}\r\n\r\n{body}");
+    let sockets = Vec::from_iter((0..20).map(|_| send(&cluster, request.as_bytes())));
+    wait_until_left(&sockets, 8);
+    alice.send(&format!("PUT /v1/objects/{healthy}"), &body).ok();
+    assert_eq!(sockets.iter().filter(is_waiting).count(), 8);
+
+    [6, 7].into_iter().for_each(|node| cluster.resume(node));
+    wait_until_left(&sockets, 0);
+    alice.send(&format!("PATCH /v1/objects/{lost}"), " ".repeat(MIB / 2) + r#"{"set": {"n": 1}}"#).ok();
 }
 
 #[test]

@@ -1,11 +1,10 @@
-//! Room that work for a lost shard can still use up.
+//! Room that work for a lost shard must not use up.
 
 use crate::strangers::event;
 use crate::world::{World, world_of};
-use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Transfer};
-use lanternfall_model::{Items, MS, NodeId};
+use lanternfall_model::{Code, Items, MS, NodeId};
 use lanternfall_sim::cluster::{Crash, create_op};
 use lanternfall_sim::{Cluster, Setup};
 use lanternfall_world::PeerMessage;
@@ -34,9 +33,7 @@ fn a_lost_shards_undecided_trades_leave_an_object_room_to_trade_other_items() {
         cluster.stop_intercepting();
         cluster.call(&ada, give("gems")).is_ok()
     };
-    let [behind_one, behind_many] = [1, 4].map(is_served_behind);
-    assert!(behind_one);
-    known_bug(322, "no room", || assert!(behind_many, "no room"));
+    assert_eq!([1, 4, 9].map(is_served_behind), [true; 3]);
 }
 
 #[test]
@@ -45,22 +42,30 @@ fn requests_for_a_start_that_needs_a_lost_shard_leave_room_to_wait_for_other_sta
         _init = function(self) if self.state.peer then world.read(self.state.peer) else world.sleep(50) end end,
         knock = function() end,
     }";
-    let is_served_behind = |parked: usize| {
+    let is_served_behind = |objects: usize, each: usize| {
         let capacities = Capacities { parked_bytes: 8_000, ..Capacities::default() };
         let cluster = &mut world_of(Setup { capacities, ..Setup::new(9, 1) });
         cluster.deploy("slow", SLOW).unwrap();
-        let [first, stuck, healthy] = ["first", "stuck", "healthy"].map(|name| cluster.id_on(1, name));
+        let [first, healthy] = ["first", "healthy"].map(|name| cluster.id_on(1, name));
         cluster.create(&first, Some("slow"), json!({}), &[]).unwrap();
         let lost = cluster.object_on(LOST, "lost", &[]);
         lose_shard(cluster);
         let knock = || event("knock", json!("x".repeat(1_000)));
-        cluster.begin(&stuck, create_op(Some("slow"), json!({ "peer": lost }), &[]));
-        (0..parked).for_each(|_| _ = cluster.begin(&stuck, knock()));
+        let mut knocks = Vec::new();
+        for number in 0..objects {
+            let stuck = cluster.id_on(1, &format!("stuck{number}"));
+            cluster.begin(&stuck, create_op(Some("slow"), json!({ "peer": lost }), &[]));
+            knocks.extend((0..each).map(|_| cluster.begin(&stuck, knock())));
+            cluster.run_for(5 * MS);
+        }
         cluster.run_for(50 * MS);
         cluster.begin(&healthy, create_op(Some("slow"), json!({}), &[]));
-        cluster.call(&healthy, knock()).is_ok()
+        let is_served = cluster.call(&healthy, knock()).is_ok();
+        let codes = knocks.into_iter().map(|knock| cluster.wait(knock).unwrap_err().code);
+        let kept = codes.filter(|code| *code != Code::Overloaded).count();
+        assert!((1..=8).contains(&kept), "{kept} were kept");
+        is_served
     };
-    let [behind_one, behind_many] = [1, 10].map(is_served_behind);
-    assert!(behind_one);
-    known_bug(322, "no room", || assert!(behind_many, "no room"));
+    let ways = [(1, 1), (1, 10), (1, 30), (30, 1)];
+    assert_eq!(ways.map(|(objects, each)| is_served_behind(objects, each)), [true; 4]);
 }

@@ -1,7 +1,7 @@
 //! What an object's many holds come to. Adding them up for each new trade would let one busy object use up its node.
 
 use crate::ledger::Hold;
-use lanternfall_model::{Items, Map, Name};
+use lanternfall_model::{Items, Map, Name, ShardId};
 
 /// A larger hold counts as several.
 const HOLD_BYTES: usize = 1 << 10;
@@ -25,6 +25,8 @@ struct Sum {
     debit: Items,
     credit: Items,
     weight: usize,
+    /// By the shard that owes the verdicts.
+    weights: Map<ShardId, usize>,
 }
 
 impl Sum {
@@ -32,6 +34,7 @@ impl Sum {
         self.debit.add(&hold.debit);
         self.credit.add(&hold.credit);
         self.weight += weight_of(hold);
+        *self.weights.entry(hold.trade.shard).or_default() += weight_of(hold);
         self.stamp = (self.stamp.0 + 1, hold.number);
     }
 }
@@ -54,9 +57,22 @@ impl HoldSums {
         sum.map(|sum| (&sum.debit, &sum.credit)).into_iter().chain(rest.iter().map(|hold| (&hold.debit, &hold.credit)))
     }
 
+    /// The weight of the holds that this shard has asked for, and that of all.
     #[inline]
-    pub fn weight(&self, id: &Name, holds: &[Hold]) -> usize {
-        self.of(id, holds).map_or_else(|| holds.iter().map(weight_of).sum(), |sum| sum.weight)
+    fn weights(&self, id: &Name, holds: &[Hold], shard: ShardId) -> (usize, usize) {
+        let Some(sum) = self.of(id, holds) else {
+            let own = holds.iter().filter(|hold| hold.trade.shard == shard);
+            return (own.map(weight_of).sum(), holds.iter().map(weight_of).sum());
+        };
+        (sum.weights.get(&shard).copied().unwrap_or(0), sum.weight)
+    }
+
+    /// A shard may have no more than is free of twice `most`, so one that fails leaves room for the others. Its gifts
+    /// stop at half of what is free of a smaller room, which is still more than one shard can fill.
+    #[inline]
+    pub fn has_room(&self, id: &Name, holds: &[Hold], shard: ShardId, is_wanted: bool, most: usize) -> bool {
+        let (own, all) = self.weights(id, holds, shard);
+        if is_wanted { own + all < 2 * most } else { 2 * own + all < most + most / 2 }
     }
 
     /// The last of the holds has just been made.
@@ -81,6 +97,7 @@ impl HoldSums {
         sum.debit.remove(&holds[at].debit);
         sum.credit.remove(&holds[at].credit);
         sum.weight -= weight_of(&holds[at]);
+        *sum.weights.entry(holds[at].trade.shard).or_default() -= weight_of(&holds[at]);
         let left = holds.len() - 1;
         sum.stamp = (left, holds[if at == left { left - 1 } else { left }].number);
     }
@@ -99,7 +116,7 @@ mod tests {
             let is_seen = random.u8(..50) > 0;
             if random.usize(..80) >= holds.len() {
                 let mut items = || Items::of([(["coins", "gems", "keys"][random.usize(..3)], random.u64(1..9))]);
-                let trade = TradeId { shard: 0, reign: 0, number };
+                let trade = TradeId { shard: (number % 3) as ShardId, reign: 0, number };
                 holds.push(Hold { trade, number, coordinator: id.clone(), debit: items(), credit: items() });
                 is_seen.then(|| sums.note_new(&id, &holds));
             } else {
@@ -109,11 +126,38 @@ mod tests {
             }
             let total = |sums: &HoldSums| {
                 let add = |all: (Items, Items), (debit, credit)| (all.0.plus(debit), all.1.plus(credit));
-                (sums.sides(&id, &holds).fold((Items::NONE, Items::NONE), add), sums.weight(&id, &holds))
+                (sums.sides(&id, &holds).fold((Items::NONE, Items::NONE), add), sums.weights(&id, &holds, 1))
             };
             assert_eq!(total(&sums), total(&HoldSums::default()));
             used += usize::from(sums.of(&id, &holds).is_some());
         }
         assert!(used > 15_000, "{used}");
+    }
+
+    #[test]
+    fn no_shard_uses_up_the_room_and_gifts_leave_some_for_purchases() {
+        let fill = |asks: &[(ShardId, bool)]| {
+            let (mut sums, id, mut holds) = (HoldSums::default(), Name::from("ada"), Vec::new());
+            Vec::from_iter(asks.iter().map(|&(shard, is_wanted)| {
+                let before = holds.len();
+                while sums.has_room(&id, &holds, shard, is_wanted, 1_024) {
+                    let number = holds.len() as u64;
+                    let trade = TradeId { shard, reign: 0, number };
+                    holds.push(Hold {
+                        trade,
+                        number,
+                        coordinator: id.clone(),
+                        debit: Items::NONE,
+                        credit: Items::NONE,
+                    });
+                    sums.note_new(&id, &holds);
+                }
+                holds.len() - before
+            }))
+        };
+        assert_eq!(fill(&[(1, true), (2, false), (3, true)]), [1_024, 171, 427]);
+        assert_eq!(fill(&[(1, false), (1, true)]), [512, 512]);
+        let gifts = (1..100).map(|shard| (shard, false));
+        assert_eq!(fill(&Vec::from_iter(gifts.chain([(0, true)]))).last(), Some(&256));
     }
 }

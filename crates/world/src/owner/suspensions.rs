@@ -103,6 +103,14 @@ impl Owner {
         Groups { first: groups.next().unwrap_or(BRIEF), others: (mark == AMONG_OTHERS).then(|| groups.collect()) }
     }
 
+    /// The same for an object's start. One that has stalled still counts for what it last waited for.
+    pub(super) fn awaited_by_start(&self, id: &Name, cx: &Context) -> Groups {
+        let Some(start) = self.unfinished_start(id).map(|start| &self.handlers.by_id[&start]) else {
+            return BRIEF.into();
+        };
+        start.charges.groups.clone().unwrap_or_else(|| self.groups_of(start, &[], cx))
+    }
+
     /// Whose share of the shard a handler takes. The operators have no bound, so a creator pays for what it has their
     /// objects do.
     fn payer_of<'a>(&'a self, handler: &'a Handler) -> &'a Name {
@@ -174,6 +182,9 @@ impl Owner {
 
     /// The handler is about to wait, or is a new owner's.
     pub(super) fn charge_for_waiting(&mut self, handler: &mut Handler, queue: usize) {
+        if handler.start.is_init {
+            self.queues.note_start_waits(&handler.start.event.object);
+        }
         let payer = self.payer_of(handler).clone();
         let payer = self.queues.of_creator(&payer) as u64;
         let (kept, Waiting { resting, passing, kept: kept_pool, code }) = (kept_bytes(handler), &mut self.waiting);
