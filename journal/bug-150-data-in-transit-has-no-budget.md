@@ -83,4 +83,5 @@ Each of the owner's four shards was taken over once, nothing was lost, and the n
 | 504,990 locks | 1.1 s |
 
 No node died in any run of `throng`, with seeds 1 to 3, on three cores or five, through kills and restarts of all.
+
 The least size of a burst was reviewed by reading its four uses. Each sends something while any room is left, and the floor matters only for budgets under 32 KiB.

@@ -36,3 +36,6 @@ A backlog after a copy shares the line with live entries at full speed. What tha
 
 In the log's simulator, one member was killed and started 40 times, 0.3 to 2 s apart, under load that outran the owner's backlog. The other followers' folders stayed at
 10 files or fewer. They ask for a snapshot at every tick, and make their own if none comes.
+
+On real processes, a node on an empty folder was sent 20 MB over a line of 30 Mbit/s, while clients wrote about 0.9 MB a second. It was ready after 10 s with the ration and 9 s without,
+in one run each. No write failed, and the 99th percentile was 23 ms and 19 ms. Those backlogs were small.

@@ -21,7 +21,6 @@ apart from forks, changes of members, and the tail that a running member keeps. 
 ## Cost
 
 None in format. One node's folder of 890 MB took 207 MiB to start, and now takes 85. A start still needs about 50 bytes for each entry.
-None in format or time. A start still needs about 50 bytes for each entry.
 
 ## Independent review
 
