@@ -130,6 +130,10 @@ pub enum TokenRequest {
     },
     /// Puts back records from a backup.
     Restore(Vec<TokenRecord>),
+    /// A page of the revoked tokens' numbers, from this position in their list.
+    ListRevoked {
+        from: usize,
+    },
 }
 
 impl TokenRequest {

@@ -12,6 +12,7 @@ use lanternfall_model::{Code, Error, Name, Packed, Set, Value, limits, wire};
 pub const TOKENS_ID: Name = Name::new_static(TOKENS_OBJECT);
 /// Lower numbers are the nodes' own.
 const FIRST_NUMBER: u64 = 1 << 32;
+const REVOKED_PAGE: usize = 10_000;
 
 pub struct Register<'a> {
     pub table: &'a Packed,
@@ -89,6 +90,9 @@ impl Register<'_> {
             }
             TokenRequest::Restore(records) => {
                 amendment.written.extend(records.iter().filter(|record| !self.is_revoked(&record.number)).cloned());
+            }
+            TokenRequest::ListRevoked { from } => {
+                amendment.reply.revoked.extend(self.revoked.numbers().iter().skip(*from).take(REVOKED_PAGE));
             }
         }
         amendment.reply.revoked.extend(&amendment.ended);
