@@ -134,6 +134,23 @@ fn the_cache_is_bounded_and_an_evicted_script_still_works() {
 }
 
 #[test]
+fn the_cache_counts_the_bytecode_that_it_keeps() {
+    const BOUND: usize = 4 << 20;
+    let body = "a = a .. b .. a ".repeat(2_000);
+    let source = |n| format!("return {{ go = function() return {n} end, long = function(a, b) {body} return a end }}");
+    let mut rig = Rig::module(&source(0), json!({}));
+    rig.engine.cache_at_most(BOUND);
+    let scripts = Vec::from_iter((0..150).map(|n| compile("s", &source(n)).unwrap()));
+    for (n, script) in scripts.iter().enumerate() {
+        rig.script = script.clone();
+        assert_eq!(rig.run().unwrap(), n);
+    }
+    // A VM has a copy of each, which is no smaller.
+    let kept: usize = scripts.iter().filter(|it| !it.bytecode.is_unique()).map(|it| it.bytecode.len()).sum();
+    assert!((BOUND / 4..BOUND * 11 / 20).contains(&kept), "{kept} bytes of bytecode are kept");
+}
+
+#[test]
 fn ended_handlers_leave_nothing_behind() {
     let body = "local t = self.state.t
         world.all({ function() error(t) end, function() world.sleep(1) end, function() for _ = 1, event.args do end end })";
