@@ -30,3 +30,5 @@ its own removal first keeps some, but sends and logs nothing more. Entries are l
 A trial build marked hollow entries, kept no tail at half of its starts, and aborted if one was sent, logged or left in a running group. It passed the log's tests,
 1,200 new random histories with one bad disk and 300 with two. With the forgetting taken out, the usual seeds 10, 20 and 84 fail. Folders of all three releases, killed under
 load and during a join, [opened whole](upgrade-check.md).
+
+**Independent review of the tests.** The test fails if no data is dropped. If hollow entries are not forgotten, or not delivered at the start, `random_faults_lose_nothing_and_heal` and one more test of the log fail.

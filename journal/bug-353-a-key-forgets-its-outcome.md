@@ -26,3 +26,5 @@ and `a_key_gives_its_first_answer_again_though_many_large_results_come_at_once`.
 ## Cost
 
 A holder that has come so far can send no keyed event to that creator's objects in that shard until some keys expire. In 62b93f0 that began at 128 MiB, for all keyed requests.
+
+**Independent review of the tests.** With the old rule put back, three tests fail. Without the refusal of new keys two do, and without `partial` one does.

@@ -21,3 +21,5 @@ Only creators' keys fill the reserve (`has_memory_for_key` in `owner/budget.rs`)
 ## Cost
 
 A full shard can take a quarter of a budget more than it could. A holder whose old keys alone are past the reserve still fills it for the others, from its next new key until those expire.
+
+**Independent review of the tests.** The test passed without the fix, since one creator leaves a quarter of the budget free. Three creators now fill the shard, and it fails without the fix.

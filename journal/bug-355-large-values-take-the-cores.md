@@ -12,8 +12,13 @@ have filled their budgets, the operator's purchases take 1.5 to 2 s at the media
 It is not the failed node. With `--kinds calm --direct` the delays are the same. All five cores were busy, each node's core thread waited for a processor as long as it ran,
 and frames came 200 to 300 ms late.
 
-A creator's fair share counts its scripts' time. Copying its letters and changes to the log, to three followers and into snapshots is charged to no one, and a purchase
-queues behind those bytes at each leg. The throttle holds back only clients, and this load comes from timers.
+A creator's turn is charged for its scripts' time, and four units for each byte that it logs. But a charge only ends the turn: while no other creator has work in that shard,
+the next begins at once. So nothing limits the rate of its bytes to the log, to three followers and into snapshots, and a purchase
+queues behind them at each leg. The throttle holds back only clients, and this load comes from timers.
+
+## What was tried
+
+The charge for a logged byte was raised from 4 units to 40, 400 and 4,000. In the marked test two of the modest creator's three writes time out at 4, and one or two still did at each of the others.
 
 ## What a fix needs
 
