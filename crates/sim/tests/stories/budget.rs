@@ -3,6 +3,7 @@
 use crate::strangers::{code, event, made_by};
 use crate::world::{World, world_of};
 use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Key, Op, Outcome, Write};
 use lanternfall_model::{Code, MS, Name, Packed, Principal, Role, SECOND, format_name};
@@ -130,6 +131,34 @@ fn a_shard_that_is_far_over_its_budget_opens_and_finishes_its_handlers() {
 }
 
 #[test]
+fn a_releases_sleepers_finish_however_small_the_budget() {
+    let mut yard = Yard::new(Capacities::for_shards_of(BUDGET / 8));
+    let file = include_bytes!("old_sleepers.jsonl");
+    assert!(yard.cluster.restore_file(file, &mut fastrand::Rng::with_seed(1), |_| {}).unwrap().is_empty());
+    let ends = ["stores", "sends", "writes", "calls", "sleeps", "sends_after_a_failure"];
+    let ids = ends.map(|end| format!("yard:{end}"));
+    let set = |fields: Json| Op::Write(Write { set: Packed::from_json(&fields), ..Write::default() });
+    ids.iter().for_each(|id| _ = yard.cluster.call(id, set(json!({ "released": true }))).unwrap());
+    yard.cluster.run_for(10 * SECOND);
+    let unfinished = Vec::from_iter(ids.iter().filter(|id| yard.cluster.field(id, "done") != true));
+    assert!(unfinished.is_empty(), "{unfinished:?} ended half-way");
+    assert_eq!(code(yard.cluster.call("yard:calls", event("begin", json!("stores")))), Some(Code::Overloaded));
+    assert_eq!(code(yard.cluster.call("yard:calls", set(json!({ "more": true })))), Some(Code::Limit));
+}
+
+#[test]
+fn a_crowd_of_sleepers_that_have_had_effects_all_finish() {
+    let mut yard = Yard::small();
+    let ids = Vec::from_iter((0..120).map(|number| format_name!("{}:till{number}", yard.region)));
+    let make = || Op::Create(Box::new(made_by("ann", "hoarder", json!({}))));
+    ids.iter().for_each(|id| _ = yard.cluster.call(id, make()).unwrap());
+    let sales = Vec::from_iter(ids.iter().map(|id| yard.cluster.begin_event(id, "pay_then_record", json!(1_000))));
+    let refused = sales.into_iter().filter_map(|sale| code(yard.cluster.wait(sale))).count();
+    assert!(ids.iter().all(|id| yard.cluster.field(id, "paid") == true));
+    known_bug(357, "ended half-way", || assert!(refused == 0, "{refused} ended half-way"));
+}
+
+#[test]
 fn sleepers_are_charged_for_their_arguments_and_their_old_code() {
     let capacities = Capacities { resting_bytes: 200_000, ..Capacities::default() };
     let mut yard = Yard::new(capacities);
@@ -244,7 +273,9 @@ fn large_results_leave_a_small_shard_room_for_keys_and_for_other_creators() {
 fn the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects() {
     let mut yard = Yard::small();
     let (ann, book, game) = (yard.hoarder("ann"), yard.hoarder("operator"), yard.game());
-    yard.fill(&ann, "stores", 0);
+    for filler in [ann.clone(), yard.hoarder("bob"), yard.hoarder("cyd")] {
+        yard.fill(&filler, "stores", 0);
+    }
     for number in 0..60 {
         yard.keyed(game, &book, event("page", json!(null)), &format!("page{number}")).unwrap();
     }

@@ -47,6 +47,9 @@ pub struct Budget {
     pub operators_keys: Set<u64>,
     /// Whether the work that is running now is under way.
     pub is_under_way: bool,
+    /// Whether it is a handler that a release without budgets left, or its write or call. Those have only the quotas that
+    /// they began under.
+    pub is_exempt: bool,
 }
 
 impl Kinds {
@@ -172,6 +175,7 @@ impl Owner {
         let (held, budget) = (|| self.lasting_bytes_of(creator), self.capacities.shard_bytes);
         let ceiling = budget.max(self.budget.opened.lasting) + budget / 2;
         creator == OPERATOR
+            || self.budget.is_exempt
             || if is_under_way {
                 self.fits(held, growth, self.counted().lasting, ceiling)
             } else {
@@ -185,13 +189,16 @@ impl Owner {
         let reserve = if is_under_way { 2 * (quarter + self.budget.opened.passing) } else { quarter };
         let waiting = || self.queues.position_of(creator).map_or(0, |it| self.waiting.passing.held_by(it as u64));
         let held = || waiting() + self.outbox.bytes_of(creator);
-        creator == OPERATOR || self.fits(held, growth, total, self.left_for(total) + reserve)
+        creator == OPERATOR || self.budget.is_exempt || self.fits(held, growth, total, self.left_for(total) + reserve)
     }
 
     /// What this payer's sleepers may keep, where the budget does not bound that already. The operators' scripts sleep
     /// on others' arguments, so they need a bound too.
     pub(super) fn most_kept(&self, payer: &Name, had_effect: bool) -> Option<usize> {
         let most = self.capacities.resting_bytes;
+        if self.budget.is_exempt {
+            return None;
+        }
         if payer != OPERATOR {
             return (!had_effect).then_some(most);
         }
@@ -244,7 +251,7 @@ impl Owner {
         let size = if is_under_way { 2 * (quarter + self.budget.opened.passing) } else { quarter };
         let is_few = || self.fits(|| self.outbox.bytes_of(creator), growth, self.outbox.bytes(), size);
         let fits = self.has_passing_memory_for(creator, growth, is_under_way) && (creator == OPERATOR || is_few());
-        if fits { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
+        if fits || self.budget.is_exempt { Ok(()) } else { Err(self.out_of_memory(Code::Overloaded)) }
     }
 
     #[cold]

@@ -17,6 +17,11 @@ pub struct Guests {
 }
 
 impl Caller {
+    /// From the shard's budget.
+    pub fn is_exempt(&self) -> bool {
+        matches!(self, Caller::Script { sender, .. } if sender.is_exempt)
+    }
+
     /// The creator who asks. Operators and game servers are no one's guests.
     #[inline]
     pub fn creator(&self) -> Option<&Name> {

@@ -23,7 +23,16 @@ fn sender_and_op(letter: &backup::Letter) -> (Sender, Op) {
         Body::Write(write) => Op::Write(write),
     };
     let callers = letter.callers.clone().map(Into::into);
-    (Sender { object: letter.from.clone(), creator: letter.from_creator.clone(), depth: letter.depth, callers }, op)
+    (
+        Sender {
+            object: letter.from.clone(),
+            creator: letter.from_creator.clone(),
+            depth: letter.depth,
+            callers,
+            is_exempt: false,
+        },
+        op,
+    )
 }
 
 impl Owner {
