@@ -16,3 +16,6 @@ Waiting for the receipt of each old letter to the same object would have brought
 **Tests.** `writes_from_before_a_split_keep_their_order_though_the_first_is_lost`, and seed 5 of the last story, in `stories/channels.rs`. The story after the first has both halves share the old session.
 
 **Cost.** None. Old sends no longer go one to a round trip.
+
+**Independent review.** It found [bug 337](bug-337-sends-swap-after-a-split.md). With that mended, sends and writes from before two splits applied once and in order through lost batches and receipts,
+failovers at both ends and a restore (`stories/old_letters.rs`). The halves share one return address, so a receipt can go to the wrong one. A resend mends that, also beside a slow call of the other half.

@@ -59,12 +59,17 @@ fn line_of_sends(sender: &Name, object: &Name) -> Name {
     format_name!(" {sender} {object}")
 }
 
-/// Gathers each session's requests, by their numbers, at the place of its first.
+/// Gathers each sender's requests, by their numbers, at the place of its first.
 pub fn restore_order<T>(works: &mut [T], job_of: fn(&T) -> Option<&Job>) {
+    // An object's letters change their session at a split, but their numbers go on rising.
+    let sender_of = |job: &Job| match &job.caller {
+        Caller::Script { sender, .. } => (0, Some(sender.object.clone())),
+        Caller::Client(..) => (job.origin.session, None),
+    };
     let (mut firsts, mut at) = (Map::default(), 0_usize);
     works.sort_by_cached_key(|work| {
         at += 1;
-        job_of(work).map_or((at, 0), |job| (*firsts.entry(job.origin.session).or_insert(at), job.origin.seq))
+        job_of(work).map_or((at, 0), |job| (*firsts.entry(sender_of(job)).or_insert(at), job.origin.seq))
     });
 }
 
