@@ -13,3 +13,5 @@ An independent review found that this timed out a healthy trade beside a slow re
 **Test.** `crates/sim/tests/stories/votes.rs`.
 
 **Cost.** One more round trip and hold for a trade whose handler is kept waiting that long.
+
+A later review found one vote that never lapsed: [bug 338](bug-338-vote-given-back-never-lapses.md).

@@ -70,3 +70,37 @@ fn a_trade_beside_a_slow_read_outlasts_its_timeout_unless_its_partner_falls_sile
         assert_eq!((error, cluster.count(&ada, "coins")), if is_silent { (Some(Code::Timeout), 0) } else { (None, 1) });
     }
 }
+
+#[test]
+fn a_vote_that_a_long_turn_has_taken_and_given_back_still_lapses() {
+    // The first run is a rehearsal, and only the second finds it late enough to read.
+    let source = "return { go = function(self, event)
+        local is_late = world.now() > self.state.armed + 500
+        world.all({
+            function()
+                world.trade({ with = event.args.to, give = { coins = 1 } })
+                for _ = 1, if is_late then 0 else 6000000 do end
+            end,
+            function()
+                self.state.has_looked = true
+                if is_late then world.read(event.args.far, { fresh = true, timeout_ms = 9000 }) end
+            end,
+        })
+    end, arm = function(self) self.state.armed = world.now() end }";
+    let mut cluster = world_of(Setup { step_gap: 50 * MS, ..Setup::new(5, 1) });
+    cluster.deploy("giver", source).unwrap();
+    let (giver, ada) = (cluster.id_on(1, "giver"), cluster.object_on(3, "ada", &[]));
+    let far = cluster.object_on(4, "far", &[]);
+    cluster.create(&giver, Some("giver"), json!({}), &[("coins", 1)]).unwrap();
+    cluster.event(&giver, "arm", json!(null)).unwrap();
+    cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+    let gift = cluster.begin_event(&giver, "go", json!({ "to": ada, "far": far }));
+    assert!(cluster.run_until(3 * SECOND, |cluster| !cluster.held().is_empty()), "the second run must read");
+    for _ in 0..3 {
+        let read = cluster.submit(0, Call::new(ada.clone(), Op::Get { items: true }).timeout_ms(1_200));
+        cluster.wait(read).expect("the avatar can be read");
+    }
+    cluster.let_go();
+    cluster.wait(gift).unwrap();
+    assert_eq!([cluster.count(&ada, "coins"), cluster.count(&giver, "coins")], [1, 0]);
+}
