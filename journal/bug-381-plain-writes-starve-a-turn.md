@@ -7,6 +7,9 @@
 A handler reads a field of its object, and then makes fresh reads of others. While plain writes change that field more often than the turn lasts, it never ends, and its caller gets `timeout`.
 [The checks of the promises](promise-checks.md) found it behind [bug 175](bug-175-hot-objects-time-out-when-far-apart.md), which had doubled such turns.
 
+A trade whose amount comes from that field fares the same, since each run makes another trade. A handler with no caller and no effect raises `conflict` after 1,000 runs.
+One that has had an effect goes on trying, and keeps its claim.
+
 ## Cause
 
 Three rules meet. A turn counts as if it ran at its end, so a change of the field outdates it. A fresh read that follows a read of the object must be as new as that, so the next
@@ -25,4 +28,4 @@ A handler that makes its fresh reads first is not affected.
 
 ## Test
 
-`crates/cli/tests/bugs/381-plain-writes.test.luau`. Its last test is marked as expected to fail.
+`crates/cli/tests/bugs/381-plain-writes.test.luau`. Its last test is marked as expected to fail, as is that of `339-first-deadline.test.luau`.

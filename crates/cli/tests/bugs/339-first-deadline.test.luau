@@ -1,0 +1,61 @@
+-- A call to a silent owner ends by its first deadline, though a rival outdates its turn every 30 ms.
+
+local known_bug = require("./known_bug")
+
+-- How long a sent handler took to end, if that was within 5 s. `calls` may use `seen`, which the rival changes.
+local function time_of(calls: string, rival: () -> ()): number?
+    sim.deploy("cell", string.format([[return {
+        add = function(self) self.state.n += 1 end,
+        go = function(self) world.send(self.id, "run") end,
+        run = function(self) local seen = self.state.n; pcall(function() %s end); self.state.ended = world.now() end,
+    }]], calls))
+    sim.spawn("near:cell", { script = "cell", state = { n = 0 }, items = { coins = 1000 } })
+    sim.spawn("sea:ada")
+    sim.spawn("sky:x")
+    sim.slow("sea:ada", 60)
+    sim.cut("sky:x")
+    local began = sim.now()
+    sim.send("near:cell", "go")
+    while sim.now() < began + 5000 do
+        rival()
+        sim.advance(30)
+        local ended = sim.get("near:cell").state.ended
+        if ended then
+            return ended - began
+        end
+    end
+    return nil
+end
+
+local function write()
+    sim.write("near:cell", { add = { n = 1 } })
+end
+
+local function event()
+    sim.start("near:cell", "add")
+end
+
+local FRESH = 'world.read("sky:x", { fresh = true, timeout_ms = 1000 })'
+local GIFT = 'world.trade({ with = "sea:ada", give = { coins = 1 } })'
+for rivals, rival in { ["plain writes"] = write, events = event } do
+    for name, calls in
+        {
+            ["a fresh read"] = FRESH,
+            ["a trade"] = 'world.trade({ with = "sky:x", give = { coins = 1 } }, { timeout_ms = 1000 })',
+            ["a fresh read beside a trade"] = `world.all(\{ function() {GIFT} end, function() {FRESH} end })`,
+        }
+    do
+        test(`{name} times out on time beside {rivals}`, function()
+            local ms = time_of(calls, rival)
+            assert(ms and ms >= 1000 and ms < 1400, `it took {ms} ms`)
+        end)
+    end
+end
+
+test(
+    "a trade of an amount that plain writes keep changing ends",
+    known_bug(381, "never ended", function()
+        local trade = 'world.trade({ with = "sea:ada", give = { coins = 1 + seen } }, { timeout_ms = 1000 })'
+        assert(time_of(trade, write), "the turn never ended while they lasted")
+    end)
+)

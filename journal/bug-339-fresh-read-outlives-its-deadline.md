@@ -1,0 +1,16 @@
+# Bug 339: a fresh read got a new timeout whenever its turn ran again
+
+No release shows it in this form, which needs the lapsing votes of [bug 56](bug-56-stranger-freezes-an-avatar.md).
+
+**How it showed.** A sent handler read a field, and then traded in one branch and made a fresh read of a silent owner in another, with a timeout of 1 s. Beside events that changed the field
+it ended after 2.7 s. Beside plain writes it was still waiting after 7 s.
+
+**Cause.** A fresh read that follows a read of its object is asked anew in the next run, and lost its deadline with its question. Each new vote woke the turn, which was outdated by then.
+
+**Fix** (`read`, in `owner/turn.rs`). A read that was still waiting keeps its deadline, though it is asked anew.
+
+A call that has had its answer, or whose arguments differ in the next run, is a new call with all its time. If only plain writes keep that up, it is [bug 381](bug-381-plain-writes-starve-a-turn.md).
+
+**Tests.** `crates/cli/tests/bugs/339-first-deadline.test.luau`. It came from a sweep of 15 kinds of call, after six openings, with three kinds of rival, to a slow or a silent owner.
+
+**Cost.** Such a read raises `timeout` if its runs together outlast its time, though each would have been answered in time.
