@@ -34,7 +34,30 @@ pub fn check(history: &History) -> Verdict {
         }
     }
     check_acknowledged_versions(history, &timeline)?;
+    check_scripts_writes(history)?;
     check_sessions(history, &timeline)
+}
+
+/// One object's writes to another apply in the order of their turns, which a mark just before a write shows.
+fn check_scripts_writes(history: &History) -> Verdict {
+    let plan = history.plan;
+    for diary in history.diaries.values() {
+        let mut latest: Map<&Name, (Tag, u64)> = Map::default();
+        for mark in diary.iter().filter(|entry| entry.tag != 0 && matches!(plan.action(entry.tag), Action::Mark)) {
+            let steps = plan.steps[mark.tag].parent.and_then(|parent| plan.handler(parent)).map(|it| &it.steps);
+            let Some(&[_, write]) = steps.and_then(|steps| steps.windows(2).find(|pair| pair[0] == mark.tag)) else {
+                continue;
+            };
+            if !matches!(plan.action(write), Action::Write { guarded: false, .. }) || plan.steps[write].keyed {
+                continue;
+            }
+            let Some((receiver, version)) = history.success(write).and_then(|it| it.versions.first()) else { continue };
+            if let Some((earlier, its_version)) = latest.insert(receiver, (write, *version)) {
+                require!(its_version < *version, "{} overtook {}", history.name(write), history.name(earlier));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn check_acknowledged_versions(history: &History, timeline: &Timeline) -> Verdict {
