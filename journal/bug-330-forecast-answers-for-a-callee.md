@@ -13,3 +13,5 @@ error became its answer. And the forecast saw every store as empty.
 **Tests.** The two of this number in `crates/cli/tests/bugs/starts-recover.test.luau`.
 
 **Cost.** A callee whose first effect comes after it has caught an outage's error, and which then sleeps and fails, closes the start's object. That is part of what is left of bug 60.
+
+**Independent review.** Starts that set a store's key in the turn that is forecast, and then use `get`, `top` or `page`, started in the outage, also after a crash.

@@ -12,3 +12,5 @@ got "the offer covers only one trade", though nothing had been paid, and the obj
 **Tests.** The two of this number in `crates/cli/tests/bugs/starts-recover.test.luau`.
 
 **Cost.** None.
+
+**Independent review.** A callee that tries its offer up to three times, in saved turns and in undone ones, was paid once, also after a crash.

@@ -14,3 +14,5 @@ Giving up as soon as a rival waits would not have been enough. A stranger could 
 **Test.** The one of this number in `crates/cli/tests/bugs/starts-recover.test.luau`.
 
 **Cost.** If another creator's handler meets an outage after an effect, the start that called it stays closed until its creator acts. That is marked as part of bug 60.
+
+**Independent review.** A stranger's start that calls through its own helper did not hold the shop, nor did a stranger between the shop and a start of the shop's creator, also after a crash.

@@ -14,3 +14,5 @@ A bound of ten minutes was drafted first. It would have kept the whole stage for
 **Test.** The one of this number in `crates/cli/tests/bugs/upgrades-come.test.luau`.
 
 **Cost.** Overlapping sleeps of over five minutes keep an upgrade away again, as they do in 62b93f0. That test is marked as part of bug 61.
+
+**Independent review.** `owner/lingering.rs` is again exactly as it was before that stage, and no page still describes it.

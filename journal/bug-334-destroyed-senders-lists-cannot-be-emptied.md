@@ -14,3 +14,5 @@ its work on such a list, and then failed with `partial`.
 `the_refused_sends_of_destroyed_objects_are_found_and_retried_after_a_restore`, in `crates/cli/tests/http/failed.rs`.
 
 **Cost.** One more field in a reply that is never stored. A request for a list looks at each id under which its asker has refused sends in the shard, until it has found 1,000 that are gone.
+
+**Independent review.** The code was read for who can see the ids, which only their creator and operators can. No new case was run.

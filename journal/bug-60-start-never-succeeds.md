@@ -50,3 +50,4 @@ A review of the last two rows found bugs [330](bug-330-forecast-answers-for-a-ca
 It then ran 882 generated starts, with callees three deep, offers, branches, locks and calls back, under cuts, crashes and slow links. None applied anything twice. Two stayed closed: one by
 [bug 335](bug-335-late-call-back-never-reaches-a-start.md), and one by the `conflict` above. A waiting callee also came through splits, failovers and its own deletion.
 Of eight styles of `_init` that 62b93f0 left unfinished in an outage, seven started after an upgrade of the nodes, with each effect once. The eighth had a callee from before it.
+That is no regression. In 40 such cases on 62b93f0 alone, five stayed closed, and the other 35 started only by calling again, so that the callee paid two to four times, which is bug 27.
