@@ -13,3 +13,7 @@ Counting any two such members was weighed. During a change of members two slow o
 **Test.** `followers_that_restart_during_a_hidden_pause_vouch_for_no_clock`, in `crates/sim/tests/stories/hidden_pause.rs`. Without the fix all ten of its reads are old.
 
 **Cost.** A shard changes owner if two followers restart with no step confirmed in between. It has had no quorum then, so its owner has usually stepped down already.
+
+**Independent review.** A follower that has only been silent for long misses a pause in the same way, which is [bug 324](bug-324-a-returning-follower-misses-a-hidden-pause.md).
+Followers that restarted or paused in turn, for up to 3 s each and as little as 150 ms apart, deposed no owner, and a story now holds that. A reading found no gap during a change of members,
+where the rule needs the same two quorums as a confirmation. Seed 11105317 of 857ccc0 was this bug too, with a peek, and its owner now steps down at that moment.

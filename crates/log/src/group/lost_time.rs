@@ -4,8 +4,8 @@
 //! bounds the difference of the two clocks from both sides. If a later upper bound is below an earlier lower one, this clock has lost
 //! time or that one has jumped. Two followers settle which, and no step is confirmed by fewer.
 //!
-//! A follower that has restarted has no earlier bound, and says nothing of the time before. So each step that is confirmed
-//! needs one follower that has neither restarted nor shown a loss since the last.
+//! A follower that has restarted has no earlier bound, and that of one that has been away has worn off. Neither says anything of the
+//! time before. So each step that is confirmed needs one follower that has not restarted, come back or shown a loss since the last.
 
 use super::Group;
 use crate::{context::Context, membership::Replica};
@@ -14,24 +14,26 @@ use lanternfall_model::{MS, Micros, SECOND};
 /// Two clocks that are each within 1% of true time part by less than one in this many.
 const DRIFT: Micros = 40;
 const SLACK: Micros = 2 * MS;
+/// A follower whose echoes are this far behind the others' has been away. Until then drift can hide about 15 ms.
+const AWAY: Micros = 500 * MS;
 
 #[derive(Default)]
 pub struct Difference {
     /// The least that this clock was ahead of the peer's, and as of when.
     least: Option<(i128, Micros)>,
     broken_at: Option<Micros>,
-    /// When it was last begun or broken during the reign. It shows nothing of the time before.
+    /// When it was last begun, taken up again or broken during the reign. It shows nothing of the time before.
     vouches_from: Micros,
 }
 
 impl Difference {
-    fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, is_reigning: bool) {
+    fn note(&mut self, now: Micros, stamp: Micros, theirs: Micros, was_away: bool, is_reigning: bool) {
         let ahead = |ours: Micros| i128::from(ours) - i128::from(theirs);
         let by_now = |(least, at): (i128, Micros)| least - i128::from(now.saturating_sub(at) / DRIFT);
         if self.least.take_if(|least| ahead(now + SLACK) < by_now(*least)).is_some() {
             self.broken_at = Some(now);
         }
-        if self.least.is_none() && is_reigning {
+        if (self.least.is_none() || was_away) && is_reigning {
             self.vouches_from = now;
         }
         self.least = self.least.into_iter().chain([(ahead(stamp), stamp)]).max_by_key(|least| by_now(*least));
@@ -45,7 +47,9 @@ impl Group {
         let Some(owner) = self.owner.as_mut().filter(|it| it.term == term && (1..=cx.now).contains(&stamp)) else {
             return;
         };
-        owner.peer_mut(from).into_iter().for_each(|peer| peer.difference.note(cx.now, stamp, theirs, is_reigning));
+        if let Some(peer) = owner.peer_mut(from) {
+            peer.difference.note(cx.now, stamp, theirs, peer.stamp + AWAY < confirmed_at, is_reigning);
+        }
         let is_unsure = |voter| owner.peer(voter).is_some_and(|it| it.difference.vouches_from > confirmed_at);
         if owner.peers.iter().filter(|it| it.difference.broken_at.is_some_and(|at| cx.since(at) < SECOND)).count() > 1 {
             cx.lost_time_at = cx.now;
@@ -53,7 +57,10 @@ impl Group {
         } else if is_reigning
             && self.membership.quorum_value(|voter| (voter == self.me || is_unsure(voter)).into()) == 1
         {
-            self.abdicate(cx, "its followers have restarted, and cannot tell whether this node's clock has run");
+            self.abdicate(
+                cx,
+                "its followers have restarted or been away, and cannot tell whether this node's clock has run",
+            );
         }
     }
 }

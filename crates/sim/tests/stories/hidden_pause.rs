@@ -211,6 +211,61 @@ fn followers_that_restart_during_a_hidden_pause_vouch_for_no_clock() {
     assert_eq!(old_reads, [0, 0], "of 5 seeds: [one restarted, two]");
 }
 
+/// Clocks drift, so what the owner knew of node 2's has worn off by more than the pause.
+#[test]
+fn nor_does_one_that_has_long_been_silent() {
+    let is_old = |seed: u64| {
+        let cluster = &mut world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+        let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(6, "key", &[]));
+        cluster.warm(&reader, &target);
+        let until = cluster.now() + 25 * SECOND;
+        cluster.pause(2, 25 * SECOND);
+        cluster.run_to(until - 1_500 * MS);
+        cluster.warm(&reader, &target);
+        cluster.run_to(until - 500 * MS);
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        cluster.set_drift(1, -999_999);
+        cluster.pause_machine(1, 500 * MS);
+        cluster.set_n(&target, 1);
+        cluster.crash(3, Crash::Kill);
+        assert!(cluster.now() + 400 * MS < until);
+        cluster.run_to(until);
+        cluster.set_drift(1, 0);
+        let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 300 } }), None, None);
+        let request = cluster.submit(0, Call::new(&*reader, read).timeout_ms(60_000));
+        let Ok(Reply::Result { result, .. }) = cluster.wait(request) else { panic!("the read failed") };
+        result.to_json() == json!(0)
+    };
+    assert_eq!((0..5).filter(|seed| is_old(*seed)).count(), 0, "old reads, of 5");
+}
+
+#[test]
+fn followers_that_restart_or_pause_in_turn_depose_no_owner() {
+    for (seed, down, gap) in [(0, 0, 150 * MS), (1, 100 * MS, 150 * MS), (2, SECOND, 300 * MS), (3, 3 * SECOND, SECOND)]
+    {
+        let cluster = &mut world_of(Setup { seed, ..Setup::new(9, 1) });
+        let door = cluster.object_on(1, "door", &[]);
+        let reign = |cluster: &Cluster| {
+            let (shard, groups) = (cluster.map().shard_of(&door).id, cluster.host(1).status().unwrap().groups);
+            groups.iter().find(|group| group.shard == shard).unwrap().term
+        };
+        let before = reign(cluster);
+        for (round, node) in [2, 3, 4].repeat(4).into_iter().enumerate() {
+            if round % 4 == 3 {
+                cluster.pause(node, down);
+                cluster.run_for(down);
+            } else {
+                cluster.crash(node, Crash::Kill);
+                cluster.run_for(down);
+                cluster.start(node);
+            }
+            cluster.run_for(gap);
+            cluster.set_n(&door, round as _);
+        }
+        assert_eq!(reign(cluster), before, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_peek_keeps_its_bound_after_a_hidden_pause() {
     assert_eq!([false, true].map(|is_gateway| reads_past_their_bound(Reading::Peek, is_gateway)), [[0, 0]; 2]);
