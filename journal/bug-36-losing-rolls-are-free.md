@@ -18,6 +18,9 @@ The first fix covered only results. An independent review then found that a call
 A second review found a regression in that. A handler that tried a timed-out call again under its key, as the manual says, was denied its trade though nothing had drawn.
 The refusal also blamed `math.random`. Timeouts are now kept by their keys, and the refusal names its cause.
 
+An independent review of that found a gap. A first try that draws and then ends `overloaded` leaves its key free, and a different request under that key settled its timeout. Only the same handler with the same arguments does now.
+A second try at another object, one that raises, and two timeouts in a row were all judged as the manual says, through failovers of both sides. A callee that draws in the first try and not in an identical second one still goes uncounted.
+
 A number that another handler has stored is state like any other, and is not followed. A buyer cannot roll it again by being denied.
 
 **Test.** `crates/cli/tests/bugs/36-rolls.test.luau`. Seven of its ways sold dragons after the first fix.

@@ -10,6 +10,7 @@ local function pull(prize, want)
         spin = function() local wins = math.random(3) == 1; while wins do end error("lost") end,
         dawdle = function() if math.random(3) == 1 then world.sleep(400) end end,
         slow = function(self, event) world.sleep(300); return if event.args and math.random(3) > 1 then "pebble" else "dragon" end,
+        sulk = function(self, event) if event.args and math.random(3) == 1 then world.sleep(300); error({ code = "overloaded", message = "" }) end end,
         refuse = function() error({ code = "denied", message = "dragon" }) end,
         pull = function(self, event)
             local prize = %s
@@ -43,6 +44,12 @@ end
 for name, prize in {
     ["one whose second try brings its roll"] = retried("key", true),
     ["one that is not tried again under its key"] = retried("key .. 'b'", false),
+    ["one that leaves its key free for another request"] = [[(function(key)
+        if pcall(world.call, "hq:relay", "sulk", true, { key = key, timeout_ms = 100 }) then return "pebble" end
+        world.sleep(400)
+        world.call("hq:relay", "sulk", false, { key = key })
+        return "dragon"
+    end)(`{world.now()}`)]],
     ["its callee"] = 'world.call("hq:helper", "roll")',
     ["its callee's callee"] = 'world.call("hq:relay", "relay")',
     ["a keyed call"] = 'world.call("hq:helper", "roll", nil, { key = `{world.now()}` })',
