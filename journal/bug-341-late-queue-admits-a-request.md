@@ -11,3 +11,6 @@ And it seemed to be passing, since the rate of the quick ticks before it had not
 **Tests.** `a_line_that_has_been_late_for_long_gets_no_grace_when_it_is_first_judged` there, and `runaway_timers_can_be_deleted_and_replaced` in `stories/ways_out.rs`, unchanged.
 
 **Cost.** After a stall of over a second, a long queue that had never been judged refuses new requests while it catches up, as any other already did.
+
+**Independent review.** A reading found nothing wrong. A new owner's queues go unjudged for only 400 ms, and a request's wait counts from when the owner takes it in. So only work that has really stood for a second loses the grace.
+A stall just after a takeover was not run.

@@ -40,6 +40,8 @@ Holding each deploy for 8 s after a change of members would have needed no chang
 The first review also made 1,800 deploys, rollbacks and deletes under pauses, crashes, emptied disks and splits, with late copies and with homes that answered no fetch.
 Of the first uses that followed, 1,714 were served, each with the right code.
 
+A second review read those fixes, and the haste for each late node, and found no way to older code. Deploys, rollbacks, deletes and their repeats all take the one path that waits, and haste changes only when the followers are asked.
+
 | Other ways | Why not |
 |---|---|
 | A follower loads the shard | That is most of a failover |

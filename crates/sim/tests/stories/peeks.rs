@@ -104,6 +104,25 @@ fn peeks_of_a_lost_shard_leave_a_client_room_for_others() {
     check_room_behind_peeks_of_a_lost_shard(Options { in_flight_per_shard: 10, ..Options::default() }, 11);
 }
 
+#[test]
+fn peeks_of_several_lost_shards_leave_room_for_others_at_every_node_that_is_asked() {
+    let mut cluster = world_of(Setup::new(9, 1));
+    let sign = cluster.object_on(1, "sign", &[]);
+    let lost = [5, 6, 7].map(|node| cluster.object_on(node, "lost", &[]));
+    let creator = Principal { role: Role::Creator, name: "mara".into() };
+    let client = cluster.add_client_with(creator, false, Options::default());
+    [7, 8].into_iter().for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    cluster.run_for(SECOND);
+    for id in &lost {
+        (0..10_001).for_each(|_| _ = cluster.peek(client, Peek::new(&**id, 250)));
+    }
+    for _ in 0..8 {
+        cluster.run_for(150 * MS);
+        let request = cluster.peek(client, Peek::new(&*sign, 250));
+        cluster.wait(request).unwrap();
+    }
+}
+
 /// Each changes the board, whose id is `event.args`.
 const CHANGES: [&str; 3] = [
     "world.write(event.args, { set = { n = 1 } })",

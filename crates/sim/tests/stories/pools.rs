@@ -39,10 +39,13 @@ fn a_lost_shards_undecided_trades_leave_an_object_room_to_trade_other_items() {
 #[test]
 fn requests_for_a_start_that_needs_a_lost_shard_leave_room_to_wait_for_other_starts() {
     const SLOW: &str = "return {
-        _init = function(self) if self.state.peer then world.read(self.state.peer) else world.sleep(50) end end,
+        _init = function(self)
+            if self.state.nap then world.sleep(self.state.nap) end
+            if self.state.peer then world.read(self.state.peer) end
+        end,
         knock = function() end,
     }";
-    let is_served_behind = |objects: usize, each: usize| {
+    let is_served_behind = |objects: usize, each: usize, nap: Option<u64>| {
         let capacities = Capacities { parked_bytes: 8_000, ..Capacities::default() };
         let cluster = &mut world_of(Setup { capacities, ..Setup::new(9, 1) });
         cluster.deploy("slow", SLOW).unwrap();
@@ -54,18 +57,19 @@ fn requests_for_a_start_that_needs_a_lost_shard_leave_room_to_wait_for_other_sta
         let mut knocks = Vec::new();
         for number in 0..objects {
             let stuck = cluster.id_on(1, &format!("stuck{number}"));
-            cluster.begin(&stuck, create_op(Some("slow"), json!({ "peer": lost }), &[]));
+            cluster.begin(&stuck, create_op(Some("slow"), json!({ "peer": lost, "nap": nap }), &[]));
             knocks.extend((0..each).map(|_| cluster.begin(&stuck, knock())));
             cluster.run_for(5 * MS);
         }
         cluster.run_for(50 * MS);
-        cluster.begin(&healthy, create_op(Some("slow"), json!({}), &[]));
+        cluster.begin(&healthy, create_op(Some("slow"), json!({ "nap": 50 }), &[]));
         let is_served = cluster.call(&healthy, knock()).is_ok();
         let codes = knocks.into_iter().map(|knock| cluster.wait(knock).unwrap_err().code);
         let kept = codes.filter(|code| *code != Code::Overloaded).count();
         assert!((1..=8).contains(&kept), "{kept} were kept");
         is_served
     };
-    let ways = [(1, 1), (1, 10), (1, 30), (30, 1)];
-    assert_eq!(ways.map(|(objects, each)| is_served_behind(objects, each)), [true; 4]);
+    // After a nap, the requests are already waiting when the start asks for the lost shard.
+    let ways = [(1, 1, None), (1, 10, None), (1, 30, None), (30, 1, None), (30, 1, Some(2))];
+    assert_eq!(ways.map(|(objects, each, nap)| is_served_behind(objects, each, nap)), [true; 5]);
 }
