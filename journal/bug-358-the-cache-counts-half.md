@@ -12,6 +12,8 @@ The cache counted what a script takes in its VM. Each loaded script also keeps i
 
 `script/src/store.rs` counts both, the second once it has been found. The small tables of plain handlers and of preludes are still not counted.
 
+The same load now levels off near 650 MB, in one run of 3,500 versions. Two samples were up to 130 MB higher. The sleepers keep their own versions loaded beside the cache, within their quota.
+
 ## Test
 
 `the_cache_counts_the_bytecode_that_it_keeps` in `crates/script/tests/engine/budgets.rs`. Without the fix, a cache of 4 MiB kept 4.1 MB of bytecode beside its VMs.

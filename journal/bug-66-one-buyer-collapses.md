@@ -38,6 +38,9 @@ The first load was rerun twice, with a development build, and with five nodes an
 
 At 100,000 those cores are too few whoever buys. The same load spread over 99 buyers got 1,564 of the others refused, since a busy shard holds back a client, and one driver sends both streams.
 
+A release build on 24 shared cores, at a load average of about 70, had no timeouts either. The other buyers got `overloaded` 241 times at 40,000, 1,664 times at 100,000, and 109 times at 30,000 with 40 ms.
+On five cores, buyers who came over HTTP instead, and so as another client, had no error in 510 purchases at 40,000 and in 234 at 100,000.
+
 ## Cost
 
 - A burst that leaves over a few hundred trades with one object waiting is refused sooner, and so are a shard's other trades with that object for 50 ms.
