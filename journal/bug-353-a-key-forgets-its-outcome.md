@@ -28,3 +28,9 @@ and `a_key_gives_its_first_answer_again_though_many_large_results_come_at_once`.
 A holder that has come so far can send no keyed event to that creator's objects in that shard until some keys expire. In 62b93f0 that began at 128 MiB, for all keyed requests.
 
 **Independent review of the tests.** With the old rule put back, three tests fail. Without the refusal of new keys two do, and without `partial` one does.
+
+## Independent review
+
+It cut the owner's power at six moments while 150 such handlers ran, and sent every key again. No key applied twice, and the changes were exactly those answered with a result or `partial`
+(`keys_past_the_reserve_apply_once_and_tell_the_truth_through_a_failover`). But one holder could lock out all others, which is [bug 342](bug-342-one-holder-fills-the-keys-reserve.md).
+The cost above is what is left of [bug 63](bug-63-large-results-lock-out-keys.md), and has a marked test.

@@ -23,3 +23,8 @@ Only creators' keys fill the reserve (`has_memory_for_key` in `owner/budget.rs`)
 A full shard can take a quarter of a budget more than it could. A holder whose old keys alone are past the reserve still fills it for the others, from its next new key until those expire.
 
 **Independent review of the tests.** The test passed without the fix, since one creator leaves a quarter of the budget free. Three creators now fill the shard, and it fails without the fix.
+
+## Independent review
+
+The operators could still bring about the lock-out by growing after a holder had taken its share, which is part of [bug 342](bug-342-one-holder-fills-the-keys-reserve.md).
+And a holder's first keys were not always counted as theirs, which is [bug 343](bug-343-first-keys-are-not-the-operators.md).

@@ -1,5 +1,8 @@
 # Bug 63: large results locked a game server out of keyed writes for a day
 
+**Partly fixed.** Large results that come after effects still lock their holder out of keyed events, at twice the old quota or seven eighths of a shard's budget.
+`results_that_came_after_effects_do_not_lock_their_holder_out_of_small_events` is marked.
+
 ## How it showed
 
 A game server read a book of 60 KB 2,240 times, each under a key of its own. For the next 24 hours all its keyed requests to

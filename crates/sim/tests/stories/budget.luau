@@ -27,6 +27,10 @@ end
 
 function hoarder.glance() end
 
+function hoarder.line()
+    return string.rep("x", 1_000)
+end
+
 function hoarder.page()
     return string.rep("x", 20_000)
 end

@@ -68,6 +68,12 @@ impl Yard {
         self.cluster.wait(request)
     }
 
+    /// Sends so many keyed events at once.
+    fn wave(&mut self, client: ClientIndex, id: &str, name: &str, count: usize) -> Vec<RequestId> {
+        let call = |number| Call::new(id, event(name, json!(null))).key(Key::Caller(format!("{name}{number}")));
+        (0..count).map(|number| self.cluster.submit(client, call(number).timeout_ms(20_000))).collect()
+    }
+
     /// Each for an avatar of its own, so that none waits behind another.
     fn crowd(&mut self, id: &str, args: &Json, count: usize) -> Vec<RequestId> {
         let look = |number: usize| event_op("look", args.clone(), Some(&format!("player{number}")), None);
@@ -297,6 +303,69 @@ fn a_key_gives_its_first_answer_again_though_many_large_results_come_at_once() {
     assert_eq!((codes[0], codes[149], yard.cluster.field(&book, "n")), (None, Some(Code::Partial), json!(150)));
     yard.cluster.run_for(SECOND);
     assert!(yard.gauges().shard_bytes < BUDGET as u64 / 8 * 9);
+}
+
+#[test]
+fn one_creators_late_results_leave_room_for_keys_to_the_others_objects() {
+    let mut yard = Yard::small();
+    let (ann, bob, game) = (yard.hoarder("ann"), yard.hoarder("bob"), yard.game());
+    (0..35).for_each(|number| assert_eq!(yard.grow(&ann, "stores", number), None));
+    yard.wave(game, &ann, "late_page", 150).into_iter().for_each(|request| _ = yard.cluster.wait(request));
+    yard.cluster.run_for(SECOND);
+    for number in 0..100 {
+        assert_eq!(code(yard.keyed(game, &bob, event("glance", json!(null)), &format!("glance{number}"))), None);
+    }
+    let is_served =
+        (100..1_000).all(|number| yard.keyed(game, &bob, event("glance", json!(null)), &format!("{number}")).is_ok());
+    known_bug(342, "it was locked out", || assert!(is_served, "it was locked out"));
+}
+
+#[test]
+fn a_game_servers_first_keys_are_the_operators_however_long_their_handlers_wait() {
+    let mut yard = Yard::small();
+    let (book, game) = (yard.hoarder("operator"), yard.game());
+    for request in yard.wave(game, &book, "late_page", 150) {
+        assert_eq!(code(yard.cluster.wait(request)), None);
+    }
+}
+
+#[test]
+fn keys_past_the_reserve_apply_once_and_tell_the_truth_through_a_failover() {
+    for crash_ms in [3, 30, 300, 505, 520, 600] {
+        let mut yard = Yard::small();
+        let (book, game) = (yard.hoarder("ann"), yard.game());
+        let firsts = yard.wave(game, &book, "late_page", 150);
+        yard.cluster.run_for(crash_ms * MS);
+        yard.cluster.crash(1, Crash::PowerLoss);
+        let firsts = Vec::from_iter(firsts.into_iter().map(|request| yard.cluster.wait(request)));
+        let ran = |it: &&Outcome| it.as_ref().err().is_none_or(|error| error.code == Code::Partial);
+        assert_eq!(yard.cluster.field(&book, "n"), firsts.iter().filter(ran).count(), "{crash_ms}");
+        let agains = yard.wave(game, &book, "late_page", 150);
+        let agains = Vec::from_iter(agains.into_iter().map(|request| yard.cluster.wait(request)));
+        assert!(firsts.iter().zip(&agains).all(|(first, again)| !ran(&first) || first == again), "{crash_ms}");
+        assert_eq!(yard.cluster.field(&book, "n"), agains.iter().filter(ran).count(), "{crash_ms}");
+    }
+}
+
+#[test]
+fn results_that_came_after_effects_do_not_lock_their_holder_out_of_small_events() {
+    let mut yard = Yard::new(Capacities { key_outcome_bytes: 100_000, ..Capacities::default() });
+    let (book, game) = (yard.hoarder("operator"), yard.game());
+    (0..10).for_each(|number| _ = yard.keyed(game, &book, event("paid_page", json!(null)), &format!("page{number}")));
+    let glance = yard.keyed(game, &book, event("glance", json!(null)), "glance");
+    known_bug(63, "it was locked out", || assert!(glance.is_ok(), "it was locked out"));
+}
+
+#[test]
+fn one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_objects_grow() {
+    let mut yard = Yard::small();
+    let (ann, bob, stock, game) = (yard.hoarder("ann"), yard.hoarder("bob"), yard.hoarder("operator"), yard.game());
+    for number in 0..1_600 {
+        drop(yard.keyed(game, &ann, event("line", json!(null)), &format!("line{number}")));
+    }
+    (0..50).for_each(|number| assert_eq!(yard.grow(&stock, "stores", number), None));
+    yard.cluster.run_for(SECOND);
+    assert_eq!(code(yard.keyed(game, &bob, event("glance", json!(null)), "glance")), None);
 }
 
 #[test]

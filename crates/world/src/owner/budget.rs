@@ -20,6 +20,8 @@ use lanternfall_model::{Code, Error, MS, Micros, Name, OPERATOR, Set, wire};
 const TIMES_FREE: usize = 3;
 /// Records come no faster than the log saves them, so they need not be counted as they come.
 const MEASURE_INTERVAL: Micros = 100 * MS;
+/// Each holder's keys may take this part of the budget from a reserve that others' further keys do not fill.
+const FIRST_KEYS_PART: usize = 32;
 /// A key's or an outcome's place in its table.
 pub const ROW_BYTES: usize = 128;
 
@@ -42,6 +44,8 @@ pub struct Budget {
     overdrawn: usize,
     /// The keys that are not the operators', which alone fill the reserve for keys.
     creators_keys: usize,
+    /// The same, with no more of any holder's than its `FIRST_KEYS_PART`.
+    first_keys: usize,
     next_measure: Micros,
     /// The holders of keys that are the operators' to bear, as far as this reign knows.
     pub operators_keys: Set<u64>,
@@ -108,8 +112,18 @@ impl Owner {
             passing: outcomes.sum::<usize>() + self.outbox.bytes() + self.queues.parked_total(),
             keys: self.store.key_use.values().map(key_bytes).sum(),
         };
-        self.budget.operators_keys.retain(|holder| self.store.key_use.contains_key(holder));
-        let keys: usize = self.budget.operators_keys.iter().map(|holder| key_bytes(&self.store.key_use[holder])).sum();
+        // A holder has no keys in the ledger until its first request ends.
+        if self.keys.is_idle() {
+            self.budget.operators_keys.retain(|holder| self.store.key_use.contains_key(holder));
+        }
+        let (mut keys, mut first_keys) = (0, 0);
+        for (holder, used) in &self.store.key_use {
+            match self.budget.operators_keys.contains(holder) {
+                true => keys += key_bytes(used),
+                false => first_keys += key_bytes(used).min(self.capacities.shard_bytes / FIRST_KEYS_PART),
+            }
+        }
+        self.budget.first_keys = first_keys;
         self.budget.creators_keys = self.budget.records.keys - keys;
         let (lasting, half) = (self.lasting_bytes_of(&OPERATOR.into()), self.capacities.shard_bytes / 2);
         let share = (self.capacities.shard_bytes - half.min(lasting + keys)) / (TIMES_FREE + 1) * TIMES_FREE;
@@ -212,9 +226,10 @@ impl Owner {
 
     /// For one more key of this holder's, with a small outcome.
     pub(super) fn has_memory_for_key(&self, holder: u64) -> bool {
-        let total = self.budget.creators_keys;
-        let size = self.left_for(total) + self.capacities.shard_bytes / 4;
-        self.fits(|| self.key_bytes_of(holder), ROW_BYTES, total, size)
+        let (total, budget) = (self.budget.creators_keys, self.capacities.shard_bytes);
+        let held = || self.key_bytes_of(holder);
+        self.fits(held, ROW_BYTES, total, self.left_for(total) + budget / 4)
+            || (held() < budget / FIRST_KEYS_PART && self.fits(held, ROW_BYTES, self.budget.first_keys, budget / 4))
     }
 
     pub(super) fn has_memory_for_result(&self, holder: u64, bytes: usize) -> bool {

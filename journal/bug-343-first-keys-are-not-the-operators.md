@@ -1,0 +1,12 @@
+# Bug 343: a game server's first keys were not counted as the operators'
+
+**How it showed.** A game server's first keyed events in a shard went to an operator's object, slept 500 ms and returned 20 KB each. The later ones got `partial`,
+although the operators' keys have no such bound.
+
+**Cause.** Every 100 ms the owner forgot which holders were the operators' unless they had keys in the ledger. A holder has none until its first request ends.
+
+**Fix.** They are forgotten only while no keyed request runs (`measure_records` in `owner/budget.rs`).
+
+**Test.** `a_game_servers_first_keys_are_the_operators_however_long_their_handlers_wait` in `crates/sim/tests/stories/budget.rs`.
+
+**Cost.** A busy shard keeps eight bytes for each such holder until its reign ends. If the owner changes while a holder's very first requests wait, they still count as a creator's until its next one.
