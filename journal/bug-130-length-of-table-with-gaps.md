@@ -34,3 +34,7 @@ free nodes. A removed string key stays in memory until its node is used again or
 **Independent review.** It found nothing. `crates/script/tests/engine/tables.rs` checks the patched tables against a model, with and without collections, through clones,
 sorts that remove keys, and `next` over removed ones. That was run on 1,500 seeds. For a release's handlers, the patches were read: only the collector's applies to their tables,
 and it gives one of the runs that stock Luau could give. A handler's memory is counted as it is allocated, so the strings that stay are within its budget.
+
+A second review had each real release suspend 60 handlers that had stored the borders of a table with gaps, through generated histories with numbers, strings and tables as keys.
+All finished on the patched VM, from folders and from backups. In a run that went from 76422ca through 62b93f0 to main, one with tables as keys did not, from any of its four sources, which
+suggests that 62b93f0 had ended it. The same can happen to such a handler on main, since its notes do not hold the addresses that decided its borders.

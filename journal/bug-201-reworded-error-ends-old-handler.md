@@ -1,5 +1,7 @@
 # Bug 201: a handler that 5364db3 suspended was ended half-way if it had caught an error
 
+**Partly fixed.** Such a handler still finds `pack`, `packsize` and `unpack` as a string's methods, since all scripts in a VM share that table. A marked test shows it.
+
 It was what was left of [bug 31](bug-31-caught-conflict-fails-after-upgrade.md), and an independent review reproduced it.
 
 **How it showed.** Under 5364db3, a handler caught an error with `pcall`, kept its message in the state, paid a coin and slept. The nodes were upgraded. The handler
@@ -26,5 +28,9 @@ Then each of the four programs ran the same 52,332 calls under `pcall`: 98 built
 
 **Tests.** `a_handler_of_5364db3_gets_the_words_that_it_had` and the two after it, in `crates/script/tests/engine/releases.rs`.
 
-**Cost.** Such a handler may be replayed three times, and its script is loaded once more, with the old globals. Two ways to look for
-a newer builtin still find it: reading `world.store` without calling it, and `pack` or `unpack` as a string's method.
+**Cost.** Such a handler may be replayed three times, and its script is loaded once more, with the old globals.
+
+**Independent review.** The real 5364db3 suspended 149 handlers, each of which had stored a value: caught errors, looks for builtins, globals of its own, borders of tables with gaps, and folded fields.
+They were finished on main, from the folder and from a backup of it. Three were ended half-way: the one with a string's method, one that had read `world.store`, and one that had listed `world`.
+The old globals now have a `world` without `store`. The review also found that a replay's second try forgot to keep its calls, which a start's callee needs in order to make them again after an outage.
+`a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry` tests that.

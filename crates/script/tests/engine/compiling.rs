@@ -155,3 +155,23 @@ fn a_restored_handler_gets_the_folding_that_it_had() {
     let plain = handler("return 1");
     assert_eq!(compile_for(Purpose::Resume(None), "s", &plain).unwrap().hash, compile("s", &plain).unwrap().hash);
 }
+
+/// A release's code is kept under the hash of its name and source, and may be in an engine's cache.
+#[test]
+fn code_that_folds_otherwise_than_a_releases_does_not_share_its_hash() {
+    let source = handler(
+        "local bag, setter = { n = 1 }, setmetatable({}, { __add = function(_, other) other.n = 5; return 0 end })
+        local _ = setter + bag; return bag.n",
+    );
+    let released_hash = |source: &str| {
+        u128::from_le_bytes(*blake3::hash(format!("s:{source}").as_bytes()).as_bytes().first_chunk().unwrap())
+    };
+    let mut rig = Rig::module(&source, json!({}));
+    rig.script = compile_for(Purpose::Resume(None), "s", &source).unwrap();
+    rig.script.hash = released_hash(&source);
+    assert_eq!(rig.run().unwrap(), 1);
+    rig.script = compile("s", &source).unwrap();
+    assert_eq!(rig.run().unwrap(), 5);
+    let plain = handler("return getmetatable(setmetatable({}, {})) ~= nil");
+    assert_eq!(compile("s", &plain).unwrap().hash, released_hash(&plain));
+}

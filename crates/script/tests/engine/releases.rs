@@ -64,6 +64,8 @@ fn a_handler_of_5364db3_gets_the_words_that_it_had() {
         ("world.send('o', 'f', { print, nil, 3 })", &format!("invalid: world.send: args {not_a_list}")),
         ("self.state.x = { 1, nil, 3 }", &format!("invalid: self.state.x {not_a_list}")),
         ("world.store('rows')", "script_error: world.store does not exist"),
+        ("local _ = world.store", "script_error: world.store does not exist"),
+        ("for name in pairs(world) do assert(name ~= 'store') end", "nil"),
         ("world.stor('rows')", "script_error: world.stor does not exist"),
         ("world.after(100, 'go', nil, 5); world.cancel('go', {})", "nil"),
         ("assert(not (buffer or newproxy or require or string.pack or table.maxn or table.foreach))", "nil"),
@@ -173,4 +175,23 @@ fn its_stack_still_has_a_limit() {
     let handler = rig.start().waits();
     let handler = rig.as_format(handler, Some(THIRD_FORMAT));
     assert_error(rig.resume(handler, 0).outcome(), Code::Limit, "call stack");
+}
+
+#[test]
+fn a_handler_of_5364db3_finds_no_newer_method_of_a_string() {
+    let mut rig = Rig::new("world.sleep(1); return ('').pack == nil", json!({}));
+    let handler = as_first_format(&mut rig);
+    let is_absent = rig.resume(handler, 0).outcome().unwrap();
+    lanternfall_known_bug::known_bug(201, "it found `pack`", || assert_eq!(is_absent, true, "it found `pack`"));
+}
+
+#[test]
+fn a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry() {
+    let body = "self.state.why = tostring(select(2, pcall(math.random, 0))); world.call('o', 'f')";
+    let mut rig = Rig::new(body, json!({}));
+    let mut handler = rig.start().waits();
+    rig.engine.take_notes(&mut handler, &mut rig.notes);
+    rig.notes = [&[FIRST_FORMAT], &rig.notes[1..rig.notes.len() - 2]].concat();
+    let mut handler = rig.engine.replay_for_retry(&rig.script, &"c".into(), &rig.event, &rig.notes).0.unwrap();
+    assert_eq!(handler.take_replayed_calls().len(), 1);
 }

@@ -286,7 +286,10 @@ fn the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects() {
         yard.keyed(game, &book, event("page", json!(null)), &format!("page{number}")).unwrap();
     }
     yard.cluster.run_for(SECOND);
-    assert_eq!(code(yard.keyed(game, &ann, event("glance", json!(null)), "glance")), None);
+    // More than the reserve for a holder's first keys.
+    for number in 0..600 {
+        assert_eq!(code(yard.keyed(game, &ann, event("glance", json!(null)), &format!("glance{number}"))), None);
+    }
 }
 
 #[test]
