@@ -125,11 +125,14 @@ of its day. The [manual](../README.md#documentation) describes today's.
 | [Timing each feature](feature-timing.md) | Only listing was quadratic, and one scan now sorts 16 pages |
 | [Runs of up to 2,000 nodes](scale-runs.md) | Before the grid, machines ran out of packets first |
 | [Packets at scale](simulated-scale.md) | On the grid, a simulated machine of 1,000 sends about 8,500 a second |
-| [The list of promises](promises.md) | What the brief and the manual promised at 62b93f0 |
+| [The list of promises](promises.md) | What the design and the manual promised at 62b93f0 |
 | [Checks of the promises](promise-checks.md) | Each independent run on real processes, and what broke |
 | [Earlier runs of the harness and simulator](harness-runs.md) | The logs that the manual used to keep |
 | [Tests that changed with the fixes](changed-tests.md) | An independent review of whether each is as strict |
-| [What the fixes cost](cost-of-fixes.md) | Up to a fifth of a core's rate, and a round trip for each read |
+| [Promises that are weaker](weaker-promises.md) | Each line of the manual that gives less than at 62b93f0, and why |
+| [The pass through the roles](roles-pass.md) | Each request with each kind of token |
+| [Opening the releases' worlds](upgrade-check.md) | Folders and backups that the three releases made under load |
+| [What the fixes cost](cost-of-fixes.md) | 10 to 15% of a core's rate, and a round trip for each read |
 | What was admitted of [backups](admitted-backups.md), [disks](admitted-disks.md), [memory](admitted-memory.md) and [scripts](admitted-scripts.md) | Which were shown, and which mended |
 
 ## Bugs
@@ -141,7 +144,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [1](bug-01-odd-value-spoils-backup.md) | One odd value made a whole backup impossible to restore | Fixed |
 | [2](bug-02-quota-spoils-backup.md) | A script near its limit, or a full quota of keys, made a backup impossible to restore | Fixed |
 | [3](bug-03-shard-founded-again.md) | A shard that had moved was founded again, and acknowledged writes vanished | **Partly fixed** |
-| [4](bug-04-earlier-worlds-folder.md) | One folder from before a restore deleted the healthy nodes' copies | **Partly fixed** |
+| [4](bug-04-earlier-worlds-folder.md) | One folder from before a restore deleted the healthy nodes' copies | Fixed |
 | [5](bug-05-ready-with-doubled-copies.md) | Replacing disks one machine at a time lost shards | Fixed |
 | [6](bug-06-half-restored-world-is-backed-up.md) | A half-restored world was backed up, over the whole backup | Fixed |
 | [7](bug-07-restore-mixes-two-files.md) | `restore` mixed two backups, and spoiled the cluster when it read a pipe | Fixed |
@@ -154,7 +157,7 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [14](bug-14-large-restore-times-calls-out.md) | A large restore made calls time out | Fixed |
 | [15](bug-15-restore-lists-event-as-timer.md) | A restore turned a client's event into a failed timer | Fixed |
 | [16](bug-16-backups-are-kept-from-being-taken.md) | One creator, or two interrupted backups, kept backups from being taken | Fixed |
-| [17](bug-17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | Fixed |
+| [17](bug-17-slow-lines.md) | On a slow line a rebuild drowned in its resends, and a large answer never arrived | **Partly fixed** |
 | [18](bug-18-rebuilds-wait-for-dead-shards.md) | Shards that had no quorum kept others from being rebuilt | Fixed |
 | [19](bug-19-call-back-oversells.md) | A check whose record was made by a call back oversold | Fixed |
 | [20](bug-20-destroy-cuts-handler-short.md) | A rival's `world.destroy` ended a handler between its debit and its credit | Fixed |
@@ -169,11 +172,11 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [29](bug-29-watch-repeats-a-view.md) | A watch's handler ran again on the same version after a failover | Fixed |
 | [30](bug-30-destroyed-object-is-read.md) | A script read an object that its own call had destroyed | Fixed |
 | [31](bug-31-caught-conflict-fails-after-upgrade.md) | A handler that 76422ca suspended was ended half-way | Fixed |
-| [32](bug-32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | Fixed |
+| [32](bug-32-trace-meets-limits.md) | A rival's change made a handler fail with `limit` after its trade | **Partly fixed** |
 | [33](bug-33-watch-falls-silent.md) | After a failover a watch stopped for up to a minute, and said nothing | Fixed |
 | [34](bug-34-hidden-pause.md) | A pause that the clock did not show gave an old fresh read, and too small an age | **Partly fixed** |
 | [35](bug-35-trade-misses-own-spawn.md) | A handler could not trade with what it had just spawned | Fixed |
-| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | **Partly fixed** |
+| [36](bug-36-losing-rolls-are-free.md) | Losing rolls were free if another object drew the prize | Fixed |
 | [37](bug-37-folded-field.md) | The compiler folded a field that a metamethod had changed | Fixed |
 | [38](bug-38-script-reaches-other-creators.md) | A creator read and changed other creators' private state | Fixed |
 | [39](bug-39-game-token-spends-any-object.md) | A game token spent any object's items | Fixed |
@@ -201,18 +204,18 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [59](bug-59-throttle-never-lifts.md) | A throttle never lifted after the network had become slower | Fixed |
 | [60](bug-60-start-never-succeeds.md) | An `_init` or `_upgrade` never succeeded after its fault had healed, or could not be given up | **Partly fixed** |
 | [61](bug-61-upgrade-never-comes.md) | An upgrade never reached a busy object, and one sleeper stopped its events | **Partly fixed** |
-| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | Fixed |
+| [62](bug-62-count-never-returns.md) | `world.count` neither returned nor timed out | **Partly fixed** |
 | [63](bug-63-large-results-lock-out-keys.md) | Large results locked a game server out of keyed writes for a day | Fixed |
 | [64](bug-64-split-stops-letters.md) | After a split, one slow call stopped a creator's other letters | Fixed |
 | [65](bug-65-branches-hold-the-core.md) | Sleeping branches held the core | Fixed |
 | [65](bug-65-listings-and-deletions-hold-the-core.md) | A listing, or a script's deletion, held the core for over 100 ms | Fixed |
-| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | **Partly fixed** |
+| [66](bug-66-one-buyer-collapses.md) | One buyer in many trades collapsed, and a large trade starved | Fixed |
 | [67](bug-67-crowd-of-clients.md) | A few thousand quiet clients timed out on small machines | Fixed |
 | [68](bug-68-lost-output-exits-0.md) | Commands exited with 0, half done, when they could not print | Fixed |
 | [69](bug-69-refused-but-applied.md) | `token` said `refused`, and Python said `denied`, of a change that applied | Fixed |
 | [70](bug-70-brief-key-on-command-line.md) | A brief key applied twice through the command line | Fixed |
 | [71](bug-71-stream-freezes-on-cut-off-node.md) | A stream on a cut-off node looked alive, and never changed | Fixed |
-| [72](bug-72-peek-lacks-own-purchase.md) | A `peek` lacked the client's own purchase | **Partly fixed** |
+| [72](bug-72-peek-lacks-own-purchase.md) | A `peek` lacked the client's own purchase | Fixed |
 | [73](bug-73-follower-misses-an-emit.md) | A follower missed an emit, and was not told | Fixed |
 | [74](bug-74-console-repeats-changes.md) | The console bought twice, or showed an old answer as a new success | Fixed |
 | [75](bug-75-console-loses-scripts.md) | The console rolled back to rejected code, and lost or hid scripts | Fixed |
@@ -226,33 +229,81 @@ Up to 94 they are the bugs of 62b93f0, ranked within their kinds. Those from 100
 | [83](bug-83-client-stays-behind-partition.md) | A client stayed with two cut-off machines, and lost the whole world | Fixed |
 | [84](bug-84-waiting-work-uses-up-quotas.md) | Work that waited for a failed node used up the quotas of work that did not | Fixed |
 | [85](bug-85-one-request-pins-the-rest.md) | One waiting request stopped its client's others, and other callers' over HTTP | Fixed |
-| [86](bug-86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | Fixed |
+| [86](bug-86-upgrade-spreads-a-pause.md) | After a deploy, all of an object's events waited for a failed server | **Partly fixed** |
 | [87](bug-87-paths-meet.md) | With uneven rows, a paused machine stalled those who only passed through it | Fixed |
 | [88](bug-88-count-waits-for-other-item.md) | A count of one item waited for a hold on another | Fixed |
-| [89](bug-89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | Fixed |
+| [89](bug-89-peeks-wait-for-paused-home.md) | Every peek of a client waited for one paused node | **Partly fixed** |
 | [90](bug-90-burn-line-spreads-pause.md) | A client's events waited behind its burn | Fixed |
 | [91](bug-91-offer-holds-coins-for-failed-stall.md) | A purchase that was sent after its stall had failed held the buyer's coins | Fixed |
-| [92](bug-92-first-use-waits-for-script-home.md) | A script's first use waits for the node that keeps it | **Open** |
-| [93](bug-93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | Fixed |
+| [92](bug-92-first-use-waits-for-script-home.md) | A script's first use waited for the node that keeps it | **Partly fixed** |
+| [93](bug-93-backup-spreads-pause.md) | A backup spread one node's pause to all trades and calls | **Partly fixed** |
 | [94](bug-94-waits-forced-by-order.md) | A promised order makes some requests wait for a failed server | **Open** |
 | [110](bug-110-backup-crosses-order.md) | A backup could hold a later change and lack an earlier one | Fixed |
-| [111](bug-111-refused-send-of-destroyed-sender.md) | A refused send is kept nowhere if its sender has been destroyed | **Open** |
+| [111](bug-111-refused-send-of-destroyed-sender.md) | A refused send was kept nowhere if its sender had been destroyed | Fixed |
 | [112](bug-112-split-stops-restore.md) | A split stopped a restore, and a backup replaced its link | Fixed |
-| [120](bug-120-a-callers-place-is-lost.md) | A client's later event passed its "count, call, return" | **Open** |
-| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps can differ in a replay | **Open** |
+| [120](bug-120-a-callers-place-is-lost.md) | A client's later request passed its "count, call, return" | Fixed |
+| [130](bug-130-length-of-table-with-gaps.md) | `#` of a table with gaps could differ in a replay | Fixed |
 | [131](bug-131-call-stacks-were-not-counted.md) | Call stacks counted against no budget | Fixed |
 | [132](bug-132-poison-spreads.md) | A script that crashed or hung one node took its heirs too | Fixed |
-| [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gives its caller lands outside the caller's order | **Open** |
-| [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator is slow to take hold up their creator's other letters | **Open** |
-| [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit is in no memory budget | **Open** |
+| [140](bug-140-callees-gift-escapes-its-caller.md) | An item that a callee gave its caller landed outside the caller's order | **Partly fixed** |
+| [141](bug-141-slow-creator-blocks-a-channel.md) | Sends that another creator was slow to take held up their creator's writes and calls | **Partly fixed** |
+| [150](bug-150-data-in-transit-has-no-budget.md) | Data in transit was in no memory budget | Fixed |
 | [160](bug-160-load-behind-first-fetch.md) | A load that arrived before its script held the core for seconds | Fixed |
-| [170](bug-170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | **Open** |
-| [171](bug-171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | **Open** |
-| [172](bug-172-joiner-is-ready-on-an-empty-disk.md) | In one seed, nodes that had joined were ready at once on empty disks | **Open** |
-| [173](bug-173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Open** |
-| [174](bug-174-bystander-waits.md) | A request that needed no failed node took 3 s | **Open** |
-| [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests time out | **Open** |
-| [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases is refused for good | **Open** |
-| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended is ended half-way if it kept a reworded error | **Open** |
+| [170](bug-170-read-all-is-stale-with-no-fault.md) | `world.read_all` raised `stale` with no fault | Fixed |
+| [171](bug-171-event-times-out-after-healing.md) | An event timed out long after the cluster had healed | Fixed |
+| [172](bug-172-joiner-is-ready-on-an-empty-disk.md) | Nodes that had joined were ready at once on empty disks | Fixed |
+| [173](bug-173-conflict-after-letting-go.md) | A handler got `conflict` after it had let a rival in | **Partly fixed** |
+| [174](bug-174-bystander-waits.md) | A handler waits for the gate, though it shares nothing with the holder | **Open** |
+| [175](bug-175-hot-objects-time-out-when-far-apart.md) | With 40 ms between nodes, a hot object's requests timed out | Fixed |
+| [200](bug-200-avatar-stays-refused.md) | After one slow event, a part of an avatar's purchases was refused for good | Fixed |
+| [201](bug-201-reworded-error-ends-old-handler.md) | A handler that 5364db3 suspended was ended half-way if it had caught an error | Fixed |
 | [205](bug-205-another-event-drops-the-key.md) | The console bought twice if another event came before the resend | Fixed |
 | [206](bug-206-a-rotated-token-drops-the-key.md) | The console bought twice if the token was rotated before the resend | Fixed |
+| [300](bug-300-letting-go-lets-everyone-in.md) | A holder that parted a circle let in every rival | Fixed |
+| [301](bug-301-wrong-guess-refuses-a-call-back.md) | A wrong guess about a callee refused its call back | **Partly fixed** |
+| [302](bug-302-new-owner-parts-no-circle.md) | A new owner could not part a circle | Fixed |
+| [303](bug-303-views-lift-the-guard.md) | A view of `self` hid a lost update | Fixed |
+| [304](bug-304-empty-queue-refuses-its-worker.md) | A worker that had seen an empty queue could not take its head | Fixed |
+| [310](bug-310-small-trades-wait-behind-a-large-one.md) | Small trades wait behind a large one that needs a failed server | **Open** |
+| [311](bug-311-upgrade-holds-events-for-a-failed-server.md) | An object that drains for an upgrade holds events for a failed server | **Open** |
+| [312](bug-312-held-events-outlast-a-closed-object.md) | Events that were held for an upgrade hung when a deploy closed their object | Fixed |
+| [320](bug-320-hidden-pause-looks-like-strain.md) | After a pause that its clock hid, a node seemed strained for minutes | Fixed |
+| [321](bug-321-peeks-of-a-lost-shard-fill-the-pools.md) | Peeks that waited for a lost shard got all other peeks refused | Fixed |
+| [322](bug-322-pools-that-a-lost-shard-can-fill.md) | Work for a lost shard could still fill three pools | Fixed |
+| [323](bug-323-restarted-followers-miss-a-hidden-pause.md) | Followers that had restarted let a hidden pause pass | Fixed |
+| [324](bug-324-a-returning-follower-misses-a-hidden-pause.md) | A follower that had long been silent let a hidden pause pass | Fixed |
+| [330](bug-330-forecast-answers-for-a-callee.md) | A start heard of changes that its callee never made | Fixed |
+| [331](bug-331-stalled-callee-loses-its-offer.md) | A start's callee lost its offer with a turn that was undone | Fixed |
+| [332](bug-332-strangers-start-holds-a-shop.md) | A stranger's `_init` kept a shop from its customers | Fixed |
+| [333](bug-333-upgrade-holds-sends-for-hours.md) | One long sleep held an object's sends for hours | Fixed |
+| [334](bug-334-destroyed-senders-lists-cannot-be-emptied.md) | The lists that destroyed objects left could not be found, and emptying one was called a failure | Fixed |
+| [335](bug-335-late-call-back-never-reaches-a-start.md) | A late call back never reached a start that had caught its timeout | Fixed |
+| [336](bug-336-writes-swap-after-a-split.md) | After a split, two handlers' writes to one object applied in reverse | Fixed |
+| [337](bug-337-sends-swap-after-a-split.md) | After a split, one object's sends applied out of order | Fixed |
+| [338](bug-338-vote-given-back-never-lapses.md) | A vote that a long turn had taken and given back never lapsed | Fixed |
+| [339](bug-339-fresh-read-outlives-its-deadline.md) | A fresh read got a new timeout whenever its turn ran again | Fixed |
+| [340](bug-340-burst-deposes-an-owner.md) | A burst on a quiet cluster deposed an owner | Fixed |
+| [341](bug-341-late-queue-admits-a-request.md) | A queue that timers had long filled admitted a request | Fixed |
+| [350](bug-350-large-shards-fail-over-late.md) | Shards that were over their budget failed over seconds late | Fixed |
+| [351](bug-351-copies-wait-for-routine-snapshots.md) | A returning node's copies waited for other members' snapshots | Fixed |
+| [352](bug-352-a-start-holds-every-log.md) | A starting node held all its logs in memory | Fixed |
+| [353](bug-353-a-key-forgets-its-outcome.md) | A key forgot an outcome that its caller had been given | Fixed |
+| [354](bug-354-operators-keys-fill-the-reserve.md) | The operators' keys got all keyed requests to creators' objects refused | Fixed |
+| [355](bug-355-large-values-take-the-cores.md) | Creators' large values take the cores from other creators | **Open** |
+| [356](bug-356-old-sleepers-meet-the-budget.md) | A release's sleepers ended half-way under the new budget | Fixed |
+| [357](bug-357-handlers-outgrow-the-reserve.md) | Handlers that have had effects can outgrow the reserve | **Open** |
+| [358](bug-358-the-cache-counts-half.md) | The cache of scripts held twice its bound | Fixed |
+| [360](bug-360-refilled-node-is-never-replaced.md) | A node that died while its new disk was being filled was never replaced | Fixed |
+| [361](bug-361-client-keeps-drained-ways.md) | A client was cut off when both of its machines were drained and switched off | Fixed |
+| [362](bug-362-blackout-waits-for-the-directory.md) | After a blackout, every token waits for an absent member of the directory | **Open** |
+| [363](bug-363-emptied-joiners-wait-for-the-directory.md) | Joiners on empty folders could not start while the directory waited for them | Fixed |
+| [364](bug-364-two-earlier-folders-spread-their-map.md) | Two folders of an earlier world proved their map to each other | Fixed |
+| [365](bug-365-drain-puts-both-ways-in-one-row.md) | A drain put both of a client's ways in one row | Fixed |
+| [366](bug-366-two-machines-with-different-maps.md) | Two machines with different maps give none to emptied joiners | **Open** |
+| [370](bug-370-avatar-changes-a-calls-key.md) | A script's keyed call was `invalid` when another handler repeated it | Fixed |
+| [371](bug-371-key-of-a-whole-list.md) | `failed --key` called its own rerun `invalid` | Fixed |
+| [372](bug-372-log-stream-skips-in-silence.md) | A stream of logs skipped lines in silence | Fixed |
+| [373](bug-373-false-avatar-by-send-or-watch.md) | A game token turned a script's sends and watches on a creator's object | **Partly fixed** |
+| [374](bug-374-log-stream-hides-a-silent-node.md) | A stream of logs did not say that a node had stopped answering | Fixed |
+| [380](bug-380-question-delays-its-client.md) | A question to a failed callee delays its client's later requests | **Open** |
+| [381](bug-381-plain-writes-starve-a-turn.md) | Plain writes can keep a turn from ending | **Open** |

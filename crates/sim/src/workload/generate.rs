@@ -211,7 +211,7 @@ impl Generator<'_> {
         }
     }
 
-    /// One client buys from one stall again and again, which is when its offers go beside its events.
+    /// One client buys from one stall again and again.
     fn rush(&mut self, scenario: &Scenario) {
         let (stall, client) = (self.actor(), self.rng.usize(..scenario.clients));
         let mut at = self.rng.u64(..scenario.storm);
@@ -479,7 +479,6 @@ impl Generator<'_> {
                 1 if !wanted.is_empty() => (take, goods),
                 _ => (take, give),
             };
-            // Only an offer that is taken whole can be sent beside its event.
             if tries == 1 && self.chance(0.7) {
                 offer.want = offer.want.plus(&give.minus(&offer.want));
             }
