@@ -19,3 +19,6 @@ Waiting for the receipt of each old letter to the same object would have brought
 
 **Independent review.** It found [bug 337](bug-337-sends-swap-after-a-split.md). With that mended, sends and writes from before two splits applied once and in order through lost batches and receipts,
 failovers at both ends and a restore (`stories/old_letters.rs`). The halves share one return address, so a receipt can go to the wrong one. A resend mends that, also beside a slow call of the other half.
+
+The simulator's `order` check now compares one object's writes to another, in about one seed of eight. That does not guard against this bug: with a planted receiver that takes writes
+across a gap, 300 seeds passed, and so did 150 with 40 more such writes in some of them. The stories are its only tests.
