@@ -8,6 +8,7 @@
 
 use super::Group;
 use crate::{
+    World,
     context::Context,
     membership::{Member, Replica},
     message::{EntryKind, Standing},
@@ -39,6 +40,15 @@ impl Losses {
     }
 }
 
+/// Worlds that releases founded share one id. There a disk with a copy that its member does not have may be another world's,
+/// and the true one. It is then given up in no group, since it has no copy of a shard that only the other world split off.
+pub(super) fn note_if_strange(cx: &mut Context, member: &Member, standing: &Standing) {
+    let has_other_copy = standing.disk != member.disk && (1..=member.replica.seat).contains(&standing.held);
+    if has_other_copy && cx.world.id == World::UNNAMED {
+        cx.strange_disks.insert(standing.disk);
+    }
+}
+
 impl Group {
     /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
     /// holds a seat that this copy has never heard of, only shows that this copy is behind.
@@ -58,6 +68,7 @@ impl Group {
     /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
     pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
         self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
+            && !cx.strange_disks.contains(&self.losses.0[&member.replica.node].standing.disk)
     }
 
     fn has_two_left(&self, cx: &Context, voters: &[Member]) -> bool {

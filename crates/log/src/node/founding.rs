@@ -39,7 +39,7 @@ const fn ask(shard: ShardId) -> Item {
 
 impl<M: Machine> Log<M> {
     pub fn world(&self) -> World {
-        self.world
+        self.cx.world
     }
 
     /// What a restart would find. Peers are told no more than this.
@@ -49,16 +49,16 @@ impl<M: Machine> Log<M> {
 
     /// A blank disk enters `world`, and one that is in it learns whether it is whole. No disk changes worlds.
     pub fn enter_world(&mut self, world: World) {
-        let is_news = self.world.is_blank() || (world.id == self.world.id && !self.world.is_whole);
-        if is_news && !world.is_blank() && world != self.world {
-            self.world = world;
+        let is_news = self.cx.world.is_blank() || (world.id == self.cx.world.id && !self.cx.world.is_whole);
+        if is_news && !world.is_blank() && world != self.cx.world {
+            self.cx.world = world;
             self.world_frame = self.cx.wal.push(Record::World(world));
         }
     }
 
     pub(super) fn note_world_saved(&mut self) {
-        if self.world != self.saved_world && self.world_frame <= self.cx.wal.durable() {
-            self.saved_world = self.world;
+        if self.cx.world != self.saved_world && self.world_frame <= self.cx.wal.durable() {
+            self.saved_world = self.cx.world;
             self.ask_founders();
         }
     }
@@ -120,7 +120,7 @@ impl<M: Machine> Log<M> {
         if let Some(machine) = &awaited.machine
             && awaited.blank_disks.len() == VOTERS
             && !self.saved_world.is_blank()
-            && !self.world.is_whole
+            && !self.cx.world.is_whole
             && self.cx.wal.is_identity_durable()
             && self.cx.now >= self.bulk_retry_at
             && self.installing.insert(shard)

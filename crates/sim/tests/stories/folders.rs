@@ -9,10 +9,15 @@ use lanternfall_world::{FOUNDING_WAIT, PeerMessage};
 use serde_json::json;
 
 /// One object in each shard.
-fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
-    let mut cluster = Cluster::ready(setup);
+fn fill(cluster: &mut Cluster) -> Vec<Name> {
     let ids = Vec::from_iter(cluster.map().shards.iter().map(|shard| cluster.id_in(shard.id, "purse")));
     ids.iter().for_each(|id| drop(cluster.create(id, None, json!({ "saved": true }), &[]).unwrap()));
+    ids
+}
+
+fn filled(setup: Setup) -> (Cluster, Vec<Name>) {
+    let mut cluster = Cluster::ready(setup);
+    let ids = fill(&mut cluster);
     (cluster, ids)
 }
 
@@ -493,4 +498,40 @@ fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the
         let node = cluster.host_mut(1).node_mut().unwrap();
         assert_eq!(node.world_for_switch(), node.world().id, "no map is given out");
     });
+}
+
+/// The earlier world's seats are ahead, so the later one's copies look like old disks to it.
+#[test]
+fn two_folders_from_an_earlier_world_of_a_release_do_not_rebuild_shards_over_the_later_ones_copies() {
+    let mut reseated = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[]);
+    for node in 1..=4 {
+        replace_disks(&mut reseated, &[node]);
+        await_ready(&mut reseated);
+    }
+    let grown = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[50, 51]);
+    for (earlier, strangers) in [(&reseated, [1, 2]), (&reseated, [3, 4]), (&grown, [1, 2]), (&grown, [3, 4])] {
+        let mut cluster = unnamed(Setup { seed: 2, ..Setup::new(4, 1) }, &[]);
+        let ids = fill(&mut cluster);
+        (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+        strangers.iter().for_each(|node| cluster.host_mut(*node).take_folder_of(earlier.host(*node)));
+        (1..=4).for_each(|node| cluster.start(node));
+        cluster.run_for(60 * SECOND);
+        for id in &ids {
+            assert_ne!(cluster.get(id).err().map(|error| error.code), Some(Code::NotFound), "{id} is lost");
+        }
+        replace_disks(&mut cluster, &strangers);
+        await_ready(&mut cluster);
+        assert_all_served(&mut cluster, &ids);
+    }
+}
+
+#[test]
+fn a_world_that_a_release_founded_recovers_from_two_empty_disks() {
+    let mut cluster = unnamed(Setup::new(4, 1), &[]);
+    let ids = fill(&mut cluster);
+    for lost in [[1, 2], [2, 3], [3, 4]] {
+        replace_disks(&mut cluster, &lost);
+        await_ready(&mut cluster);
+        assert_all_served(&mut cluster, &ids);
+    }
 }
