@@ -25,3 +25,6 @@ Counting parked requests by their object was weighed. It is simpler, but many ob
 **Tests.** Both stories in `crates/sim/tests/stories/pools.rs`, and `large_requests_for_a_lost_shard_leave_their_holder_room_for_others` in `crates/cli/tests/http/uploads.rs`. Each failed before the fix.
 
 **Cost.** An object can have 2,048 holds, of about 2 MiB together, and a creator 64 MiB of parked requests. One holder's large bodies for a single shard stop at half of its room: 8 MiB for a creator, and 32 for others.
+
+**Independent review.** In 150 seeds, 40 keyed events each went to four objects whose starts changed what they waited for, with a small pool, and in some the owner was killed. Each served event applied once and in order.
+Each refused one had done nothing, and applied once when it was sent again. By arithmetic, neither holds nor parked requests are refused at a load that fitted before. The gateway's part was only read.

@@ -12,3 +12,5 @@ Reads of the avatar's items timed out for as long as that read might wait.
 **Test.** `a_vote_that_a_long_turn_has_taken_and_given_back_still_lapses`, in `stories/votes.rs`.
 
 **Cost.** None.
+
+**Independent review.** By reading, the queue stays in order of time, and an undone turn gives up its trade before the next look. No fault was found.

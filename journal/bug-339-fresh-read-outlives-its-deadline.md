@@ -14,3 +14,5 @@ A call that has had its answer, or whose arguments differ in the next run, is a 
 **Tests.** `crates/cli/tests/bugs/339-first-deadline.test.luau`. It came from a sweep of 15 kinds of call, after six openings, with three kinds of rival, to a slow or a silent owner.
 
 **Cost.** Such a read raises `timeout` if its runs together outlast its time, though each would have been answered in time.
+
+**Independent review.** By reading, only a read that was waiting when its turn was undone has a deadline to keep, and only for the same timeout. No fault was found.

@@ -27,3 +27,8 @@ Such handlers can take a shard as far as they could in the release, and so past 
 
 The exemption does not reach a handler that one of them sends to, a callee after its shard has changed owner, or a letter that the release had already posted or that a backup holds.
 Those have the usual reserve, as all new handlers do: see [bug 357](bug-357-handlers-outgrow-the-reserve.md).
+
+## Independent review
+
+By reading, no depth that was stored or that a backup may hold has the new bit, and the flag is cleared after each piece of work. A release's handler that sleeps in a loop stays exempt for as long
+as it lasts, with its callees of any creator. No other fault was found.

@@ -21,3 +21,7 @@ The same load now levels off near 650 MB, in one run of 3,500 versions. Two samp
 ## Cost
 
 The cache holds about half as many scripts, so a node with very many loads them more often.
+
+## Independent review
+
+By reading, a module gives back just what was counted for it, and one that has left the cache is not counted again. So eviction always ends. No fault was found.

@@ -24,3 +24,11 @@ and the director's word still stops the node.
 ## Cost
 
 None in format or time.
+
+## Independent review
+
+In the simulator, one or two earlier folders and the later world's five to nine nodes started in 40 random orders, up to 50 s apart. No map spread by the rule of 40 s. In two runs it spread
+by a rescue, which also lost data ([bug 367](bug-367-two-earlier-folders-rescue-a-shard.md)).
+
+In 24 runs, two nodes of a true world started alone and the rest followed one by one. All gave out their maps in the end. But in a world with no id, a founder on an empty folder makes the two
+withdraw theirs meanwhile ([bug 366](bug-366-two-machines-with-different-maps.md)).

@@ -20,3 +20,8 @@ Staying comes first only if the other way is being drained (`grid`'s `uplink.rs`
 ## Cost
 
 Such a client dials once more, when the drained machine leaves.
+
+## Independent review
+
+The choice was read for each pair of ways that stay, drain or have left the map, in one row and in two. When both drain, the first is replaced by one that stays, and the second by one that is
+apart from it. No fault was found.

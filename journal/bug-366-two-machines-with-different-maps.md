@@ -10,7 +10,7 @@ The cluster was not ready 75 s later. It is what is left of [bug 363](bug-363-em
 ## Cause
 
 Worlds that releases founded have no id, so two machines whose maps differ cannot tell whether they are of one world. They wait for the director, which waits for the joiners,
-which wait for a map.
+which wait for a map. A founder on an empty folder has only the founding map, so it differs in the same way, and makes the others withdraw a map that they agree on.
 
 ## What was considered
 

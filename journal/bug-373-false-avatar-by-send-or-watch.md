@@ -33,3 +33,8 @@ Only a check before the handler starts would close those. That makes every event
 
 The avatar's id once more in a send to it, and seven bytes in a watch of it. The runtime cannot tell where a script got an id. So by naming a creator's bare object, a game server also stops
 that handler's own send to it or watch of it, as it already could a call. The send stays on the list, and the script is told that the watch is lost.
+
+## Independent review
+
+A watch of an avatar outlived `set-script`, and stayed blind to a false one. Its target was then made three times, as the operator's, a creator's and the operator's, and only the creator's was hidden.
+By reading, the mark on a send changes neither its line nor its order. No new fault was found.

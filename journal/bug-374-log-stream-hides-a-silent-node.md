@@ -19,3 +19,7 @@ The stream sends `unreachable` with that list whenever a node joins it, and the 
 ## Cost
 
 One more kind of event on that stream.
+
+## Independent review
+
+By reading, a node is named again after a fetch that fails as a whole, and the command passes over events that it does not know. No fault was found.

@@ -70,6 +70,11 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | `a_restore_goes_on_through_splits` | Its last backup waits for the shards to settle. The restore and the comparison are the same |
 | `errors_timeouts_and_syncs_are_counted` | Its timeouts are 1 s, not 50 ms. It times nothing, counts the same, and asserts one more code |
 | `upkeep` | It has one more chore |
+| The simulator's `sends` and `watches` | They asserted bug 373. A send to a false avatar must now never arrive, and a watch of one must miss the last change. All others are checked as before. Only `avatars.rs` requires that such a send is listed |
+| `names_until`, in the tests of HTTP | It passes over the new `unreachable`, and asserts the same of `line` and `missed`. No test requires that a healthy node is never named |
+| The seeded story of sends and calls in `channels.rs` | It waits up to 10 s for owners before each fault, since it could not fail over a shard that had none. So no fault begins in such a gap. It has two more seeds, and the same assertions |
+| `the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects` | Three creators fill the shard, where one did not. Its assertions are the same |
+| The story of an id that a release made again, in `tokens.rs` | It makes the same comparison after a failover too |
 | The fault harness | A restarted process has its limit on memory from its first instruction |
 
 ## Planted faults
