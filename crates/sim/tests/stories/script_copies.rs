@@ -119,6 +119,7 @@ fn nor_do_two_such_members_and_one_that_lags() {
                 let is_from = |nodes: &[NodeId]| nodes.iter().any(|node| packet.from == Address::Node(*node));
                 let is_lost = match packet.peer_message() {
                     Some(PeerMessage::Bulletin(_)) => is_to(&unaware),
+                    Some(PeerMessage::ScriptCopies(_)) if is_to(&cut_off) => true,
                     Some(PeerMessage::ScriptCopies(it)) => is_to(&[behind]) && !it.scripts.is_empty(),
                     Some(PeerMessage::Log(_)) => is_to(&cut_off) && is_from(&members),
                     message => message.is_some_and(|it| is_from_home(&it)) && is_to(&[asker]),
