@@ -31,7 +31,7 @@ A reading from an owner that lies in the reader's future also shows lost time.
 - A pause can fall between the last check and the use. So a view's age counts back from when its request was sent or its read was asked, and not from when the script got it. For a client, that
   is the same as a pause just after the read.
 - Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
-  followers, can go unseen and add its length to an age.
+  followers, can go unseen and add its length to an age. A client's clock shows only the part of a pause from before its request, so the same holds if that part is short.
 - A clock that stands still with this one shows nothing. It takes two followers to show a pause, so that one bad clock deposes no one.
 
 ## Rejected
