@@ -2,12 +2,14 @@
 
 use crate::strangers::code;
 use crate::world::{World, world_of};
+use lanternfall_client::Call;
+use lanternfall_known_bug::known_bug;
 use lanternfall_model::limits::Capacities;
 use lanternfall_model::protocol::{Op, Transfer};
 use lanternfall_model::{Code, Items, MS, Micros, SECOND};
 use lanternfall_sim::cluster::Fate;
 use lanternfall_sim::{Cluster, Setup};
-use lanternfall_world::PeerMessage;
+use lanternfall_world::{PeerMessage, Vote};
 use std::{cell::Cell, rc::Rc};
 
 fn coins(count: u64) -> Items {
@@ -103,4 +105,36 @@ fn most_of_a_flood_is_refused_before_it_reaches_the_buyers_node() {
     });
     let sent = flood(&mut cluster, 40, 2 * SECOND).len();
     assert!(prepares.get() < sent * 2 / 3, "{} prepares for {sent} trades", prepares.get());
+}
+
+/// How long a payment takes just after another has given up waiting for the same coins.
+fn time_to_pay_after_one_has_given_up(is_the_banks_own: bool) -> Micros {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let (bank, ada) = (cluster.object_on(1, "bank", &[("coins", 10)]), cluster.object_on(2, "ada", &[]));
+    let pay = |take| Op::Transfer(Transfer { to: ada.clone(), give: coins(6), take }.into());
+    cluster.hold(|message| matches!(message, PeerMessage::Vote { vote: Vote::No(_), .. }));
+    let doomed = cluster.begin(&bank, pay(Items::of([("gems", 1)])));
+    cluster.run_for(10 * MS);
+    let hasty = match is_the_banks_own {
+        true => Call::new(&*bank, pay(Items::NONE)),
+        false => {
+            Call::new(&*ada, Op::Transfer(Transfer { to: bank.clone(), give: Items::NONE, take: coins(6) }.into()))
+        }
+    };
+    let hasty = cluster.submit(0, hasty.timeout_ms(40));
+    assert!(cluster.wait(hasty).is_err());
+    cluster.run_for(10 * MS);
+    cluster.stop_intercepting();
+    cluster.release_held();
+    assert_eq!(code(cluster.wait(doomed)), Some(Code::Insufficient));
+    let began = cluster.now();
+    cluster.call(&bank, pay(Items::NONE)).unwrap();
+    cluster.now() - began
+}
+
+#[test]
+fn a_trade_that_has_given_up_keeps_no_one_back() {
+    let [own, anothers] = [true, false].map(time_to_pay_after_one_has_given_up);
+    assert!(own < 50 * MS && anothers < 350 * MS, "{own} and {anothers} µs");
+    known_bug(325, "it was kept back", || assert!(anothers < 50 * MS, "it was kept back"));
 }

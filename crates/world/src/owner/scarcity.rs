@@ -48,6 +48,13 @@ impl Scarcity {
         }
     }
 
+    /// One of the object's own trades no longer waits for its items.
+    pub fn give_up_place(&mut self, id: &Name, priority: u64) {
+        if self.oldest.get(id).is_some_and(|oldest| oldest.priority == priority) {
+            self.oldest.remove(id);
+        }
+    }
+
     pub fn note_flooded(&mut self, participant: &Name, now: Micros) {
         self.forget_old(now);
         if self.check_flood(participant, now).is_ok() {
