@@ -9,3 +9,6 @@ In seed 11107857 a handler found `#queue` to be 0, slept, and got `conflict` fro
 **Test.** `crates/cli/tests/bugs/304-empty-queue.test.luau`, whose first case failed before the fix.
 
 **Cost.** None.
+
+**Independent review.** Six more shapes were run. An element that was read, and an index from an earlier look, are still guarded. A handler that fills the empty place itself, sleeps and removes place 1 can take a rival's element, as on 62b93f0.
+Refusing that was built and dropped: it would also refuse a worker that joins a bounded queue and takes whichever job is first, which is the same code.

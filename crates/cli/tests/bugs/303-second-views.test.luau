@@ -1,5 +1,7 @@
 -- A view of `self` shows every field, so a write that is made from one of them need not have seen another's change.
 
+local known_bug = require("./known_bug")
+
 local function count(name: string, body: string, start: number?, is_right: boolean?)
     test(name, function()
         sim.deploy("tally", string.format([[
@@ -29,8 +31,50 @@ for how, look in { ["a view"] = "world.read(self.id).state", ["a helper's view"]
     case("nor after a first look at all fields", "local n = LOOK.n; world.sleep(100); self.state.n = n + LOOK.step", 0)
     case("a field that the first look lacked is guarded", "local n = LOOK.n or 0; world.sleep(100); print(LOOK.step); self.state.n = n + 1")
     case("so is one that the handler had cleared", "self.state.n = nil; local n = LOOK.n or 0; world.sleep(100); self.state.n = n + 1")
+    case("so is one that only a middle look lacked", "print(LOOK.step); world.sleep(5); local n = LOOK.n or 0; world.sleep(100); self.state.n = n + LOOK.step")
+    case("a first look counts in a test", "local old = LOOK; world.sleep(100); if old.n == 0 then self.state.n = LOOK.step else error(0) end", 0)
+    case("and in a table", "local old = {}; old.n = LOOK.n; world.sleep(100); self.state.n = old.n + LOOK.step", 0)
+    case("and in a list", "local old = {}; table.insert(old, LOOK.n); world.sleep(100); self.state.n = old[1] + LOOK.step", 0)
+    case("and in an upvalue", "local n; pcall(function() n = LOOK.n end); world.sleep(100); self.state.n = n + LOOK.step", 0)
+    case("and from a branch", "local old = world.all({ function() return LOOK.n end }); world.sleep(100); self.state.n = old[1] + LOOK.step", 0)
     case("a write from the second look alone is right", "assert(LOOK.n < 9); world.sleep(100); self.state.n = LOOK.n + 1", 0, true)
     case("so it is if the first lacked the field", "assert(LOOK.step); world.sleep(100); self.state.n = (LOOK.n or 0) + 1", nil, true)
     case("so it is if the first is only returned", "local n = LOOK.n; world.sleep(100); self.state.n = LOOK.n + 1; return n", 0, true)
     case("so it is in a loop", "for i = 1, 2 do local n = LOOK.n; if i == 2 then self.state.n = n + 1 else world.sleep(100) end end", 0, true)
 end
+
+-- A rival makes the field `n` during the handler's first sleep.
+local function after_new_field(body: string): any
+    sim.deploy("tally", string.format([[return {
+        go = function(self) world.write("far:book", { add = { n = 1 } }); %s end,
+        add = function(self) self.state.n = 10 end }]], body))
+    sim.spawn("far:book")
+    sim.spawn("hall:tally", { script = "tally", state = { a = 5 } })
+    local pending = sim.start("hall:tally", "go")
+    sim.advance(60)
+    sim.send("hall:tally", "add")
+    sim.wait(pending)
+    return sim.get("hall:tally").state
+end
+
+for name, sweep in {
+    ["removes large fields"] = { "if value > 7 then self.state[key] = nil end", { a = 5 } },
+    ["caps them"] = { "if value > 7 then self.state[key] = 7 end", { a = 5, n = 7 } },
+} do
+    test(`a sweeper that {name} takes one that is new since its last round`, function()
+        expect(after_new_field(`for _ = 1, 2 do for key, value in self.state do {sweep[1]} end; world.sleep(100) end`), sweep[2])
+    end)
+end
+
+test("so does one that drains all", known_bug(303, "changed while this handler waited", function()
+    after_new_field("for _ = 1, 2 do for key, value in self.state do world.emit(key, value); self.state[key] = nil end; world.sleep(100) end")
+end))
+
+test("a field that the first of two loops lacked is guarded", function()
+    expect_error("conflict", after_new_field, [[
+        local old = {}
+        for key, value in self.state do old[key] = value end
+        world.sleep(100)
+        for key in self.state do print(key) end
+        self.state.n = (old.n or 0) + 1]])
+end)
