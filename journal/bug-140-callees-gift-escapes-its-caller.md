@@ -19,6 +19,9 @@ A gift still lands as a transfer does if its call has timed out. So it does if i
 [on a guess](bug-301-wrong-guess-refuses-a-call-back.md), and they have clashed both with the gift and with the caller. No order fits then, and they have already seen the caller half done.
 The only other choice is to refuse the gift, which its caller has paid for. `173-no-order.test.luau` marks that case.
 
+That shows only that nothing helps once the circle has been parted. Keeping it from forming is [a fix left to try](bug-173-conflict-after-letting-go.md#what-is-left-to-try), for a circle of first calls such as the marked one.
+For a circle of later calls none exists: either a rival sees a caller half done, or a call fails after its caller's effect.
+
 **Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
 
 **Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.

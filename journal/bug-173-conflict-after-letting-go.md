@@ -19,6 +19,13 @@ With `self.id` a call gives up. With an id from outside the read raises `conflic
 
 Never letting go of a handler that might read itself would only move that error to the call. It would also end rings that are right today, such as "pay, call, read another" on an avatar, which is always told its own id.
 
+## What is left to try
+
+That argument holds once both first turns stand. Then no fix exists, since a turn that stands cannot be undone, and an earlier call or write may have made it stand before the circle's callee was known.
+
+It does not cover the marked test, where the circle's call is each handler's first wait. There the turn is undone while it asks its callee, so one handler could still go wholly before the other.
+The question would have to reserve the callee's gate, with ties settled by id. That has not been tried. It needs a claim that is held for another object, and a failed caller would hold up its callee.
+
 **Test.** `crates/cli/tests/bugs/173-let-go.test.luau` replaces the pinned seed. Before the fix it failed with the seed's error.
 
 **Cost.** A turn that passes a holder which has let go logs that holder's claim again, if it has used something new. Claims have two more parts, which an earlier release cannot read.

@@ -20,3 +20,6 @@ called the other shop. Seed 11009399 had such an order, and the search had not b
 **Tests.** `300-let-go-for-calls.test.luau` and `serial-circles.test.luau`, in `crates/cli/tests/bugs`. The latter's 24 scripts all failed before this fix and that of [bug 302](bug-302-new-owner-parts-no-circle.md).
 
 **Cost.** Bystanders wait until the holder ends, as they do with no circle. No format changes. What is left is under [bug 173](bug-173-conflict-after-letting-go.md) and [bug 140](bug-140-callees-gift-escapes-its-caller.md).
+
+**Independent review.** `serial-styles.test.luau` has 20 new scripts, eight of them in circles, with stores, queues, locks, branches and gifts. Each gives what some serial order gives, through slow links, crashes and cuts.
+Ten more, whose calls back have to wait, found [bug 305](bug-305-waiting-call-back-is-refused.md).

@@ -9,3 +9,5 @@ Two objects called each other, and one's server crashed. One call then gave up w
 **Tests.** Twelve scripts of `crates/cli/tests/bugs/serial-circles.test.luau` failed after a crash without it, and so did the split and the restore in `stories/circles.rs`.
 
 **Cost.** None.
+
+**Independent review.** The 18 new scripts with circles in `serial-styles.test.luau` and `305-waiting-call-back.test.luau` each met four crashes and two cuts, and this rule failed none. No claim that an earlier build had logged was tried.
