@@ -3,7 +3,7 @@
 **Open.** An independent review of changed tests found it. A client's next call to a healthy object takes 54 to 104 ms, where 62b93f0 took 3 or 4.
 
 **Cause.** A "count, call, return" first asks its callee whether it can call back, with its turn undone ([bug 19](bug-19-call-back-oversells.md)). Its client's later requests to the object stand behind it
-([bug 120](bug-120-a-callers-place-is-lost.md)), until it gives up asking after 100 ms. Only the callee's node knows the answer, so each way to save that time brings back a wrong answer:
+([bug 120](bug-120-a-callers-place-is-lost.md)), until it gives up asking after 100 ms, or three round trips if that is longer. Only the callee's node knows the answer, so each way to save that time brings back a wrong answer:
 
 | Way | What it costs |
 |---|---|

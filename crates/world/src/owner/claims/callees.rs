@@ -6,7 +6,7 @@
 //! asks, with its turn undone. It holds nothing meanwhile, so a callee that has failed delays none of its rivals.
 
 use super::callers::Mark;
-use super::places::GRACE_MS;
+use super::places::grace_ms;
 use crate::Letter;
 use crate::context::Context;
 use crate::ledger::{Awaited, Wait};
@@ -165,7 +165,7 @@ impl Owner {
         self.leave_contest(handler, cx);
         self.keep_turn_in_order(handler, keeps_place && handler.session.is_some(), cx);
         let letter = self.post_marked(&handler.start, handler.id, &callee, Mark::Question.after(Vec::new()), cx);
-        let deadlines_ms = [GRACE_MS, timeout_ms.into()].map(|ms| self.due_in(ms));
+        let deadlines_ms = [grace_ms(&callee.0, timeout_ms, cx), timeout_ms.into()].map(|ms| self.due_in(ms));
         self.handlers.deadlines.extend(deadlines_ms.map(|due_ms| (due_ms, handler.id, RUN_AGAIN)));
         if keeps_place {
             self.take_place(handler);

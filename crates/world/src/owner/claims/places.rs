@@ -1,6 +1,6 @@
 //! A turn that has changed its object keeps its place before its client's later requests, though it is undone to ask its callee.
 //!
-//! Those requests stand behind it. They must not wait long for a callee that has failed, so after `GRACE_MS` the caller stops
+//! Those requests stand behind it. They must not wait long for a callee that has failed, so after a grace the caller stops
 //! asking. It goes by what callees of that name have told its script so far, and takes the gate if it has heard nothing.
 
 use super::LOOK_COST;
@@ -12,10 +12,12 @@ use crate::owner::handlers::{Handler, Lived};
 use crate::owner::queue::Job;
 use crate::owner::waits::RUN_AGAIN;
 use lanternfall_model::protocol::Op;
-use lanternfall_model::{Map, Micros, Name, format_name};
+use lanternfall_model::{MS, Map, Micros, Name, format_name};
 use std::collections::BTreeMap;
 
-pub(super) const GRACE_MS: u64 = 100;
+const GRACE_MS: u64 = 100;
+/// An answer takes one to its node, and may wait for a commit at each end.
+const ROUND_TRIPS: u64 = 3;
 /// Past so many, all are forgotten.
 const REPUTES: usize = 4_096;
 /// Each turn of an object looks at all of its holders that have let go with a record.
@@ -51,6 +53,13 @@ impl Job {
             op => !op.is_read() && !matches!(op, Op::Write(_) | Op::Transfer(_)),
         }
     }
+}
+
+/// A guess can be wrong, so a callee that is known to be far away gets the time that a healthy one needs.
+pub(super) fn grace_ms(callee: &Name, timeout_ms: u32, cx: &Context) -> u64 {
+    let node = cx.link.routes.route(cx.link.routes.shard_of(callee)).node;
+    let needed_ms = ROUND_TRIPS * cx.intake.distance_of(node).unwrap_or(0) / MS;
+    needed_ms.min(u64::from(timeout_ms) / 2).max(GRACE_MS)
 }
 
 fn row_of(handler: &Handler) -> Option<(u64, Name)> {
