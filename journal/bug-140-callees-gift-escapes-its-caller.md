@@ -22,6 +22,9 @@ The only other choice is to refuse the gift, which its caller has paid for. `173
 That shows only that nothing helps once the circle has been parted. Keeping it from forming is [a fix left to try](bug-173-conflict-after-letting-go.md#what-is-left-to-try), for a circle of first calls such as the marked one.
 For a circle of later calls none exists: either a rival sees a caller half done, or a call fails after its caller's effect.
 
+Seed 11400836 has such a circle, and `serial` reports it. A handler read `stock`, wrote to its book, called the other shop and then ordered a sword. That shop's call changed `stock` and counted the swords before the sword came.
+It would be rarer if a circle preferred to let go a holder with no further call ahead. That has not been tried.
+
 **Test.** `crates/cli/tests/bugs/140-gifts.test.luau`, of which 16 cases failed before the fix.
 
 **Cost.** "Count, call, return" goes one at a time if its callee has a trade anywhere in its code. The stall, the door, the light and the standard mix make no such call. `Prepare` has one more field on the wire.
