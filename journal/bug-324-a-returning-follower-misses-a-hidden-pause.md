@@ -12,3 +12,5 @@ The silence is measured against the other followers, and not by the owner's cloc
 **Test.** `nor_does_one_that_has_long_been_silent`, in `crates/sim/tests/stories/hidden_pause.rs`. Without the fix all five of its reads are old. The first draft woke the follower 100 ms early, which let it see the rest of the pause, and so passed.
 
 **Cost.** A shard also changes owner if one follower comes back and another restarts or comes back, with no step confirmed in between.
+
+**Independent review.** By reading, both kinds of answer compare clocks before they count for a lease, and a follower that works through old beats stays unsure until a later step is confirmed. One slow follower deposes no owner. No fault was found.

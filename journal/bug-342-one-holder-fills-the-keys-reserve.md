@@ -20,3 +20,5 @@ if one holder had taken its share and the operators' objects then grew. 62b93f0 
 in `crates/sim/tests/stories/budget.rs`.
 
 **Cost.** A shard in that state can take a quarter of a budget more.
+
+**Independent review.** By reading, the further quarter only admits requests that were refused before, and no holder counts in it for more than its part. No fault was found.

@@ -10,3 +10,5 @@ although the operators' keys have no such bound.
 **Test.** `a_game_servers_first_keys_are_the_operators_however_long_their_handlers_wait` in `crates/sim/tests/stories/budget.rs`.
 
 **Cost.** A busy shard keeps eight bytes for each such holder until its reign ends. If the owner changes while a holder's very first requests wait, they still count as a creator's until its next one.
+
+**Independent review.** By reading, the sum now goes by the ledger's holders, so one that is kept without keys counts for nothing. No fault was found.

@@ -11,3 +11,6 @@ Keying the caches by the bytecode would have needed a digest in each event, and 
 **Test.** `code_that_folds_otherwise_than_a_releases_does_not_share_its_hash` in `crates/script/tests/engine/compiling.rs`.
 
 **Cost.** Such a script's hash changes at its next deploy or a restore, though its source has not. A source that names a metatable is turned into bytecode three times.
+
+**Independent review.** By reading, a restore gives each handler the code that it ran, whichever of the three hashes its backup names. If a script keeps both codes of one source as versions, a restore makes one version of them.
+No other fault was found.

@@ -54,3 +54,6 @@ A second review read those fixes, and the haste for each late node, and found no
 **Cost.** A deploy takes one more round trip. An idle shard sends each follower a message every 2 s. Each new reign searches its objects for scripts, 4,096 at a time, and sends their code three times.
 The followers keep a twelfth of a shard's budget of code for each shard, which is one budget for a node. A script that does not fit still waits for its home, as do all
 while a follower is down as well, or a home has had no owner for over 5 s, and for a round trip after each change of its members. The wire has four new messages.
+
+A third review read the rule of three answers against a change of members whose commit the followers have not yet heard. A deploy then needs one of the two followers that stay, and its copy names the new
+membership, so it is silent or has the deploy. No fault was found.
