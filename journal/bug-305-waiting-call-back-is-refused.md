@@ -10,3 +10,5 @@ No rival had touched anything that either of them used. An independent try at th
 **Test.** `crates/cli/tests/bugs/305-waiting-call-back.test.luau`, of which eight cases failed before the fix.
 
 **Cost.** Where no order fits ([bug 173](bug-173-conflict-after-letting-go.md)), the `conflict` can now come in a later turn of the call back, after that one's own effects.
+
+**Independent review.** By reading, the refusal stays wherever a caller has let go without a record. No fault was found, and no new case was run.

@@ -14,3 +14,5 @@
 The seed takes another course in later commits, so it could not be run again with the fix.
 
 **Cost.** None.
+
+**Independent review.** By reading, a trade whose vote has lapsed is withdrawn too, and takes its place again when it next has to wait. No fault was found.

@@ -26,6 +26,8 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `errors`, by `drains` | That an object never stands idle while its last `_upgrade` waits for a sleeper | The manual holds events for that. Only those sleeps count, and bug 312 was still found. With a failed server it is bug 311, which has a marked test |
 | `service`, by `explain_refusal` | That a line is still too long when its refusal arrives | The line decides when the turn is undone. That moment counts only if it is within one step's time of the answer |
 | `age` | That a view's age counts from when the script got it, just after its machine was frozen | Freezes are new, and outside the assumptions. It is bug 34's known issue. A later turn may count from its request's sending, which only `hidden_pause.rs` holds more tightly |
+| `age`, by `stood_since` | That an unseen freeze has left an age a second later in true time, if the reader was frozen again | The age is on the reader's clock. The size of the allowance is the same |
+| `age`, by `is_just_begun` | That a client's read is aged from its sending, if that was in a freeze's first 20 ms | It adds under 20 ms, and is a part of bug 34 with no marked test of its own. It is wider than that needs, since any node's freeze counts, and not only that of the node which answered |
 | `isolation`, by `time_for_clocks` | The old bound, for a step whose shards held entries for a check of clocks | That round trip is bug 34's cost with or without a failed node. Only time that was really spent counts, and each such hold now has a bound |
 | `contract`, by `woke_at` | That stamps are right a second after a freeze, if another fault has kept that machine paused | Its peers still echo its old clock. The size of the error is bounded as before |
 | `serial`'s `share_gate`, also in scripts that may destroy | That handlers with no field in common take no time from each other | It is bug 174's wait, with no failed node |
@@ -73,7 +75,8 @@ The settings stand for costs. Three members that have restarted no longer serve 
 | The simulator's `sends` and `watches` | They asserted bug 373. A send to a false avatar must now never arrive, and a watch of one must miss the last change. All others are checked as before. Only `avatars.rs` requires that such a send is listed |
 | `names_until`, in the tests of HTTP | It passes over the new `unreachable`, and asserts the same of `line` and `missed`. No test requires that a healthy node is never named |
 | The seeded story of sends and calls in `channels.rs` | It waits up to 10 s for owners before each fault, since it could not fail over a shard that had none. So no fault begins in such a gap. It has two more seeds, and the same assertions |
-| `the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects` | Three creators fill the shard, where one did not. Its assertions are the same |
+| `the_operators_keys_leave_a_full_shard_room_for_keys_to_creators_objects` | Three creators fill the shard, where one did not. It requires of 600 keys what it did of one |
+| `301-wrong-guess` | Its first three cases slow the link later, so that the caller still guesses. Their assertions are the same, and four new cases require service on a link that was always slow |
 | The story of an id that a release made again, in `tokens.rs` | It makes the same comparison after a failover too |
 | The fault harness | A restarted process has its limit on memory from its first instruction |
 
