@@ -16,6 +16,21 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 9adaad4 | At least 40,000, from 8000000 | 6 |
 | After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6, all still open: [bugs 170 to 174](README.md#bugs) |
 
+## The `isolation` failures of 4ecad20
+
+There were three in 25,000 seeds, from 11300000.
+
+| Seed | Cause | State |
+|---|---|---|
+| 11322726 | A new client's first frames left on its only link, whose machine then failed. They waited 100 ms, though a second link had opened. | Fixed: [bug 390](bug-390-first-link-fails.md) |
+| 11312739 | A trade that had been withdrawn kept its place in the line for a scarce item for 250 ms. | Bug 325, in the [index](README.md#bugs) |
+| 11319718 | The plan waits for itself, and the checker does not allow for that. | The seed still fails |
+
+In 11319718, handler 762 takes the lock `till` and calls its own object. The callee reads `total` and asks for `till`, so both tries of the call time out, after 2 s each.
+The caller holds its claim meanwhile. Event 654 writes `total`, and the `diary` that 762 has written, so it waits for that claim, as [Rivals](../docs/script-api.md#rivals) says, and ends in the same step as 762.
+The paused node had been back for 2 s, and owns none of these objects. The same three handlers, with no fault, wait 3,854 ms on 62b93f0 and 3,855 ms on 4ecad20.
+It is not bug 174, since the two share a field. `Events::time_allowed` gives each call two unhindered steps, even one that can only time out. The checker is unchanged.
+
 ## Those of 9adaad4
 
 These replay only on that build. Their causes are among bugs 19 to 26, or were in the checkers. This is what was known at the time.

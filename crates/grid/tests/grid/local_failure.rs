@@ -1,7 +1,7 @@
 //! What one machine's or client's trouble costs the others.
 
 use crate::ends::End::{Client, Node};
-use crate::net::Net;
+use crate::net::{Net, machine_of};
 use lanternfall_grid::{Class, Settings};
 use lanternfall_model::{MS, SECOND};
 
@@ -110,6 +110,25 @@ fn a_client_with_one_way_in_still_has_two_paths() {
         net.run(10 * MS, |_| {});
         assert_eq!(net.ends.delays.len(), 5_001);
         assert!(net.ends.take_longest_delay() <= 5 * MS);
+    }
+}
+
+#[test]
+fn what_a_client_sent_on_its_only_link_takes_the_second_as_soon_as_that_opens() {
+    for (machines, row, first) in [(4, 4, 0), (4, 4, 1), (9, 3, 0), (9, 3, 1)] {
+        let (mut net, client) = (Net::new(7, machines, row, 1, Settings::default()), machines);
+        net.restart(client);
+        let ways = net.uplink(client).1.ways().map(|way| net.host_with_id(way));
+        net.cuts.insert((client, ways[1 - first]));
+        net.run(2 * MS, |_| {});
+        net.hosts[ways[first]].is_paused = true;
+        let nodes: Vec<_> = net.nodes().filter(|node| machine_of(*node) != ways[first]).collect();
+        nodes.iter().for_each(|node| net.send(Client(client), &[Node(*node)], Class::Requests, 100));
+        net.run(5 * MS, |_| {});
+        assert!(net.ends.delays.is_empty());
+        net.cuts.clear();
+        net.run(20 * MS, |_| {});
+        assert_eq!((net.ends.delays.len(), net.ends.resets), (nodes.len(), 0));
     }
 }
 
