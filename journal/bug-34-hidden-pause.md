@@ -51,6 +51,8 @@ An independent review paused real nodes and switches 40 times under reads and wr
 
 A sweep of seeds found [bug 323](bug-323-restarted-followers-miss-a-hidden-pause.md), and a review of its fix found [bug 324](bug-324-a-returning-follower-misses-a-hidden-pause.md). A reading of the ties, the held entries and the client's clock found no other way past the allowances above, and none to lose, reorder or strand an entry: a lost request for a check is made good by the next heartbeat.
 900 stormy seeds with three to ten stopped clocks each showed no old read. One failed `contract`, whose allowance had run out while another fault still kept the frozen machine paused. It now counts from the machine's waking.
+Seed 11400807 still fails `contract`. A link that has been idle since before a freeze echoes an old stamp, so its first frame can seem younger than it is, however much later it comes. The check allows that for only a second.
+A replica's age also needs a tie, so by a reading it does not rest on that frame's time.
 Eight real nodes at 40 ms, short of CPU, went through 21 pauses, kills, joins and cuts with every checker holding and no clock blamed. Bounds of 45 to 250 ms were all served, as by 62b93f0.
 
 ## Cost
