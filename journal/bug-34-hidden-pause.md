@@ -34,6 +34,15 @@ A reading from an owner that lies in the reader's future also shows lost time.
   followers, can go unseen and add its length to an age. A client's clock shows only the part of a pause from before its request, so the same holds if that part is short.
 - A clock that stands still with this one shows nothing. It takes two followers to show a pause, so that one bad clock deposes no one.
 
+## Links that were idle
+
+Seed 11400807 fails `contract`, which allows for a pause only in the second after it. An idle link sends nothing, so its next packet echoes a stamp from before the pause, and the time since then on the peer's clock.
+`Link::handle_packet` adds the two, gets a time in its own future, and takes the present instead. The frame then seems to have taken no time. The allowance for drift hides that only after 32 times the pause.
+In the seed, a pause of 346 ms put the sum 211 ms ahead two seconds later, and a frame of 7 ms seemed new.
+
+No wrong answer is known to follow. By a reading, a replica's age also needs a tie. A follower's copies of scripts do count their 7 s from such a time, but the owner waits a second longer, and the links between a shard's members are seldom idle.
+To treat such a packet as undated was not tried: it would miss a sum that is ahead by less than the journey. A marked test in `crates/grid/tests/grid/hidden_pause.rs` shows the case, and the checker is unchanged.
+
 ## Rejected
 
 Followers cannot refuse a late entry: they cannot tell a stopped clock from a slow network, and its owner could still commit it in a later term.
@@ -51,8 +60,6 @@ An independent review paused real nodes and switches 40 times under reads and wr
 
 A sweep of seeds found [bug 323](bug-323-restarted-followers-miss-a-hidden-pause.md), and a review of its fix found [bug 324](bug-324-a-returning-follower-misses-a-hidden-pause.md). A reading of the ties, the held entries and the client's clock found no other way past the allowances above, and none to lose, reorder or strand an entry: a lost request for a check is made good by the next heartbeat.
 900 stormy seeds with three to ten stopped clocks each showed no old read. One failed `contract`, whose allowance had run out while another fault still kept the frozen machine paused. It now counts from the machine's waking.
-Seed 11400807 still fails `contract`. A link that has been idle since before a freeze echoes an old stamp, so its first frame can seem younger than it is, however much later it comes. The check allows that for only a second.
-A replica's age also needs a tie, so by a reading it does not rest on that frame's time.
 Eight real nodes at 40 ms, short of CPU, went through 21 pauses, kills, joins and cuts with every checker holding and no clock blamed. Bounds of 45 to 250 ms were all served, as by 62b93f0.
 
 ## Cost

@@ -16,6 +16,20 @@ A seed replays only on its own build, and a fix shifts its schedule. So each fix
 | 9adaad4 | At least 40,000, from 8000000 | 6 |
 | After the fixes of 62b93f0's bugs | 28,000, from 9200000 | 6, all still open: [bugs 170 to 174](README.md#bugs) |
 
+## The last sweeps
+
+Each of these still fails on its build, and no checker was changed for them.
+
+| Seed | Build | Checker | Cause |
+|---|---|---|---|
+| 11400807 | 5eb918c, "Finish more of the releases' handlers, and give refolded code its own hash" | `contract` | A link was idle through a hidden pause, and its next frame seemed 7 ms too young: [bug 34](bug-34-hidden-pause.md#links-that-were-idle) |
+| 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
+| 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
+
+In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../docs/script-api.md#rivals) says.
+The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.
+The checker took a turn to be 0.25 s. `Trail::activity` ends a call's wait at the handler's next call, which here came from the other branch after 68 ms, so the shop seemed idle for the rest.
+
 ## The `isolation` failures of 4ecad20
 
 There were three in 25,000 seeds, from 11300000.

@@ -1,6 +1,7 @@
 //! Switches and uplinks on simulated wires, with ends that number their frames and check the contract on each.
 
 mod ends;
+mod hidden_pause;
 mod local_failure;
 mod net;
 mod shortcuts;

@@ -223,6 +223,17 @@ impl Net {
         self.hosts[machine].logic = self.start(machine, self.clock_at(machine, self.now));
     }
 
+    /// Pauses a host. If that is hidden, its clock stands still too.
+    pub fn pause_for(&mut self, host: usize, span: Micros, is_hidden: bool) {
+        let before = self.clock_at(host, self.now);
+        self.hosts[host].is_paused = true;
+        self.run(span, |_| {});
+        self.hosts[host].is_paused = false;
+        if is_hidden {
+            self.hosts[host].clock_start -= self.clock_at(host, self.now) - before;
+        }
+    }
+
     pub fn break_any_link(&mut self) {
         if let Some(link) = self.random.choice(self.links.keys().copied()) {
             self.break_link(link);

@@ -138,3 +138,34 @@ fn a_trade_that_has_given_up_keeps_no_one_back() {
     assert!(own < 50 * MS && anothers < 350 * MS, "{own} and {anothers} µs");
     known_bug(325, "it was kept back", || assert!(anothers < 50 * MS, "it was kept back"));
 }
+
+/// Traders each swap 99 of a bank's 100 coins for their own, all at once. Newer swaps of one coin may keep coming.
+/// Gives how many of the large ones were not served.
+fn unserved_in_a_crowd(traders: usize, has_small_ones: bool) -> usize {
+    let mut cluster = world_of(Setup::new(5, 1));
+    let bank = cluster.object_on(1, "bank", &[("coins", 100)]);
+    let small = cluster.object_on(2, "small", &[("coins", 1_000)]);
+    let traders = Vec::from_iter((0..traders).map(|n| cluster.object_on(3, &format!("large{n}"), &[("coins", 99)])));
+    cluster.network.slow(&[1], &[2, 3, 4, 5], 20 * MS);
+    cluster.run_for(SECOND);
+    let swap = |count| Op::Transfer(Transfer { to: bank.clone(), give: coins(count), take: coins(count) }.into());
+    let large_ones = Vec::from_iter(traders.iter().map(|trader| cluster.begin(trader, swap(99))));
+    let mut small_ones = Vec::new();
+    for _ in 0..200 {
+        cluster.run_for(10 * MS);
+        small_ones.extend(has_small_ones.then(|| cluster.begin(&small, swap(1))));
+    }
+    let [large, small] =
+        [large_ones, small_ones].map(|all| Vec::from_iter(all.into_iter().filter_map(|it| code(cluster.wait(it)))));
+    assert!(large.iter().chain(&small).all(|code| *code == Code::Refused), "{large:?} and {small:?}");
+    assert_eq!(cluster.count(&bank, "coins"), 100);
+    large.len()
+}
+
+#[test]
+fn newer_trades_do_not_starve_those_behind_the_oldest() {
+    let unserved = |has_small_ones| [12, 13, 14, 15].map(|traders| unserved_in_a_crowd(traders, has_small_ones));
+    assert_eq!(unserved(false), [0; 4], "the large ones alone are too many");
+    let starved = unserved(true);
+    known_bug(391, "they were passed", || assert_eq!(starved, [0; 4], "they were passed until their time ran out"));
+}
