@@ -1,6 +1,6 @@
 # Bug 34: a pause that the clock did not show gave an old fresh read, and too small an age
 
-**Partly fixed.** [Some pauses](#what-no-fix-can-give) cannot be seen, which a marked test shows. 62b93f0's manual put every hidden pause beyond its assumptions.
+**Partly fixed.** [Some pauses](#what-no-fix-can-give) cannot be seen, and [one that a single follower sees](#what-a-fix-could-give) is ignored. Marked tests show both. 62b93f0's manual put every hidden pause beyond its assumptions.
 
 ## How it showed
 
@@ -32,7 +32,20 @@ A reading from an owner that lies in the reader's future also shows lost time.
   is the same as a pause just after the read.
 - Clocks are compared through messages, and a pause that is no longer than their journeys looks like a quicker journey. So one of up to 20 ms, or about two round trips to the
   followers, can go unseen and add its length to an age. A client's clock shows only the part of a pause from before its request, so the same holds if that part is short.
-- A clock that stands still with this one shows nothing. It takes two followers to show a pause, so that one bad clock deposes no one.
+- A clock that stands still with this one shows nothing. So two such followers can confirm a step before the third is heard.
+
+## What a fix could give
+
+It takes two followers to show a pause, so that one bad clock deposes no one. If one follower stood still too, it and a second confirm the next step, though the second has shown the loss.
+Until the third answers, that looks the same as a jump of the second's clock. `nor_does_one_whose_clock_has_stood_still_too` has that case, and all five of its events and five peeks are old. Two rules were tried on it:
+
+| One follower's word is enough to | Old reads | What one fast clock would cost, by reading |
+|---|---|---|
+| Drop the node's trust in its replicas | Five events, no peek | Every node that it follows keeps fetching all its replicas again |
+| Also depose the owner | None | Every owner that it follows is deposed, again and again |
+
+Neither was kept, since each turns one bad clock into a lasting fault of other nodes. No test that was run with them shows that cost.
+Two others have not been tried: to confirm no step by an echo that shows a loss, and to believe one follower only once in a long while.
 
 ## Links that were idle
 

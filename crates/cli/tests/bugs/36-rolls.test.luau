@@ -1,5 +1,7 @@
 -- An offer with `want` pays for no roll that another object has drawn, so it cannot pay only for the winning ones.
 
+local known_bug = require("./known_bug")
+
 local function pull(prize, want)
     sim.deploy("gacha", string.format([[return {
         relay = function() return world.call("hq:helper", "roll") end,
@@ -11,6 +13,7 @@ local function pull(prize, want)
         dawdle = function() if math.random(3) == 1 then world.sleep(400) end end,
         slow = function(self, event) world.sleep(300); return if event.args and math.random(3) > 1 then "pebble" else "dragon" end,
         sulk = function(self, event) if event.args and math.random(3) == 1 then world.sleep(300); error({ code = "overloaded", message = "" }) end end,
+        sulk_until = function(self, event) self:sulk({ args = world.now() < event.args }) end,
         refuse = function() error({ code = "denied", message = "dragon" }) end,
         pull = function(self, event)
             local prize = %s
@@ -68,6 +71,17 @@ for name, prize in {
         expect(pull(prize, { dragon = 1 }), { coins = 30 })
     end)
 end
+
+test("nor if the callee draws in a first try that frees its key, and not in the same call's second", known_bug(36, "only the winning rolls", function()
+    local items = pull([[(function(key, ends)
+        if pcall(world.call, "hq:relay", "sulk_until", ends, { key = key, timeout_ms = 100 }) then return "pebble" end
+        world.sleep(400)
+        world.call("hq:relay", "sulk_until", ends, { key = key })
+        return "dragon"
+    end)(`{world.now()}`, world.now() + 300)]], { dragon = 1 })
+    assert(items.dragon ~= 3, "ada paid for only the winning rolls")
+    expect(items, { coins = 30 })
+end))
 
 test("an offer with only `give` pays for each roll", function()
     local items = pull('world.call("hq:helper", "roll")', nil)

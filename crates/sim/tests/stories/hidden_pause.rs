@@ -239,6 +239,52 @@ fn nor_does_one_that_has_long_been_silent() {
     assert_eq!((0..5).filter(|seed| is_old(*seed)).count(), 0, "old reads, of 5");
 }
 
+/// Node 3 is down, so node 4 alone can show the pause. The owner takes that for a jump of node 4's clock.
+#[test]
+fn nor_does_one_whose_clock_has_stood_still_too() {
+    let is_old = |seed: u64, frozen: &[u32], reading: Reading| {
+        let cluster = &mut world_of(Setup { seed, checks_contract: false, ..Setup::new(9, 1) });
+        let (reader, target) = (cluster.object_on(1, "door", &[]), cluster.object_on(6, "key", &[]));
+        let client = client_on_machine_1(cluster, &reader, true);
+        let shows_zero = |cluster: &mut Cluster| {
+            let read = event_op("read", json!({ "id": target, "opts": { "max_age_ms": 150 } }), None, None);
+            let request = match reading {
+                Reading::Peek => cluster.peek(client, Peek::new(&*target, 150)),
+                _ => cluster.submit(client, Call::new(&*reader, read)),
+            };
+            match cluster.wait(request) {
+                Ok(Reply::Object(view)) => view.state.to_json()["n"] == json!(0),
+                Ok(Reply::Result { result, .. }) => result.to_json() == json!(0),
+                other => panic!("the read gave {other:?}"),
+            }
+        };
+        for _ in 0..8 {
+            cluster.run_for(100 * MS);
+            assert!(shows_zero(cluster));
+        }
+        cluster.hold(|message| matches!(message, PeerMessage::Feed(_)));
+        let until = cluster.now() + 180 * MS;
+        for machine in frozen {
+            cluster.set_drift(*machine, -999_999);
+            cluster.pause_machine(*machine, 180 * MS);
+        }
+        cluster.set_n(&target, 1);
+        assert!(cluster.now() + 150 * MS < until);
+        if frozen.len() > 1 {
+            cluster.crash(3, Crash::Kill);
+        }
+        cluster.run_to(until);
+        frozen.iter().for_each(|machine| cluster.set_drift(*machine, 0));
+        shows_zero(cluster)
+    };
+    let old_reads = |frozen: &[u32]| {
+        [Reading::Event, Reading::Peek].map(|reading| (0..5).filter(|seed| is_old(*seed, frozen, reading)).count())
+    };
+    assert_eq!(old_reads(&[1]), [0, 0]);
+    let together = old_reads(&[1, 2]);
+    known_bug(34, "too old", || assert_eq!(together, [0, 0], "too old, of 5 seeds: [events, peeks]"));
+}
+
 #[test]
 fn followers_that_restart_or_pause_in_turn_depose_no_owner() {
     for (seed, down, gap) in [(0, 0, 150 * MS), (1, 100 * MS, 150 * MS), (2, SECOND, 300 * MS), (3, 3 * SECOND, SECOND)]
