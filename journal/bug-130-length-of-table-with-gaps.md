@@ -1,5 +1,7 @@
 # Bug 130: `#` of a table with gaps could differ in a replay
 
+**Partly fixed.** A handler that a release began can still be ended in this way, if the table has had a table or a function as a key.
+
 **How it showed.** A table had gaps among its whole-number keys, and had also had a table, a function or a string as a key that was then removed. `#` of it could
 give another border when the handler was replayed, and the handler ended with "took another path". `table.insert`, `unpack` and the like use the same
 border. Bugs 38 and 50 used this to toss a coin.
@@ -38,3 +40,13 @@ and it gives one of the runs that stock Luau could give. A handler's memory is c
 A second review had each real release suspend 60 handlers that had stored the borders of a table with gaps, through generated histories with numbers, strings and tables as keys.
 All finished on the patched VM, from folders and from backups. In a run that went from 76422ca through 62b93f0 to main, one with tables as keys did not, from any of its four sources, which
 suggests that 62b93f0 had ended it. The same can happen to such a handler on main, since its notes do not hold the addresses that decided its borders.
+
+**What is left.** The documents of 62b93f0 allow such a program: a table with such keys "can be indexed", and `#` is stock Luau's.
+`a_releases_handler_gets_the_same_lengths_of_tables_with_gaps_in_a_replay` in `crates/script/tests/engine/releases.rs` is marked. It takes 900 such lengths, and showed the bug in each of 200 runs.
+
+No fix can be whole for the turns that a release ran. Its notes hold neither the addresses nor the borders, only fingerprints of what came of them. Two partial fixes have not been tried:
+
+| Way | What it would mend |
+|---|---|
+| Replay such a handler a few more times when it takes another path, since each try has other addresses | Handlers with only a few doubtful borders |
+| Note the first turn that today's build runs, and mark tables from there | Tables that get their first such key after the upgrade, as in the marked test. It needs a new kind of note |

@@ -73,7 +73,9 @@ fn requests_of(round: Round) -> Vec<Request> {
 /// A script's versions go in the order of their deploys. Its previous and current ones then come to the front.
 fn deploys_of(script: &Script) -> Vec<&String> {
     let last = Vec::from_iter(script.previous.iter().chain([&script.source]));
-    let mut sources = Vec::from_iter(&script.versions);
+    // A release's code and today's may be two versions of one source. They become one, in the later one's place.
+    let is_latest = |(at, source): &(usize, &String)| !script.versions[at + 1..].contains(source);
+    let mut sources = Vec::from_iter(script.versions.iter().enumerate().filter(is_latest).map(|(_, source)| source));
     if !sources.ends_with(&last) {
         sources.extend(last);
     }

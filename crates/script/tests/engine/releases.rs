@@ -195,3 +195,30 @@ fn a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry(
     let mut handler = rig.engine.replay_for_retry(&rig.script, &"c".into(), &rig.event, &rig.notes).0.unwrap();
     assert_eq!(handler.take_replayed_calls().len(), 1);
 }
+
+/// Each toss depends on where two new tables lie in memory, so the replay would have to repeat 900 by chance.
+#[test]
+fn a_releases_handler_gets_the_same_lengths_of_tables_with_gaps_in_a_replay() {
+    let body = "world.sleep(1)
+        local keys, lengths = {}, {}
+        for toss = 1, 900 do
+            local removed, kept = {}, {}
+            local list = { [removed] = true, [kept] = true, [3] = true, [4] = true }
+            list[removed] = nil
+            list[2] = true
+            keys[removed], keys[kept], lengths[toss] = true, true, #list
+        end
+        world.send('o', 'f', lengths); world.sleep(1)";
+    let is_replayed = |format| {
+        let mut rig = Rig::new(body, json!({}));
+        let handler = rig.start().waits();
+        let handler = rig.as_format(handler, Some(format));
+        let mut handler = rig.resume(handler, 0).waits();
+        rig.engine.take_notes(&mut handler, &mut rig.notes);
+        let replayed = rig.replay(&rig.script.clone(), &rig.notes.clone());
+        replayed.inspect_err(|error| assert!(error.message.contains("another path"), "{error}")).is_ok()
+    };
+    assert!(is_replayed(FORMAT));
+    let is_whole = is_replayed(THIRD_FORMAT);
+    lanternfall_known_bug::known_bug(130, "it was ended", || assert!(is_whole, "it was ended"));
+}

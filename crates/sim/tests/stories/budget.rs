@@ -372,6 +372,31 @@ fn one_holders_small_outcomes_leave_room_for_others_keys_when_the_operators_obje
 }
 
 #[test]
+fn many_holders_first_keys_stay_within_their_reserve_and_keep_their_outcomes() {
+    let mut yard = Yard::small();
+    let (ann, game) = (yard.hoarder("ann"), yard.game());
+    let others = Vec::from_iter((0..30).map(|number| yard.hoarder(&format!("other{number}"))));
+    yard.wave(game, &ann, "late_page", 150).into_iter().for_each(|request| _ = yard.cluster.wait(request));
+    yard.cluster.run_for(SECOND);
+    let (before, mut served) = (yard.gauges().shard_bytes, Vec::new());
+    for (at, id) in others.iter().enumerate() {
+        for key in (0..80).map(|number| format!("{at}-{number}")) {
+            match yard.keyed(game, id, event("line", json!(null)), &key) {
+                Err(error) => assert_eq!(error.code, Code::Overloaded),
+                first => served.push((id, key, first)),
+            }
+        }
+        yard.cluster.run_for(200 * MS);
+    }
+    let growth = yard.gauges().shard_bytes - before;
+    assert!((BUDGET / 8..BUDGET / 3).contains(&(growth as usize)), "{growth}");
+    yard.cluster.fail_over(&ann);
+    for (id, key, first) in served {
+        assert_eq!(yard.keyed(game, id, event("line", json!(null)), &key), first);
+    }
+}
+
+#[test]
 fn handlers_that_wait_for_a_failed_shard_among_others_share_one_half() {
     let mut yard = Yard::new(Capacities { suspended_handlers: 4, ..Capacities::default() });
     let (ann, failed) = (yard.hoarder("ann"), yard.cluster.object_on(2, "failed", &[]));

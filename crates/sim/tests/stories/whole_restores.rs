@@ -3,6 +3,7 @@
 use crate::backup::ask;
 use crate::growth::is_even;
 use crate::restore::{back_up, restored};
+use crate::script_homes::edition;
 use crate::world::World;
 use fastrand::Rng;
 use lanternfall_client::{Call, session::unstamped_key};
@@ -247,6 +248,23 @@ fn a_script_is_restored_past_the_limits_of_a_deploy_and_only_by_an_operator() {
     let source = format!("{source} -- {}", "x".repeat(1_000));
     assert_eq!(as_cleo(&mut cluster, Op::RestoreScript { source: source.clone() }), Err(Code::Denied));
     cluster.call(&id, Op::RestoreScript { source }).unwrap();
+}
+
+/// A source that a release deployed is kept twice if it is deployed again and folds otherwise.
+#[test]
+fn a_source_that_is_kept_twice_is_restored_at_the_place_of_its_later_deploy() {
+    let (mut old, random) = (world(1, &[]), &mut Rng::with_seed(1));
+    (1..=2).for_each(|number| _ = old.deploy("door", &edition(number)).unwrap());
+    let mut pages = back_up(&mut old, random);
+    let scripts = pages.iter_mut().flat_map(|page| &mut page.scripts);
+    scripts.filter(|it| it.name == "door").for_each(|it| it.versions.insert(0, edition(2)));
+    let mut new = one_shard(1, few_keys());
+    assert!(new.restore_file(&file_of(&pages), random, |_| {}).unwrap().is_empty());
+    let described = |cluster: &mut Cluster| match cluster.call(&script_object_id("operator", "door"), Op::Source) {
+        Ok(Reply::Result { result, .. }) => result,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(described(&mut new), described(&mut old));
 }
 
 #[test]
