@@ -34,3 +34,5 @@ Then each of the four programs ran the same 52,332 calls under `pcall`: 98 built
 They were finished on main, from the folder and from a backup of it. Three were ended half-way: the one with a string's method, one that had read `world.store`, and one that had listed `world`.
 The old globals now have a `world` without `store`. The review also found that a replay's second try forgot to keep its calls, which a start's callee needs in order to make them again after an outage.
 `a_replay_that_needs_a_later_releases_words_still_gives_its_calls_for_a_retry` tests that.
+
+A second review read those two changes. A handler that found `world.store` under a later release still finds it in the replay's second try, which has today's globals. No fault was found.

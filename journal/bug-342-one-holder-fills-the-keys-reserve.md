@@ -22,3 +22,6 @@ in `crates/sim/tests/stories/budget.rs`.
 **Cost.** A shard in that state can take a quarter of a budget more.
 
 **Independent review.** By reading, the further quarter only admits requests that were refused before, and no holder counts in it for more than its part. No fault was found.
+
+A second review had 30 more holders send keys to such a shard. It grew by under a third of its budget, and each key that was admitted gave its outcome again after a failover
+(`many_holders_first_keys_stay_within_their_reserve_and_keep_their_outcomes`).

@@ -57,3 +57,6 @@ while a follower is down as well, or a home has had no owner for over 5 s, and f
 
 A third review read the rule of three answers against a change of members whose commit the followers have not yet heard. A deploy then needs one of the two followers that stay, and its copy names the new
 membership, so it is silent or has the deploy. No fault was found.
+
+A fourth ran the story of first uses under faults on 160 new seeds. In those where nodes had joined, it also asked for a member of the script's shard to be drained just before three of the changes.
+Of 1,920 first uses, 1,793 were served, each with the right code. The rule for splits still has no test of its own.
