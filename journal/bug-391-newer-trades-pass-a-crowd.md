@@ -3,7 +3,7 @@
 **Open.** It is left over from [bug 66](bug-66-one-buyer-collapses.md), whose fix protects one waiting trade. No answer is wrong, and nothing moves in a trade that fails.
 
 **How it showed.** In seed 11500386 nothing fails, and round trips take about 80 ms. Dozens of trades each want up to 11 coins of an object that began with 26. One for 9 coins was told to wait for all of its 2 s.
-Meanwhile that object gave 17 holds to older trades and 17 to newer ones. Only 9 of the 34 were committed.
+Meanwhile that object gave 16 holds to trades that were no newer, and 17 to newer ones. Only 9 of the 33 were committed.
 
 **Cause.** An object remembers only its oldest waiting trade (`owner/scarcity.rs`). When that one is served, the next to ask takes its place, and keeps no one back until every earlier hold has its verdict.
 So newer trades get in between each two of a crowd, and lengthen each of its turns. In the seed an older trade was still waiting 230 ms before this one's deadline.
