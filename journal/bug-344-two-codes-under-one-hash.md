@@ -13,7 +13,7 @@ Keying the caches by the bytecode would have needed a digest in each event, and 
 **Cost.** Such a script's hash changes at its next deploy or a restore, though its source has not. A source that names a metatable is turned into bytecode three times.
 
 **Independent review.** By reading, a restore gives each handler the code that it ran, whichever of the three hashes its backup names. If a script keeps both codes of one source as versions, a restore makes one version of them.
-No other fault was found.
+That reading missed [bug 410](bug-410-restore-misplaces-a-source-kept-twice.md).
 
 A second review ran it with the real 62b93f0. One handler slept on each code of one source, through two backups and restores. Each finished on the code that it had begun with, their keys gave their outcomes,
 and rollbacks worked. Luau's source shows that the two ways to fold differ only for operands and keys, which cannot be changed without a metamethod. The restored versions were out of order,

@@ -10,3 +10,5 @@
 **Test.** `a_source_that_is_kept_twice_is_restored_at_the_place_of_its_later_deploy` in `crates/sim/tests/stories/whole_restores.rs`.
 
 **Cost.** None. As before, a restored world cannot be rolled back to the wrongly folded code.
+
+**Independent review.** By reading, the current source is always deployed last, also in a world that was rolled back to the older of the two. If the two were its current and previous versions, a rollback after the restore goes to the one before them.
