@@ -28,7 +28,6 @@ They judged by reading, except where [a fault was planted](#planted-faults).
 | `age` | That a view's age counts from when the script got it, just after its machine was frozen | Freezes are new, and outside the assumptions. It is bug 34's known issue. A later turn may count from its request's sending, which only `hidden_pause.rs` holds more tightly |
 | `age`, by `stood_since` | That an unseen freeze has left an age a second later in true time, if the reader was frozen again | The age is on the reader's clock. The size of the allowance is the same |
 | `age`, by `is_just_begun` | That a client's read is aged from its sending, if that was in a freeze's first 20 ms | It adds under 20 ms, and is a part of bug 34 with no marked test of its own. It is wider than that needs, since any node's freeze counts, and not only that of the node which answered |
-| `age`, by `has_follower` | That a client's read makes up for a freeze of a machine that holds an owner and one of its followers | The manual states that limit, as a part of bug 34. The check is wider: it excuses reads that other machines answered, and adds up freezes that overlap. Fresh reads are held as before. A second review agrees, but finds that it excuses more than what no fix can see: in its seed one running follower confirmed the step, and [one follower's word is ignored](bug-34-hidden-pause.md#what-a-fix-could-give). That case now has a marked story. In a seed with such a freeze, the check would also miss any other fault that ages a peek by as much just then |
 | `isolation`, by `time_for_clocks` | The old bound, for a step whose shards held entries for a check of clocks | That round trip is bug 34's cost with or without a failed node. Only time that was really spent counts, and each such hold now has a bound |
 | `contract`, by `woke_at` | That stamps are right a second after a freeze, if another fault has kept that machine paused | Its peers still echo its old clock. The size of the error is bounded as before |
 | `serial`'s `share_gate`, also in scripts that may destroy | That handlers with no field in common take no time from each other | It is bug 174's wait, with no failed node |
@@ -92,3 +91,9 @@ Each was run on seeds 1 to 300, which pass without it, under the narrowed checke
 | Every handler that waits takes the gate alone | No seed. 40 of the 50 cases of `19-side-by-side` |
 | Events that are held for an upgrade are not woken by it | No seed |
 | An owner ignores that its clock has stood still | No seed. Nor did `age` object in seeds 301 to 1,500. Seed 718 failed `serial`, by a `conflict` that was not traced |
+
+## Taken back
+
+For a while `age` excused a client's read after any freeze of a machine that held an owner and one of its followers, so that seed 11401044 passed. An independent review found that
+this hid [a part of bug 34 that a fix could see](bug-34-hidden-pause.md#what-a-fix-could-give), and any other fault that ages a peek in such a seed. The allowance is gone, and such seeds fail.
+The check still makes a like allowance for scripts' reads, which should go with that fix.

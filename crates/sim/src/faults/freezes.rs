@@ -15,8 +15,6 @@ pub struct Freeze {
     /// When one of its nodes next got a frame. Another fault may have kept them paused.
     pub woke_at: Option<Micros>,
     pub nodes: Vec<NodeId>,
-    /// Whether one of those owned a shard that another followed.
-    pub has_follower: bool,
     /// The actors that those owned, each with its owner's followers.
     pub actors: Map<Name, Vec<NodeId>>,
 }
@@ -41,14 +39,7 @@ impl Faults {
             Some((id.clone(), members.filter(|member| *member != owner).collect()))
         };
         let actors = self.actors.iter().filter_map(with_followers).collect();
-        let is_followed_here = |owner: &NodeId| {
-            let owned = cluster.host(*owner).status().into_iter().flat_map(|status| status.owned);
-            let map = cluster.map();
-            let shards = owned.filter_map(|owned| map.shards.iter().find(|shard| shard.id == owned.shard));
-            shards.flat_map(|shard| &shard.members).any(|member| member != owner && nodes.contains(member))
-        };
-        let has_follower = nodes.iter().any(is_followed_here);
-        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, has_follower, actors });
+        cluster.freezes.push(Freeze { from, until: from + span, woke_at: None, nodes, actors });
         cluster.tell(format!("machine {machine}'s clock stands still for {} ms", span / MS));
         cluster.pause_machine(machine, span + 1);
         cluster.set_drift(machine, -999_999);
