@@ -10,7 +10,7 @@ use super::Group;
 use crate::{
     World,
     context::Context,
-    membership::{Member, Replica},
+    membership::{DiskId, Member, Replica},
     message::{EntryKind, Standing},
     timing::{RESCUE_AFTER, STANDING_LIFE},
 };
@@ -40,35 +40,45 @@ impl Losses {
     }
 }
 
-/// Worlds that releases founded share one id. There a disk with a copy that its member does not have may be another world's,
-/// and the true one. It is then given up in no group, since it has no copy of a shard that only the other world split off.
-pub(super) fn note_if_strange(cx: &mut Context, member: &Member, standing: &Standing) {
-    let has_other_copy = standing.disk != member.disk && (1..=member.replica.seat).contains(&standing.held);
-    if has_other_copy && cx.world.id == World::UNNAMED {
-        cx.strange_disks.insert(standing.disk);
-    }
-}
-
 impl Group {
+    /// Worlds that releases founded share one id. There a disk with a copy that its member does not have may be another world's,
+    /// and the true one. It is then given up in no group, since it has no copy of a shard that only the other world split off.
+    pub(super) fn note_if_strange(&self, cx: &mut Context, member: &Member, standing: &Standing) {
+        let (Replica { node, seat }, Standing { disk, held, .. }) = (member.replica, *standing);
+        if cx.world.id != World::UNNAMED || disk == member.disk || held == 0 {
+            return;
+        }
+        if held <= seat {
+            cx.strange_disks.insert(disk, Micros::MAX);
+        } else if !self.has_seated(Replica { node, seat: held }, disk) {
+            // This copy may only be behind, so the doubt lasts no longer than the word that raised it.
+            let until = cx.strange_disks.entry(disk).or_default();
+            *until = (*until).max(cx.now + STANDING_LIFE);
+        }
+    }
+
+    fn has_seated(&self, replica: Replica, disk: DiskId) -> bool {
+        let logged = self.raft.store().after(self.applied()).filter(|entry| entry.kind == EntryKind::Membership);
+        let mut memberships = logged.filter_map(|entry| entry.membership()).chain([self.membership.clone()]);
+        memberships.any(|membership| membership.seats(replica, disk))
+    }
+
     /// For how long the member's node has said that the copy is lost. A node that has left the group in good order, or
     /// holds a seat that this copy has never heard of, only shows that this copy is behind.
     pub(super) fn lost_for(&self, cx: &Context, member: &Member) -> Option<Micros> {
         let Member { replica: Replica { node, seat }, .. } = *member;
         let Said { standing, since, .. } = self.losses.0.get(&node).filter(|it| cx.since(it.at) < STANDING_LIFE)?;
         let Standing { disk, held, dropped, moved_on } = *standing;
-        let is_seated = || {
-            let logged = self.raft.store().after(self.applied()).filter(|entry| entry.kind == EntryKind::Membership);
-            let mut memberships = logged.filter_map(|entry| entry.membership()).chain([self.membership.clone()]);
-            memberships.any(|membership| membership.seats(Replica { node, seat: held }, disk))
-        };
+        let is_seated = || self.has_seated(Replica { node, seat: held }, disk);
         let has_left = moved_on && (held >= seat || dropped == seat || dropped >= self.membership.next_seat);
         (standing.has_lost(member) && !has_left && (held < seat || is_seated())).then(|| cx.since(*since))
     }
 
     /// The wait lets a copy that is merely behind hear so, and an operator mount a disk that was forgotten.
     pub(super) fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
+        let is_strange = |disk| cx.strange_disks.get(&disk).is_some_and(|until| cx.now < *until);
         self.lost_for(cx, member).is_some_and(|span| span >= RESCUE_AFTER)
-            && !cx.strange_disks.contains(&self.losses.0[&member.replica.node].standing.disk)
+            && !is_strange(self.losses.0[&member.replica.node].standing.disk)
     }
 
     fn has_two_left(&self, cx: &Context, voters: &[Member]) -> bool {

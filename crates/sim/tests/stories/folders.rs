@@ -500,28 +500,44 @@ fn two_machines_of_a_release_that_restart_alone_with_different_maps_give_out_the
     });
 }
 
+fn unnamed_with_all_disks_replaced(seed: u64) -> Cluster {
+    let mut cluster = unnamed(Setup { seed, ..Setup::new(4, 1) }, &[]);
+    for node in 1..=4 {
+        replace_disks(&mut cluster, &[node]);
+        await_ready(&mut cluster);
+    }
+    cluster
+}
+
+fn assert_outlives_strangers(mut cluster: Cluster, earlier: &Cluster, strangers: [NodeId; 2]) {
+    let ids = fill(&mut cluster);
+    (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
+    strangers.iter().for_each(|node| cluster.host_mut(*node).take_folder_of(earlier.host(*node)));
+    (1..=4).for_each(|node| cluster.start(node));
+    cluster.run_for(60 * SECOND);
+    for id in &ids {
+        assert_ne!(cluster.get(id).err().map(|error| error.code), Some(Code::NotFound), "{id} is lost");
+    }
+    replace_disks(&mut cluster, &strangers);
+    await_ready(&mut cluster);
+    assert_all_served(&mut cluster, &ids);
+}
+
 /// The earlier world's seats are ahead, so the later one's copies look like old disks to it.
 #[test]
 fn two_folders_from_an_earlier_world_of_a_release_do_not_rebuild_shards_over_the_later_ones_copies() {
-    let mut reseated = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[]);
-    for node in 1..=4 {
-        replace_disks(&mut reseated, &[node]);
-        await_ready(&mut reseated);
-    }
+    let reseated = unnamed_with_all_disks_replaced(1);
     let grown = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[50, 51]);
     for (earlier, strangers) in [(&reseated, [1, 2]), (&reseated, [3, 4]), (&grown, [1, 2]), (&grown, [3, 4])] {
-        let mut cluster = unnamed(Setup { seed: 2, ..Setup::new(4, 1) }, &[]);
-        let ids = fill(&mut cluster);
-        (1..=4).for_each(|node| cluster.crash(node, Crash::PowerLoss));
-        strangers.iter().for_each(|node| cluster.host_mut(*node).take_folder_of(earlier.host(*node)));
-        (1..=4).for_each(|node| cluster.start(node));
-        cluster.run_for(60 * SECOND);
-        for id in &ids {
-            assert_ne!(cluster.get(id).err().map(|error| error.code), Some(Code::NotFound), "{id} is lost");
-        }
-        replace_disks(&mut cluster, &strangers);
-        await_ready(&mut cluster);
-        assert_all_served(&mut cluster, &ids);
+        assert_outlives_strangers(unnamed(Setup { seed: 2, ..Setup::new(4, 1) }, &[]), earlier, strangers);
+    }
+}
+
+#[test]
+fn two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_the_later_ones_seats_are_ahead() {
+    let grown = unnamed(Setup { seed: 1, ..Setup::new(4, 1) }, &[50, 51]);
+    for strangers in [[1, 2], [3, 4], [1, 3]] {
+        assert_outlives_strangers(unnamed_with_all_disks_replaced(2), &grown, strangers);
     }
 }
 
