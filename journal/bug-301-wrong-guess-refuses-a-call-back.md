@@ -25,3 +25,6 @@ The other choice is never to guess. Then each call to a failed callee holds the 
 **Test.** `crates/cli/tests/bugs/301-wrong-guess.test.luau`. The case of a link that turns slow is marked. The four of a steady link failed before the longer wait.
 
 **Cost.** While a guess is under way, a turn that uses something new logs the guesser's claim again. Where a round trip takes over 33 ms, the delay of bug 380 is three of them, and not 100 ms.
+
+**Independent review.** The longer wait was run with steady links of 40 to 700 ms and three timeouts, also on 62b93f0. All 12 cases left the same gold as the release, where the build before lost a call back in six.
+At 700 ms with the default timeout, the event's answer is `timeout` though its work is done, before this change too. The release, which asks no question, answered in time.

@@ -31,3 +31,6 @@ Handlers that a release began get none of these looks. One that an unreleased bu
 
 **What is left.** A loop that emits or counts each field and clears it, with no test of the value, gets `conflict` if the field has changed or appeared since an earlier round. 62b93f0 served it, and the test marks it.
 Forgetting earlier loops served a new field, but let a write from the first of two loops lose an update. Counting an argument of `world.emit` as a use of the second look is left to try.
+
+A second review ran 37 more shapes on the mended fix and on 62b93f0, with loops that count, sum, search or set a flag, and rounds over copies. Every first look that is kept was guarded, and only the known
+loop that clears fields was wrongly refused. A first look that is only tested is not guarded against a write from a view: [bug 421](bug-421-a-view-passes-for-a-second-check.md).

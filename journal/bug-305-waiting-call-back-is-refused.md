@@ -12,3 +12,4 @@ No rival had touched anything that either of them used. An independent try at th
 **Cost.** Where no order fits ([bug 173](bug-173-conflict-after-letting-go.md)), the `conflict` can now come in a later turn of the call back, after that one's own effects.
 
 **Independent review.** By reading, the refusal stays wherever a caller has let go without a record. No fault was found, and no new case was run.
+A second review ran 12 new races, each through 11 kinds of trouble. Their calls back wrote twice, read late, forked, took a lock or called into a second circle. Each outcome was that of some order.

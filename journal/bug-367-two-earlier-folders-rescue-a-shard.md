@@ -26,3 +26,8 @@ After the fix, 130 runs of four to nine nodes with two such folders spread no ma
 ## Cost
 
 In such a world, a disk that was replaced and is then put back does not count as one of two lost copies. Its node must be started on an empty folder.
+
+## Independent review
+
+New cases were run in which the later world's seats were ahead. They still lost its objects, which is [bug 420](bug-420-later-seats-hide-a-strange-disk.md).
+Strangers that share no founding shard with the nodes they take for lost are not guarded against. That was read, and not run.

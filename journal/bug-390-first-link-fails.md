@@ -11,3 +11,5 @@ A client that has lost one link and is dialling another is exposed alike. 62b93f
 **Test.** `what_a_client_sent_on_its_only_link_takes_the_second_as_soon_as_that_opens`, in `crates/grid/tests/grid/local_failure.rs`. Before the fix none of its frames arrived within 20 ms.
 
 **Cost.** When the second link opens, bundles that are on their way go once more, and each channel's window starts again at 32 KB.
+
+**Independent review.** The change was read, and no new case was run. It only sends kept bundles again, as a lost link already does. A second link that flaps resets the window each time, which costs speed alone.
