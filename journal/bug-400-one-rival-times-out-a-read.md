@@ -1,0 +1,14 @@
+# Bug 400: one rival made a fresh read of a healthy owner time out
+
+It came with the fix of [bug 339](bug-339-fresh-read-outlives-its-deadline.md), and no release has it.
+
+**How it showed.** A handler read a field and then made a fresh read, with a timeout of 1 s and a round trip of 600 ms. One write to the field made it raise `timeout`. 62b93f0 finishes it.
+
+**Cause.** A turn is found outdated before it takes the answer that woke it, so that read still counted as waiting. The next run asked anew with only what was left of its time.
+
+**Fix** (`read`, in `owner/turn.rs`). A read that is asked anew has all its time again, as in 62b93f0, unless its turn trades. Votes are what kept waking the turn of bug 339.
+Giving new time only to the read that woke the turn would not do, since another branch's answer may still be on its way.
+
+**Test.** `crates/cli/tests/bugs/400-read-asked-anew.test.luau`. All four cases failed without the fix, and pass on 62b93f0.
+
+**Cost.** None. A turn that trades still has the cost of bug 339.
