@@ -14,3 +14,5 @@ Reads of the avatar's items timed out for as long as that read might wait.
 **Cost.** None.
 
 **Independent review.** By reading, the queue stays in order of time, and an undone turn gives up its trade before the next look. No fault was found.
+A second review let votes lapse around long turns, with a failover at either end or both, or a split, on 60 seeds (`a_vote_that_lapses_around_a_long_turn_trades_on_both_sides_or_neither`).
+Each gift was made once on both sides, or on neither if its turn passed the CPU limit. Restores were left out: one backup beside such a turn was refused with `conflict`, as its freeze ended first.

@@ -32,3 +32,6 @@ Those have the usual reserve, as all new handlers do: see [bug 357](bug-357-hand
 
 By reading, no depth that was stored or that a backup may hold has the new bit, and the flag is cleared after each piece of work. A release's handler that sleeps in a loop stays exempt for as long
 as it lasts, with its callees of any creator. No other fault was found.
+
+A second review woke the release's sleepers across a failover or a split, on 40 seeds (`a_releases_sleepers_stay_exempt_through_failovers_and_splits_and_no_others_become_so`).
+All finished, and the budget still refused a client's write afterwards.

@@ -153,6 +153,32 @@ fn a_releases_sleepers_finish_however_small_the_budget() {
 }
 
 #[test]
+fn a_releases_sleepers_stay_exempt_through_failovers_and_splits_and_no_others_become_so() {
+    for seed in 0..std::env::var("SEEDS").map_or(2, |it| it.parse().unwrap()) {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let mut cluster = Yard::new(Capacities::for_shards_of(BUDGET / 8)).cluster;
+        assert!(cluster.restore_file(include_bytes!("old_sleepers.jsonl"), random, |_| {}).unwrap().is_empty());
+        // The restore has crashed one.
+        let down = Vec::from_iter(cluster.nodes().into_iter().filter(|node| !cluster.host(*node).is_up()));
+        down.into_iter().for_each(|node| cluster.start(node));
+        assert!(cluster.poll_until(10 * SECOND, Cluster::is_ready));
+        let ids = ["stores", "sends", "writes", "calls", "sleeps"].map(|end| format!("yard:{end}"));
+        let set = |fields: Json| Op::Write(Write { set: Packed::from_json(&fields), ..Write::default() });
+        ids.iter().for_each(|id| _ = cluster.call(id, set(json!({ "released": true }))).unwrap());
+        cluster.run_for(random.u64(..SECOND));
+        if seed % 2 == 0 {
+            cluster.fail_over("yard");
+        } else {
+            cluster.join_five();
+        }
+        cluster.run_for(20 * SECOND);
+        let unfinished = Vec::from_iter(ids.iter().filter(|id| cluster.field(id, "done") != true));
+        assert!(unfinished.is_empty(), "seed {seed}: {unfinished:?} ended half-way");
+        assert_eq!(code(cluster.call("yard:calls", set(json!({ "more": true })))), Some(Code::Limit), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_crowd_of_sleepers_that_have_had_effects_all_finish() {
     let mut yard = Yard::small();
     let ids = Vec::from_iter((0..120).map(|number| format_name!("{}:till{number}", yard.region)));

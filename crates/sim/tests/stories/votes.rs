@@ -1,6 +1,7 @@
 //! A trade whose handler is kept from running does not keep the other side's items on hold.
 
 use crate::world::{World, world_of};
+use fastrand::Rng;
 use lanternfall_client::Call;
 use lanternfall_model::protocol::Op;
 use lanternfall_model::{Code, MS, SECOND};
@@ -103,4 +104,53 @@ fn a_vote_that_a_long_turn_has_taken_and_given_back_still_lapses() {
     cluster.let_go();
     cluster.wait(gift).unwrap();
     assert_eq!([cluster.count(&ada, "coins"), cluster.count(&giver, "coins")], [1, 0]);
+}
+
+#[test]
+fn a_vote_that_lapses_around_a_long_turn_trades_on_both_sides_or_neither() {
+    let source = "return { give = function(self, event)
+        local is_late = world.now() > self.state.armed + 500
+        world.all({
+            function()
+                world.trade({ with = event.args.to, give = { coins = 1 } }, { timeout_ms = event.args.ms })
+                for _ = 1, if is_late then event.args.toil else 6000000 do end
+            end,
+            function()
+                self.state.has_looked = true
+                if is_late then world.read(event.args.far, { fresh = true, timeout_ms = 9000 }) end
+            end,
+        })
+        self.state.gave += 1
+    end, go = function(self, event)
+        self.state.armed = world.now()
+        world.send(self.id, 'give', event.args)
+    end }";
+    for seed in 0..std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap()) {
+        let random = &mut Rng::with_seed(seed);
+        let mut cluster = world_of(Setup { seed, step_gap: 50 * MS, ..Setup::new(5, 1) });
+        cluster.deploy("giver", source).unwrap();
+        let (giver, ada) = (cluster.id_on(1, "giver"), cluster.object_on(3, "ada", &[]));
+        let far = cluster.object_on(4, "far", &[]);
+        cluster.create(&giver, Some("giver"), json!({ "gave": 0 }), &[("coins", 5)]).unwrap();
+        cluster.hold(|message| matches!(message, PeerMessage::Fetch(_)));
+        let (ms, toil) = ([700, 2_000, 60_000][random.usize(..3)], [0, 2_000_000, 6_000_000][random.usize(..3)]);
+        cluster.event(&giver, "go", json!({ "to": ada, "far": far, "ms": ms, "toil": toil })).unwrap();
+        cluster.run_for(random.u64(..3 * SECOND));
+        cluster.let_go();
+        cluster.run_for(random.u64(..SECOND));
+        match seed % 4 {
+            0 => cluster.fail_over(&giver),
+            1 => cluster.fail_over(&ada),
+            2 => cluster.join_five(),
+            _ => {
+                cluster.fail_over(&ada);
+                cluster.fail_over(&giver);
+            }
+        }
+        cluster.run_for(30 * SECOND);
+        let gave = cluster.field(&giver, "gave").as_u64().unwrap();
+        // The longest toil passes a turn's limit, after the turn has been told of its trade.
+        assert_eq!(gave, u64::from(toil < 6_000_000), "seed {seed}");
+        assert_eq!([cluster.count(&ada, "coins"), cluster.count(&giver, "coins")], [gave, 5 - gave], "seed {seed}");
+    }
 }
