@@ -10,5 +10,7 @@ It came with the fix of [bug 339](bug-339-fresh-read-outlives-its-deadline.md), 
 Giving new time only to the read that woke the turn would not do, since another branch's answer may still be on its way.
 
 **Test.** `crates/cli/tests/bugs/400-read-asked-anew.test.luau`. All four cases failed without the fix, and pass on 62b93f0.
+Its slower line first took 800 ms, which failed on one seed in eight, also before the fix of 339. That is the edge of the timeout: 700 ms passes on all eight, and 850 ms on none, in 62b93f0 too.
+A new question seems to wait for the fetch that is under way.
 
 **Cost.** None. A turn that trades still has the cost of bug 339.

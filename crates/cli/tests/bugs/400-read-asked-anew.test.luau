@@ -25,7 +25,7 @@ for rivals_name, rival in rivals do
                 run = function(self) local seen = self.state.n; %s; self.state.seen = seen end,
             }]], calls))
             sim.spawn("near:cell", { script = "cell", state = { n = 0 } })
-            for id, ms in { ["sky:x"] = 600, ["sea:x"] = 800 } do
+            for id, ms in { ["sky:x"] = 600, ["sea:x"] = 700 } do
                 sim.spawn(id)
                 sim.slow(id, ms)
             end
