@@ -15,6 +15,6 @@ A call that has had its answer, or whose arguments differ in the next run, is a 
 
 **Cost.** Such a read raises `timeout` if its runs together outlast its time, though each would have been answered in time.
 
-**Independent review.** By reading, only a read that was waiting when its turn was undone has a deadline to keep, and only for the same timeout. No fault was found.
+**Independent review.** By reading, only a read that was waiting when its turn was undone has a deadline to keep, and only for the same timeout. That reading missed bug 400.
 A second review ran over 400 cases of fresh reads beside rivals, locks and calls, and found [bug 400](bug-400-one-rival-times-out-a-read.md). The deadline is now kept only in a turn that trades.
 By reading, the fix changes nothing in a handler's notes or their replay.

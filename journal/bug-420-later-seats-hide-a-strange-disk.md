@@ -11,3 +11,5 @@ They had no copy of the shard that was split off, so that was rescued.
 **Test.** `two_folders_from_an_earlier_world_do_not_rebuild_its_own_shards_where_the_later_ones_seats_are_ahead`, in `crates/sim/tests/stories/folders.rs`. Its cases failed before the fix.
 
 **Cost.** In such a world, a node with a copy that is behind on a new disk's seat gives that disk up in no other group until 5 s after it has caught up.
+
+**Independent review.** By reading, both survivors of a rescue have logged each seat that it gives, so they do not doubt their own new disks. No fault was found, and no new case was run.
