@@ -26,6 +26,7 @@ Each of these still fails on its build, and no checker was changed for them.
 | 11404052 | The same | `service` | The checker misses a branch of `world.all` that still waits. See below. |
 | 11500386 | ae9abea, "Send a client's waiting frames again when its second link opens" | `service` | Newer trades passed one in a crowd until it timed out: [bug 391](bug-391-newer-trades-pass-a-crowd.md) |
 | 11507502 | The same | `contract` | As 11400807. The link was idle for 1.5 s, through a pause of 102 ms, and its next frame seemed 1.4 ms too young. |
+| 11508561 | The same | `serial` | Two calls to one object from itself were taken for a circle. Fixed: [bug 392](bug-392-calls-to-oneself-taken-for-a-circle.md), and the seed passes with the fix. |
 
 In 11404052 two shops call each other. The callers have work left and the callees have had effects, so each circle ends when a call times out after 2 s, as [Rivals](../docs/script-api.md#rivals) says.
 The line's last three turns had each taken 2 s, and 11 stood in it. It refused event 416, which had 24 s left, by its rule of twice the expected wait.
